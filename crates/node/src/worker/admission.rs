@@ -143,11 +143,7 @@ impl<A: Application> Core<A> {
         let limit = self.limits.max_connections_per_address;
         let is_refused = quotas.count_connections(client_address) > limit;
         quotas.set_half_open(slot, is_refused);
-        let Some(Entry {
-            metadata,
-            phase: Phase::Running(connection, _),
-        }) = self.table.get_mut(slot)
-        else {
+        let Some((metadata, connection, _)) = self.table.get_running(slot) else {
             return;
         };
         if is_refused {
@@ -174,11 +170,7 @@ impl<A: Application> Core<A> {
     /// Bounds the time for which handshakes that never complete can delay a drain.
     pub(super) fn shorten_handshakes(&mut self, now: Instant) {
         for slot in self.table.list_handshakes() {
-            if let Some(Entry {
-                phase: Phase::Running(connection, _),
-                ..
-            }) = self.table.get_mut(slot)
-            {
+            if let Some((_, connection, _)) = self.table.get_running(slot) {
                 connection.limit_handshake_deadline(now + DRAIN_HANDSHAKE_TIMEOUT);
                 self.schedule(slot);
             }

@@ -142,10 +142,8 @@ impl<A: Application> Worker<A> {
     pub fn access_transport(&mut self, key: ConnectionKey) -> Option<&mut Connection> {
         let slot = self.core.table.find_by_key(key)?;
         self.core.schedule(slot);
-        match &mut self.core.table.get_mut(slot)?.phase {
-            Phase::Running(connection, _) => Some(connection),
-            Phase::Suspended(_) => None,
-        }
+        let (_, connection, _) = self.core.table.get_running(slot)?;
+        Some(connection)
     }
 
     fn update_connections(&mut self, mut update: impl FnMut(&mut Phase<A::State>)) {

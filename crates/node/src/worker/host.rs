@@ -54,10 +54,9 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
 
     fn check_candidate(&mut self, key: ConnectionKey) -> Candidate {
         let application = &self.core.application;
-        let Some(Entry {
-            metadata,
-            phase: Phase::Running(connection, session),
-        }) = self.core.table.get_by_key(key)
+        let table = &mut self.core.table;
+        let slot = table.find_by_key(key);
+        let Some((metadata, connection, session)) = slot.and_then(|slot| table.get_running(slot))
         else {
             return Candidate::Gone;
         };

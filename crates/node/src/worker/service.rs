@@ -49,11 +49,7 @@ impl<A: Application> Core<A> {
         }
         self.counters.received_packets += 1;
         self.isolate_panic(now, slot, |core| {
-            if let Some(Entry {
-                phase: Phase::Running(connection, _),
-                ..
-            }) = core.table.get_mut(slot)
-            {
+            if let Some((_, connection, _)) = core.table.get_running(slot) {
                 connection.handle_datagram(
                     &mut core.transport.build_context(now),
                     packet.origin.client_address,
@@ -70,11 +66,7 @@ impl<A: Application> Core<A> {
     /// Fires the transport's and the application's timers of `slot`, if they are due.
     pub(crate) fn handle_timeout(&mut self, now: Instant, slot: Slot) {
         self.isolate_panic(now, slot, |core| {
-            let Some(Entry {
-                metadata,
-                phase: Phase::Running(connection, _),
-            }) = core.table.get_mut(slot)
-            else {
+            let Some((metadata, connection, _)) = core.table.get_running(slot) else {
                 return;
             };
             if connection.next_timeout() <= now {
@@ -130,10 +122,8 @@ impl<A: Application> Core<A> {
         slot: Slot,
         action: impl FnOnce(&mut A, &mut A::State, &mut ConnectionHandle<'_>),
     ) {
-        if let Some(Entry {
-            metadata,
-            phase: Phase::Running(connection, Session::Established(state)),
-        }) = self.table.get_mut(slot)
+        if let Some((metadata, connection, Session::Established(state))) =
+            self.table.get_running(slot)
         {
             let mut handle = ConnectionHandle {
                 now,
@@ -161,11 +151,7 @@ impl<A: Application> Core<A> {
 
     #[cold]
     pub(crate) fn close_after_panic(&mut self, now: Instant, slot: Slot) {
-        let Some(Entry {
-            metadata,
-            phase: Phase::Running(connection, session),
-        }) = self.table.get_mut(slot)
-        else {
+        let Some((metadata, connection, session)) = self.table.get_running(slot) else {
             return;
         };
         tracing::error!(connection = %metadata.key, "closing the connection after a panic");
@@ -180,10 +166,7 @@ impl<A: Application> Core<A> {
     }
 
     fn dispatch_events(&mut self, now: Instant, slot: Slot) {
-        while let Some(Entry {
-            metadata,
-            phase: Phase::Running(connection, session),
-        }) = self.table.get_mut(slot)
+        while let Some((metadata, connection, session)) = self.table.get_running(slot)
             && let Some(event) = connection.poll_event()
         {
             self.event_count += 1;
@@ -235,11 +218,7 @@ impl<A: Application> Core<A> {
     }
 
     fn transmit(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
-        let Some(Entry {
-            metadata,
-            phase: Phase::Running(connection, _),
-        }) = self.table.get_mut(slot)
-        else {
+        let Some((metadata, connection, _)) = self.table.get_running(slot) else {
             return;
         };
         let mut context = self.transport.build_context(now);

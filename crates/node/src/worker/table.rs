@@ -157,6 +157,19 @@ impl<State> ConnectionTable<State> {
         self.entries.get_mut(slot as usize)?.as_mut()
     }
 
+    /// The parts of the connection in `slot`, unless it is suspended.
+    #[inline]
+    pub(crate) fn get_running(
+        &mut self,
+        slot: Slot,
+    ) -> Option<(&mut Metadata, &mut Connection, &mut Session<State>)> {
+        let Entry { metadata, phase } = self.get_mut(slot)?;
+        match phase {
+            Phase::Running(connection, session) => Some((metadata, connection, session)),
+            Phase::Suspended(_) => None,
+        }
+    }
+
     pub(crate) fn get_by_key(&mut self, key: ConnectionKey) -> Option<&mut Entry<State>> {
         self.get_mut(self.find_by_key(key)?)
     }
@@ -206,9 +219,7 @@ impl<State> ConnectionTable<State> {
         slot: Slot,
         replacement: Session<State>,
     ) -> Option<Session<State>> {
-        let Phase::Running(_, session) = &mut self.get_mut(slot)?.phase else {
-            return None;
-        };
+        let (_, _, session) = self.get_running(slot)?;
         let category = replacement.classify();
         let is_established = matches!(replacement, Session::Established(_));
         let previous = std::mem::replace(session, replacement);
