@@ -12,8 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from events import EventLog, Record
+from settings import TOOL
 
-TOOL = Path(__file__).parent / "target/release/quic-handoff-audit"
 DRAIN_FIELDS = {
     "moved",
     "remaining",

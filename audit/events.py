@@ -44,10 +44,16 @@ class EventLog:
             event["description"] = description
 
     def record_command(
-        self, member: str, binary: Path, name: str, config: Path, *options: str
+        self,
+        member: str,
+        binary: Path,
+        name: str,
+        config: Path,
+        *options: str,
+        kind: str = "",
     ) -> Record:
         """Runs `binary name --config config`, and records its exit status and JSON output."""
-        with self.record_period(name, member) as event:
+        with self.record_period(kind or name, member) as event:
             arguments = [str(binary), name, "--config", str(config), *options]
             result = subprocess.run(
                 arguments, capture_output=True, text=True, check=False

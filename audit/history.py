@@ -15,8 +15,10 @@ class History:
     events: list[Record]
     backend: list[Record]
     ports: dict[int, list[int]]
-    # For each connection `id`, the packet number ranges of all nodes, ordered by number.
+    # For each connection `id`, the 1-RTT packet number ranges of all nodes, ordered by number.
     ranges: dict[int, list[Record]]
+    # The same for Initial and Handshake packets, for each `id` and packet number space.
+    handshake_ranges: dict[tuple[int, str], list[Record]]
     # For each node, the output of `decrypt` and the capture's `drop_count`.
     captures: dict[str, Record]
     clock_uncertainty_us: int
@@ -27,16 +29,23 @@ class History:
 
 def load_history(directory: Path, clock_uncertainty_us: int) -> History:
     ranges = defaultdict(list)
+    handshake_ranges = defaultdict(list)
     captures = {}
-    for path in directory.glob("*.tcpdump"):
+    for path in directory.glob("node-*.tcpdump"):
         capture = json.loads((directory / f"{path.stem}-wire.json").read_text())
         (drop_count,) = re.findall(
             r"(\d+) packets? dropped by kernel", path.read_text()
         )
         for packet_range in capture.pop("ranges"):
-            ranges[packet_range["id"]].append(packet_range | {"member": path.stem})
+            packet_range["member"] = path.stem
+            if packet_range["space"] == "application":
+                ranges[packet_range["id"]].append(packet_range)
+            else:
+                handshake_ranges[packet_range["id"], packet_range["space"]].append(
+                    packet_range
+                )
         captures[path.stem] = capture | {"drop_count": int(drop_count)}
-    for connection_ranges in ranges.values():
+    for connection_ranges in (*ranges.values(), *handshake_ranges.values()):
         connection_ranges.sort(key=lambda packet_range: packet_range["first_number"])
     return History(
         connections=read_records(directory, "connections.jsonl"),
@@ -49,6 +58,7 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
             keys["id"]: keys["ports"] for keys in read_records(directory, "keys.jsonl")
         },
         ranges=ranges,
+        handshake_ranges=handshake_ranges,
         captures=captures,
         clock_uncertainty_us=clock_uncertainty_us,
     )

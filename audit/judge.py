@@ -27,7 +27,7 @@ def main() -> int:
                 f"{promise}, one of {len(violations)} violations: {violation}",
                 file=sys.stderr,
             )
-    print(json.dumps(counts))
+    print(json.dumps({"run": options.directory.resolve().name, **counts}))
     return int(counts["violations"] > 0)
 
 

@@ -1,9 +1,8 @@
-"""Runs one node or router, captures what it sends, and applies its steps of the plan."""
+"""Runs one node or router, and applies its steps of the plan."""
 
-import argparse
 import itertools
 import random
-import resource
+import shutil
 import signal
 import subprocess
 import threading
@@ -13,23 +12,27 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from events import EventLog, Record, sleep_until
-from plan import NODES, Step, generate_plan
+from plan import Step
 
 RESTART_DELAY_S = 0.7
-CLIENT_GRACE_S = 20
+LOSS_PERCENT = 10
+CANARY_COUNT = 10
 PORTS = "{ 4433, 7000-7199 }"
 
 
 class Member:
-    def __init__(self, options: argparse.Namespace) -> None:
-        self.name: str = options.member
-        self.binary: Path = options.binary
-        self.role = self.name.split("-")[0]
-        self.site_directory: Path = options.site_directory
-        self.directory = self.site_directory / self.name
+    def __init__(
+        self, name: str, binaries: list[str], run_directory: Path, interface: str
+    ) -> None:
+        self.name = name
+        self.role, number = name.split("-")
+        # Neighbouring members start with different binaries, and each restart takes the next.
+        self.binaries = itertools.islice(itertools.cycle(binaries), int(number), None)
+        self.site_directory = run_directory / "site"
+        self.directory = self.site_directory / name
         self.config = self.directory / f"{self.role}.toml"
-        self.interface: str = options.interface
-        self.events = EventLog(options.output_directory / f"{self.name}-events.jsonl")
+        self.interface = interface
+        self.events = EventLog(run_directory / f"{name}-events.jsonl")
         self.table_numbers = itertools.count()
         self.is_finished = threading.Event()
         self.signalled_pids: set[int] = set()
@@ -37,6 +40,7 @@ class Member:
 
     def start_process(self) -> subprocess.Popen[bytes]:
         """Whatever the process writes, including a core dump, goes where the scanner looks."""
+        self.binary = Path(next(self.binaries))
         with (
             (self.directory / "process.log").open("a") as log,
             self.events.record_period("start", self.name),
@@ -68,9 +72,9 @@ class Member:
                 process.send_signal(signal_number)
                 event["exit_status"] = process.wait()
 
-    def run_command(self, name: str, *options: str) -> Record:
+    def run_command(self, name: str, *options: str, kind: str = "") -> Record:
         return self.events.record_command(
-            self.name, self.binary, name, self.config, *options
+            self.name, self.binary, name, self.config, *options, kind=kind
         )
 
     def apply_step(self, step: Step) -> None:
@@ -100,23 +104,83 @@ class Member:
                     while time.monotonic() < deadline:
                         pause_process(process, random.uniform(0.02, 0.3))
                         time.sleep(random.uniform(0, 0.01))
-            case "isolate":
-                self.drop_traffic(step, "0.0.0.0/0")
-            case "cut-link":
-                config = tomllib.loads(
-                    (self.site_directory / step.peer / "node.toml").read_text()
+            case "isolate" | "cut-link":
+                self.drop_traffic(step, ["input", "output"])
+            case "one-way-cut":
+                self.drop_traffic(step, ["input"])
+            case "lossy-link":
+                self.drop_traffic(
+                    step, ["input"], f"numgen random mod 100 < {LOSS_PERCENT}"
                 )
-                self.drop_traffic(step, config["site"]["address"].split(":")[0])
+            case "rebalance":
+                self.run_command("rebalance")
+            case "canary":
+                self.run_command(
+                    "drain", "--json", f"--limit={CANARY_COUNT}", kind="canary"
+                )
+            case "cordon":
+                self.run_command("cordon")
+                time.sleep(step.duration_s)
+                self.run_command("undrain")
+            case "inspect":
+                self.inspect_connection()
+            case "load-keys":
+                self.load_keys(self.site_directory / step.argument)
 
-    def drop_traffic(self, step: Step, addresses: str) -> None:
+    def inspect_connection(self) -> None:
+        """Inspects and traces one connection, and saves the output where the scanner looks."""
+        command = [str(self.binary), "connection"]
+        config = f"--config={self.config}"
+        # Each command fails if the node is restarting, or if the client has closed the connection.
+        listing = subprocess.run(
+            [*command, "list", "--limit=1", config],
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        with (self.directory / "inspection.log").open("a") as log:
+            for key, subcommand in itertools.product(
+                listing.stdout.split(), (["inspect"], ["qlog", "--duration=2s"])
+            ):
+                subprocess.run(
+                    [*command, *subcommand, key, config],
+                    stdout=log,
+                    stderr=log,
+                    check=False,
+                )
+
+    def load_keys(self, keyring_directory: Path) -> None:
+        with self.events.record_period("load-keys", self.name):
+            for path in keyring_directory.iterdir():
+                copy = shutil.copy(path, self.directory / "keyring.new")
+                Path(copy).replace(self.directory / path.name)
+            if self.role == "router":
+                self.process.send_signal(signal.SIGHUP)
+                return
+            # A node that is restarting may have read the previous files.
+            while self.run_command("reload")[
+                "exit_status"
+            ] and not self.is_finished.wait(0.2):
+                pass
+
+    def drop_traffic(self, step: Step, hooks: list[str], condition: str = "") -> None:
+        """Drops the traffic of the node `step.argument`, or without one, of every address."""
+        addresses = "0.0.0.0/0"
+        if step.argument:
+            config = tomllib.loads(
+                (self.site_directory / step.argument / "node.toml").read_text()
+            )
+            addresses = config["site"]["address"].split(":")[0]
+        selectors = {
+            "input": f"iifname {self.interface} ip saddr {addresses}",
+            "output": f"oifname {self.interface} ip daddr {addresses}",
+        }
         table = f"table ip audit{next(self.table_numbers)}"
-        chains = "".join(
+        chains = f"chain fault {{ {condition} drop\n}}\n" + "".join(
             f"chain {hook} {{ type filter hook {hook} priority 0\n"
-            f"{selector} th sport {PORTS} drop\n{selector} th dport {PORTS} drop\n}}\n"
-            for hook, selector in [
-                ("input", f"iifname {self.interface} ip saddr {addresses}"),
-                ("output", f"oifname {self.interface} ip daddr {addresses}"),
-            ]
+            f"{selectors[hook]} th sport {PORTS} goto fault\n"
+            f"{selectors[hook]} th dport {PORTS} goto fault\n}}\n"
+            for hook in hooks
         )
         with self.events.record_period(step.action, self.name):
             subprocess.run(["nft", f"{table} {{\n{chains}}}"], check=True)
@@ -127,7 +191,7 @@ class Member:
         log = (self.directory / "process.log").read_text()
         secrets = [
             key["secret"]
-            for path in self.directory.glob("*keyring.toml")
+            for path in self.site_directory.glob("*/*keyring.toml")
             for table in tomllib.loads(path.read_text()).values()
             if isinstance(table, dict)
             for key in table["keys"]
@@ -165,58 +229,3 @@ def pause_process(process: subprocess.Popen[bytes], duration_s: float) -> None:
     process.send_signal(signal.SIGSTOP)
     time.sleep(duration_s)
     process.send_signal(signal.SIGCONT)
-
-
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("member", help="node-1 to node-4, router-1 or router-2")
-    for name in ("--binary", "--site-directory", "--output-directory"):
-        parser.add_argument(name, type=lambda text: Path(text).resolve(), required=True)
-    parser.add_argument("--interface", required=True)
-    parser.add_argument("--seed", type=int, required=True)
-    for name in ("--start-time", "--duration-s", "--first-fault-s", "--first-crash-s"):
-        parser.add_argument(name, type=float, required=True)
-    return parser.parse_args()
-
-
-def main() -> None:
-    options = parse_options()
-    _, core_limit = resource.getrlimit(resource.RLIMIT_CORE)
-    resource.setrlimit(resource.RLIMIT_CORE, (core_limit, core_limit))
-    plan = generate_plan(
-        options.seed, options.duration_s, options.first_fault_s, options.first_crash_s
-    )
-    end_time = options.start_time + options.duration_s + CLIENT_GRACE_S
-    capture = None
-    if options.member in NODES:
-        path = options.output_directory / f"{options.member}.pcap"
-        arguments = [
-            "tcpdump",
-            "-i",
-            options.interface,
-            "-Z",
-            "root",
-            "-B",
-            "131072",
-            "-w",
-            path,
-        ]
-        with path.with_suffix(".tcpdump").open("w") as log:
-            capture = subprocess.Popen(
-                [
-                    *arguments,
-                    "outbound and (port 4433 or portrange 7000-7199 or port 9001)",
-                ],
-                stderr=log,
-            )
-    try:
-        steps = [step for step in plan if step.member == options.member]
-        Member(options).run_plan(steps, options.start_time, end_time)
-    finally:
-        if capture:
-            capture.terminate()
-            capture.wait()
-
-
-if __name__ == "__main__":
-    main()

@@ -51,6 +51,12 @@ def reuse_packet_number(history: History) -> None:
     target["first_number"] = source["last_number"]
 
 
+def reuse_initial_packet_number(history: History) -> None:
+    connection = find_connection(history, "interactive")
+    ranges = history.handshake_ranges[connection["id"], "initial"]
+    ranges.append(ranges[-1] | {"member": "node-5"})
+
+
 def delay_source_packet(history: History) -> None:
     source, target = find_handoff(history)
     source["last_us"] = target["first_us"] + 1
@@ -105,7 +111,7 @@ def omit_capture(history: History) -> None:
 
 MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P1": [alter_crc, repeat_request_count, skip_request_count],
-    "P2": [reuse_packet_number],
+    "P2": [reuse_packet_number, reuse_initial_packet_number],
     "P3": [delay_source_packet],
     "P4": [lose_connection],
     "P5": [delay_echo],

@@ -1,6 +1,7 @@
-"""A random schedule of drains and faults. Every machine derives the same one from the seed."""
+"""Named schedules of drains and faults. Every machine derives the same one from the seed."""
 
 import random
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 NODES = [f"node-{server_id}" for server_id in range(1, 5)]
@@ -8,8 +9,15 @@ ROUTERS = ["router-1", "router-2"]
 # After the clients' first 2,000 handshakes, which can delay their own thread by 300 ms.
 FIRST_DRAIN_S = 7.5
 MAX_SHORT_OUTAGE_S = 2.5
-# Longer than a source waits for a commit's outcome, and far below every client's idle timeout.
+# Longer than every failure detector's timeout, and far below every client's idle timeout.
 LONG_OUTAGE_S = 4.8
+OUTAGE_PERIOD_S = 7
+# Arguments of `quic-handoff keys`. An old connection ID key must outlast the idle timeout.
+KEY_ROTATION = [
+    *(f"{step} site" for step in ("add", "activate", "retire")),
+    *(f"{step} connection-id" for step in ("add", "activate")),
+    *(f"{step} token" for step in ("add", "activate", "retire")),
+]
 
 
 @dataclass(frozen=True)
@@ -18,47 +26,122 @@ class Step:
     member: str
     action: str
     duration_s: float = 0.0
-    peer: str = ""
+    # The other member of a link, or an element of `KEY_ROTATION`.
+    argument: str = ""
 
 
-def generate_plan(
-    seed: int, duration_s: float, first_fault_s: float, first_crash_s: float
-) -> list[Step]:
-    """Starts a drain every 2 to 4 s. From `first_fault_s`, a fault hits most of them."""
-    generator = random.Random(seed)
-    steps = []
+def generate_plan(name: str, seed: int, duration_s: float) -> list[Step]:
+    steps = PLANS[name](random.Random(seed), duration_s)
+    return sorted(steps, key=lambda step: step.time_s)
+
+
+def choose_nodes(generator: random.Random, sources: list[str]) -> tuple[str, str]:
+    """Returns a source and another node, and moves the source to the end of `sources`."""
+    # The nodes that were drained longest ago hold the most connections.
+    source = sources.pop(generator.randrange(2))
+    peer = generator.choice(sources)
+    sources.append(source)
+    return source, peer
+
+
+def generate_drain(
+    generator: random.Random, time_s: float, source: str, peer: str
+) -> Iterator[Step]:
+    """Drains `source`. Some drains are cancelled, and some overlap with a drain of `peer`."""
+    action = generator.choice(["drain-kill", "drain-kill", "drain-undrain", "sigterm"])
+    yield Step(time_s, source, action)
+    if generator.random() < 0.25:
+        yield Step(time_s + generator.uniform(0, 0.3), peer, "drain-undrain")
+    if action == "drain-undrain" and generator.random() < 0.5:
+        yield Step(time_s + generator.uniform(0.05, 0.3), source, "undrain")
+
+
+def choose_fault_delay_s(generator: random.Random) -> float:
+    """Returns a time after the start of a drain at which batches are likely to be in flight."""
+    return 0.03 + 0.3 * generator.random() ** 2
+
+
+def choose_victim(generator: random.Random, fault: str, source: str, peer: str) -> str:
+    victims = [source, peer]
+    if fault in ("pause", "crash"):
+        victims.append(generator.choice(ROUTERS))
+    return generator.choice(victims)
+
+
+def generate_random_faults(
+    generator: random.Random, duration_s: float
+) -> Iterator[Step]:
+    """A drain every 2 to 4 s. Faults start after a third of the run, and crashes after two."""
     time_s = FIRST_DRAIN_S
     sources = list(NODES)
     while time_s < duration_s - 3:
-        # The nodes that were drained longest ago hold the most connections.
-        source = sources.pop(generator.randrange(2))
-        peer = generator.choice(sources)
-        sources.append(source)
-        action = generator.choice(
-            ["drain-kill", "drain-kill", "drain-undrain", "sigterm"]
-        )
-        steps.append(Step(time_s, source, action))
-        if generator.random() < 0.25:
-            steps.append(
-                Step(time_s + generator.uniform(0, 0.3), peer, "drain-undrain")
-            )
-        if action == "drain-undrain" and generator.random() < 0.5:
-            steps.append(Step(time_s + generator.uniform(0.05, 0.3), source, "undrain"))
-        if time_s >= first_fault_s:
+        source, peer = choose_nodes(generator, sources)
+        yield from generate_drain(generator, time_s, source, peer)
+        if time_s >= duration_s // 3:
             for _ in range(generator.choice([0, 1, 1, 1, 2])):
                 faults = ["pause", "repeated-pause", "isolate", "cut-link"]
-                if time_s >= first_crash_s:
+                if time_s >= duration_s * 2 // 3:
                     faults += ["crash"] * 4
                 fault = generator.choice(faults)
-                victims = [source, peer]
-                if fault in ("pause", "crash"):
-                    victims.append(generator.choice(ROUTERS))
-                victim = generator.choice(victims)
+                victim = choose_victim(generator, fault, source, peer)
                 outage_s = MAX_SHORT_OUTAGE_S * generator.uniform(0.15, 1) ** 2
                 if generator.random() < 0.25:
                     outage_s = LONG_OUTAGE_S
                 other = peer if victim == source else source
-                delay_s = 0.03 + 0.3 * generator.random() ** 2
-                steps.append(Step(time_s + delay_s, victim, fault, outage_s, other))
+                delay_s = choose_fault_delay_s(generator)
+                yield Step(time_s + delay_s, victim, fault, outage_s, other)
         time_s += generator.uniform(2, 4)
-    return sorted(steps, key=lambda step: step.time_s)
+
+
+def generate_repeated_outages(
+    generator: random.Random, duration_s: float
+) -> Iterator[Step]:
+    """A drain every 7 s, and in each but the first a pause or partition of 4.8 s. No crash."""
+    time_s = FIRST_DRAIN_S
+    sources = list(NODES)
+    while time_s < duration_s - 3:
+        source, peer = choose_nodes(generator, sources)
+        yield from generate_drain(generator, time_s, source, peer)
+        if time_s > FIRST_DRAIN_S:
+            fault = generator.choice(["pause", "isolate"])
+            victim = choose_victim(generator, fault, source, peer)
+            yield Step(
+                time_s + choose_fault_delay_s(generator), victim, fault, LONG_OUTAGE_S
+            )
+        time_s += OUTAGE_PERIOD_S
+
+
+def generate_maintenance(generator: random.Random, duration_s: float) -> Iterator[Step]:
+    """Drains over faulty peer links, other commands, and new keys. No member has an outage."""
+    for index, rotation_step in enumerate(KEY_ROTATION):
+        time_s = duration_s * (index + 1) / (len(KEY_ROTATION) + 1)
+        for member in NODES + ROUTERS:
+            yield Step(
+                time_s + generator.random(), member, "load-keys", argument=rotation_step
+            )
+    time_s = FIRST_DRAIN_S
+    sources = list(NODES)
+    while time_s < duration_s - 5:
+        source, peer = choose_nodes(generator, sources)
+        yield Step(time_s - 0.5, source, "inspect")
+        yield from generate_drain(generator, time_s, source, peer)
+        fault = generator.choice(["cut-link", "one-way-cut", "lossy-link"])
+        fault_time_s = time_s + generator.uniform(-0.1, 0.2)
+        fault_duration_s = generator.uniform(0.5, MAX_SHORT_OUTAGE_S)
+        victim, other = generator.sample([source, peer], 2)
+        yield Step(fault_time_s, victim, fault, fault_duration_s, other)
+        if fault == "lossy-link":
+            yield Step(fault_time_s, other, fault, fault_duration_s, victim)
+        third_node = generator.choice(
+            [node for node in NODES if node not in (source, peer)]
+        )
+        command = generator.choice(["rebalance", "canary", "cordon"])
+        yield Step(time_s + 3, third_node, command, 0.5)
+        time_s += generator.uniform(4.5, 5.5)
+
+
+PLANS = {
+    "random": generate_random_faults,
+    "repeated-outages": generate_repeated_outages,
+    "maintenance": generate_maintenance,
+}

@@ -6,12 +6,13 @@ from itertools import pairwise
 
 from events import Record
 from history import History, find_overlapping
+from member import CANARY_COUNT
 
 Counts = Counter[str]
 
 OUTAGES = ("crash", "pause", "isolate")
-FAULTS = (*OUTAGES, "cut-link")
-DRAINS = ("drain", "sigterm", "rollout")
+FAULTS = (*OUTAGES, "cut-link", "one-way-cut", "lossy-link")
+DRAINS = ("drain", "sigterm", "rollout", "rebalance", "canary")
 TIMED_WORKLOADS = ("interactive", "shared-socket", "short-lived", "idle", "realtime")
 MAX_STALL_US = 300_000
 MAX_DRAIN_US = 10_000_000
@@ -46,7 +47,7 @@ def check_delivery(history: History, counts: Counts) -> Iterator[str]:
 
 def check_packet_numbers(history: History, counts: Counts) -> Iterator[str]:
     """Stricter than P2: a number may not repeat even under another key generation."""
-    for ranges in history.ranges.values():
+    for ranges in (*history.ranges.values(), *history.handshake_ranges.values()):
         counts["decrypted_packets"] += sum(
             each["last_number"] - each["first_number"] + 1 for each in ranges
         )
@@ -204,7 +205,10 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
 
 def check_commands(history: History, counts: Counts) -> Iterator[str]:
     counts.update(
-        event["kind"] for event in history.select_events(*FAULTS, *DRAINS, "power-off")
+        event["kind"]
+        for event in history.select_events(
+            *FAULTS, *DRAINS, "power-off", "cordon", "load-keys"
+        )
     )
     for problem in history.select_events("problem"):
         yield f"{problem['member']}: {problem['description']}"
@@ -240,6 +244,11 @@ def check_commands(history: History, counts: Counts) -> Iterator[str]:
             expected.add(1)
         if drain["exit_status"] not in expected or report and report["lost"]:
             yield f"a drain failed without an outage: {drain}"
+    for command in history.select_events("rebalance", "canary", "cordon"):
+        if command["exit_status"] != 0:
+            yield f"a command failed: {command}"
+        elif command["kind"] == "canary" and command["report"]["moved"] > CANARY_COUNT:
+            yield f"drain --limit={CANARY_COUNT} moved more connections: {command}"
 
 
 def check_gateway(history: History, counts: Counts) -> Iterator[str]:
@@ -289,6 +298,9 @@ def check_evidence(history: History, _: Counts) -> Iterator[str]:
             - senders
         ):
             yield f"{describe_connection(connection)}: no packet of {missing} was decrypted"
+        for space in ("initial", "handshake") if connection["connected_us"] else ():
+            if (connection["id"], space) not in history.handshake_ranges:
+                yield f"{describe_connection(connection)}: no {space} packet was decrypted"
 
 
 def describe_connection(connection: Record) -> str:

@@ -6,6 +6,8 @@ const SITE_HEADER_LENGTH: usize = 15;
 const SITE_TAG_LENGTH: usize = 16;
 const RECORD_REPLY: u8 = 2;
 const RECORD_FRAGMENT: u8 = 5;
+/// quinn's default.
+const CLIENT_CONNECTION_ID_LENGTH: usize = 8;
 
 /// A datagram for the client that has this UDP port.
 pub struct Reply {
@@ -78,32 +80,61 @@ fn read_u16(bytes: &[u8], offset: usize) -> Option<u16> {
     Some(u16::from_le_bytes(*bytes.get(offset..)?.first_chunk()?))
 }
 
-/// Skips the long header packets that precede a datagram's 1-RTT packet, if it has one
-/// ([RFC 9000 §17.2](https://www.rfc-editor.org/rfc/rfc9000#section-17.2)).
-pub fn find_short_header_packet(mut datagram: &[u8]) -> Option<&[u8]> {
-    const INITIAL: u8 = 0;
-    const RETRY: u8 = 3;
-    while datagram.first()? & 0x80 != 0 {
-        let packet_type = datagram[0] >> 4 & 3;
-        datagram = datagram.get(5..)?;
-        for _connection_id in 0..2 {
-            datagram = datagram.get(1 + usize::from(*datagram.first()?)..)?;
-        }
-        datagram = match packet_type {
-            RETRY => return None,
-            INITIAL => skip_length_prefixed(skip_length_prefixed(datagram)?)?,
-            _ => skip_length_prefixed(datagram)?,
-        };
-    }
-    Some(datagram)
+/// A packet number space.
+#[derive(Clone, Copy, Eq, Hash, PartialEq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Space {
+    Initial,
+    Handshake,
+    Application,
 }
 
-fn skip_length_prefixed(bytes: &[u8]) -> Option<&[u8]> {
-    let (prefix, rest) = bytes.split_at_checked(1 << (bytes.first()? >> 6))?;
+/// One protected QUIC packet.
+pub struct Packet<'a> {
+    pub space: Space,
+    pub bytes: &'a [u8],
+    pub connection_id: &'a [u8],
+    pub number_offset: usize,
+}
+
+/// Removes the first packet from `datagram`. Returns `None` if it has no packet number
+/// ([RFC 9000 §17](https://www.rfc-editor.org/rfc/rfc9000#section-17)).
+pub fn take_packet<'a>(datagram: &mut &'a [u8]) -> Option<Packet<'a>> {
+    if datagram.first()? & 0x80 == 0 {
+        let number_offset = 1 + CLIENT_CONNECTION_ID_LENGTH;
+        return Some(Packet {
+            space: Space::Application,
+            connection_id: datagram.get(1..number_offset)?,
+            bytes: std::mem::take(datagram),
+            number_offset,
+        });
+    }
+    let mut rest = datagram.get(5..)?;
+    let connection_id = take_length_prefixed(&mut rest)?;
+    let _source_connection_id = take_length_prefixed(&mut rest)?;
+    let space = match datagram[0] >> 4 & 3 {
+        0 => {
+            let _token = take_length_prefixed(&mut rest)?;
+            Space::Initial
+        }
+        2 => Space::Handshake,
+        _ => return None,
+    };
+    let payload = take_length_prefixed(&mut rest)?;
+    let bytes = datagram.split_off(..datagram.len() - rest.len())?;
+    Some(Packet {
+        space,
+        bytes,
+        connection_id,
+        number_offset: bytes.len() - payload.len(),
+    })
+}
+
+/// The prefix is a variable-length integer, as which a connection ID's length byte also parses.
+fn take_length_prefixed<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let prefix = bytes.split_off(..1 << (bytes.first()? >> 6))?;
     let high_bits = usize::from(prefix[0] & 0x3f);
-    rest.get(
-        prefix[1..]
-            .iter()
-            .fold(high_bits, |length, &byte| length << 8 | usize::from(byte))..,
-    )
+    let length =
+        (prefix[1..].iter()).fold(high_bits, |length, &byte| length << 8 | usize::from(byte));
+    bytes.split_off(..length)
 }

@@ -67,6 +67,8 @@ struct Run {
     next_id: AtomicU64,
     connections: RecordFile,
     keys: RecordFile,
+    /// The same secrets in the SSLKEYLOGFILE format, for tshark.
+    key_log: Arc<RecordFile>,
     events: RecordFile,
 }
 
@@ -105,17 +107,25 @@ impl Session {
 }
 
 #[derive(Debug)]
-struct KeyRecorder(Mutex<KeyRecord>);
+struct KeyRecorder {
+    record: Mutex<KeyRecord>,
+    key_log: Arc<RecordFile>,
+}
 
 impl KeyRecorder {
     fn lock_record(&self) -> MutexGuard<'_, KeyRecord> {
-        self.0.lock().expect("no holder has panicked")
+        self.record.lock().expect("no holder has panicked")
     }
 }
 
 impl rustls::KeyLog for KeyRecorder {
-    fn log(&self, label: &str, _client_random: &[u8], secret: &[u8]) {
+    fn log(&self, label: &str, client_random: &[u8], secret: &[u8]) {
+        let fields = [label, &hex::encode(client_random), &hex::encode(secret)];
+        self.key_log.append_line(fields.join(" "));
         match label {
+            "SERVER_HANDSHAKE_TRAFFIC_SECRET" => {
+                self.lock_record().server_handshake_secret = secret.to_vec()
+            }
             "SERVER_TRAFFIC_SECRET_0" => self.lock_record().server_secret = secret.to_vec(),
             _ => self.lock_record().other_secrets.push(secret.to_vec()),
         }
@@ -135,6 +145,7 @@ pub fn run_clients(options: Options) -> Result<()> {
         next_id: AtomicU64::new(0),
         connections: RecordFile::create(directory, "connections.jsonl")?,
         keys: RecordFile::create(directory, "keys.jsonl")?,
+        key_log: RecordFile::create(directory, "tls-keys.log")?.into(),
         events: RecordFile::create(directory, "client-events.jsonl")?,
         options,
     });
@@ -242,15 +253,21 @@ async fn record_lag(run: Arc<Run>) {
 async fn record_connection(run: &Run, workload: Workload, endpoint: Endpoint) -> Result<()> {
     let id = run.next_id.fetch_add(1, Ordering::Relaxed);
     let mut tls_config = run.tls_configs[id as usize % run.tls_configs.len()].clone();
-    let keys = Arc::new(KeyRecorder(Mutex::new(KeyRecord {
-        id,
-        cipher_suite: tls_config.crypto_provider().cipher_suites[0].suite().into(),
-        ports: vec![endpoint.local_addr()?.port()],
-        ..KeyRecord::default()
-    })));
+    let initial_connection_id = quinn::ConnectionId::new(&rand::random::<[u8; 20]>());
+    let keys = Arc::new(KeyRecorder {
+        key_log: run.key_log.clone(),
+        record: Mutex::new(KeyRecord {
+            id,
+            initial_connection_id: initial_connection_id.to_vec(),
+            cipher_suite: tls_config.crypto_provider().cipher_suites[0].suite().into(),
+            ports: vec![endpoint.local_addr()?.port()],
+            ..KeyRecord::default()
+        }),
+    });
     tls_config.key_log = keys.clone();
     let mut config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls_config)?));
     config.transport_config(workload.build_transport_config().into());
+    config.initial_dst_cid_provider(Arc::new(move || initial_connection_id));
     let opened_us = read_clock_us();
     let record = Rc::new(RefCell::new(ConnectionRecord {
         id,

@@ -63,11 +63,14 @@ pub struct KeyRecord {
     pub ports: Vec<u16>,
     pub forced_key_updates: usize,
     pub received_datagrams: u64,
+    pub initial_connection_id: Vec<u8>,
+    pub server_handshake_secret: Vec<u8>,
     pub server_secret: Vec<u8>,
     pub other_secrets: Vec<Vec<u8>>,
 }
 
-/// A JSON Lines file that threads share.
+/// A file of lines that threads share.
+#[derive(Debug)]
 pub struct RecordFile(Mutex<File>);
 
 impl RecordFile {
@@ -78,9 +81,13 @@ impl RecordFile {
     }
 
     pub fn append_record(&self, record: &impl Serialize) {
-        let mut line = serde_json::to_vec(record).expect("records have string keys");
-        line.push(b'\n');
+        self.append_line(serde_json::to_string(record).expect("records have string keys"));
+    }
+
+    pub fn append_line(&self, mut line: String) {
+        line.push('\n');
         let mut file = self.0.lock().expect("no writer has panicked");
-        file.write_all(&line).expect("the record file is writable");
+        file.write_all(line.as_bytes())
+            .expect("the record file is writable");
     }
 }

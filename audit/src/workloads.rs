@@ -34,6 +34,8 @@ pub enum Workload {
     Idle,
     /// Unreachable for up to 20 s, and then back on a new port with an old connection ID
     Unreachable,
+    /// Small echoes at about 20 Hz, and a new port about every 3 s
+    Migrating,
     /// Ticks, datagrams, echoes and a key update every second
     Realtime,
     /// One stream through the gateway to a TCP backend
@@ -46,7 +48,7 @@ impl Workload {
         let mut config = TransportConfig::default();
         let idle_timeout_ms = match self {
             // Retransmission backoff can double the time for which the client was unreachable.
-            Self::Unreachable => 60_000,
+            Self::Unreachable | Self::Migrating => 60_000,
             // These are few, so they must reconnect soon after their owner's crash.
             Self::Upload | Self::SlowReader | Self::ManyStreams | Self::ShortLived => 15_000,
             _ => return config,
@@ -114,6 +116,12 @@ impl Workload {
                 // If a packet is in flight, quinn's backoff can keep it silent for as long again.
                 sleep(long_delay.min(session.get_remaining_time() / 2)).await;
                 session.rebind_socket()?;
+            }
+            Self::Migrating => {
+                if rand::random_ratio(1, 60) {
+                    session.rebind_socket()?;
+                }
+                sleep_random_ms(10..90).await;
             }
             Self::Realtime => {
                 if step_index % 50 == 49 {

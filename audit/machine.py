@@ -1,0 +1,120 @@
+"""Runs one machine's part of a run that `prepare.py` has created, and captures its packets."""
+
+import argparse
+import resource
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from pathlib import Path
+
+from events import sleep_until
+from member import Member
+from plan import NODES, ROUTERS, generate_plan
+from settings import (
+    BACKEND_PORT,
+    CONNECTOR_PORT,
+    LOADS,
+    SERVICE_PORT,
+    TOOL,
+    load_settings,
+)
+
+CLIENT_START_S = 1
+CLIENT_GRACE_S = 20
+
+
+@contextmanager
+def run_in_background(arguments: list[str | Path], log_path: Path) -> Iterator[None]:
+    with log_path.open("w") as log, subprocess.Popen(arguments, stderr=log) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+
+
+class Machine:
+    def __init__(self, directory: Path, interface: str, start_time: float) -> None:
+        self.directory = directory
+        self.interface = interface
+        self.start_time = start_time
+        self.settings = load_settings(directory)
+
+    def capture_packets(self, name: str, selector: str) -> AbstractContextManager[None]:
+        path = self.directory / f"{name}.pcap"
+        arguments = f"tcpdump -i {self.interface} -Z root -B 131072 -w".split()
+        return run_in_background(
+            [*arguments, path, selector], path.with_suffix(".tcpdump")
+        )
+
+    def run_member(self, name: str) -> None:
+        settings = self.settings
+        plan = generate_plan(settings.plan, settings.seed, settings.duration_s)
+        Member(name, settings.binaries, self.directory, self.interface).run_plan(
+            [step for step in plan if step.member == name],
+            self.start_time,
+            self.start_time + settings.duration_s + CLIENT_GRACE_S,
+        )
+
+    def run_node(self, name: str) -> None:
+        ports = f"port {SERVICE_PORT} or portrange 7000-7199 or port {CONNECTOR_PORT}"
+        with self.capture_packets(name, f"outbound and ({ports})"):
+            self.run_member(name)
+
+    def run_routers(self) -> None:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self.run_member, ROUTERS))
+
+    def run_clients(self) -> None:
+        settings = self.settings
+        arguments = [
+            f"--server={settings.service_ip}:{SERVICE_PORT}",
+            f"--ca-certificate={self.directory}/site/ca.pem",
+            f"--output-directory={self.directory}",
+            f"--duration-s={settings.duration_s}",
+            *LOADS[settings.load].split(),
+        ]
+        with ExitStack() as stack:
+            stack.enter_context(self.capture_packets("clients", f"port {SERVICE_PORT}"))
+            if settings.has_gateway:
+                arguments.append(f"--backend={settings.client_ip}:{BACKEND_PORT}")
+                config = self.directory / "site/connector/connector.toml"
+                stack.enter_context(
+                    run_in_background(
+                        [settings.binaries[0], "connector", "--config", config],
+                        self.directory / "connector.log",
+                    )
+                )
+            sleep_until(self.start_time + CLIENT_START_S)
+            subprocess.run([TOOL, "client", *arguments], check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("role", choices=["clients", "routers", *NODES])
+    parser.add_argument("--interface", required=True)
+    parser.add_argument(
+        "--start-time",
+        type=float,
+        required=True,
+        help="Unix time, the same on every machine and at least 2 s ahead",
+    )
+    options = parser.parse_args()
+    for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NOFILE):
+        _, hard_limit = resource.getrlimit(limit)
+        resource.setrlimit(limit, (hard_limit, hard_limit))
+    machine = Machine(
+        options.directory.resolve(), options.interface, options.start_time
+    )
+    match options.role:
+        case "clients":
+            machine.run_clients()
+        case "routers":
+            machine.run_routers()
+        case name:
+            machine.run_node(name)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,91 @@
+"""Creates the directory of one run: its settings, and its site's configuration files."""
+
+import argparse
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from plan import KEY_ROTATION, NODES, PLANS
+from settings import (
+    BACKEND_PORT,
+    CONNECTOR_PORT,
+    LOADS,
+    SERVICE_PORT,
+    Settings,
+    save_settings,
+)
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument(
+        "--binary",
+        type=Path,
+        action="append",
+        required=True,
+        help="repeat it to mix releases: each member then alternates between them",
+    )
+    parser.add_argument("--mode", choices=["direct", "relay"], default="relay")
+    parser.add_argument("--load", choices=LOADS, default="large")
+    parser.add_argument("--plan", choices=PLANS, default="random")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration-s", type=int, default=100)
+    parser.add_argument("--client-ip", required=True)
+    parser.add_argument("--router-ip", required=True)
+    parser.add_argument("--node-ips", nargs=len(NODES), required=True)
+    parser.add_argument("--service-ip", help="by default, --router-ip")
+    return parser.parse_args()
+
+
+def create_site(settings: Settings, options: argparse.Namespace) -> None:
+    site_directory = options.directory / "site"
+
+    def run_command(arguments: str) -> None:
+        subprocess.run(
+            [settings.binaries[0], *arguments.split(), "--dir", site_directory],
+            stdout=subprocess.DEVNULL,
+            check=True,
+        )
+
+    arguments = (
+        f"init --site audit --workers 2 --mode {options.mode}"
+        f" --service-address {settings.service_ip}:{SERVICE_PORT}"
+        f" --router {options.router_ip}:7000 --router {options.router_ip}:7100"
+    )
+    arguments += "".join(f" --node {node_ip}:7000" for node_ip in options.node_ips)
+    if settings.has_gateway:
+        arguments += (
+            f" --application gateway --backend {settings.client_ip}:{BACKEND_PORT}"
+            f" --connector {settings.client_ip}:{CONNECTOR_PORT}"
+        )
+    run_command(arguments)
+    for path in site_directory.glob("*/node.toml"):
+        pattern = r"(?m)(?<=^max_connections_per_address = ).*"
+        path.write_text(re.sub(pattern, "100000", path.read_text()))
+    for rotation_step in KEY_ROTATION:
+        run_command(f"keys {rotation_step}")
+        (site_directory / rotation_step).mkdir()
+        for path in site_directory.glob("*keyring.toml"):
+            shutil.copy(path, site_directory / rotation_step)
+
+
+def main() -> None:
+    options = parse_options()
+    settings = Settings(
+        binaries=[str(path.resolve()) for path in options.binary],
+        load=options.load,
+        plan=options.plan,
+        seed=options.seed,
+        duration_s=options.duration_s,
+        client_ip=options.client_ip,
+        service_ip=options.service_ip or options.router_ip,
+    )
+    options.directory.mkdir()
+    save_settings(settings, options.directory)
+    create_site(settings, options)
+
+
+if __name__ == "__main__":
+    main()
