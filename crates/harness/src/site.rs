@@ -174,6 +174,10 @@ impl Output for Network {
         self.to_nodes.push_back((index, channel, datagram.to_vec()));
     }
 
+    fn count_unsent_bytes(&mut self) -> usize {
+        0
+    }
+
     fn flush_transmit_queue(&mut self) -> bool {
         true
     }

@@ -24,6 +24,8 @@ pub(crate) struct Core<A: Application> {
     pub(crate) timers: TimerWheel,
     /// The connections that may have events or output.
     pub(crate) scheduled: VecDeque<Slot>,
+    /// Whether the transmit window closed before every scheduled connection had its last turn.
+    pub(crate) has_waiting_connections: bool,
     pub(crate) transport: TransportResources,
     pub(crate) egress: Egress,
     pub(crate) hold_budget: HoldBudget,

@@ -8,8 +8,9 @@ use quic_handoff_routing::{
     Channel, Destination, Endpoint, MemberState, MemberTable, RecordHeader, RecordKind, SiteSender,
 };
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, ServerId, WorkerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::transmit_window::TransmitWindow;
 use super::{Output, ReplyMode};
 
 pub(crate) struct Egress {
@@ -17,12 +18,16 @@ pub(crate) struct Egress {
     worker_count: u8,
     reply_mode: ReplyMode,
     pub(crate) sender: SiteSender,
+    pub(crate) window: TransmitWindow,
     members: Arc<MemberTable>,
     /// Where each node was last seen. Membership can be wrong about a death, and a handoff in
     /// progress must still reach its outcome.
     last_endpoints: FxHashMap<ServerId, Endpoint>,
     /// The tunnel socket of each worker of each router.
     router_workers: Vec<Destination>,
+    /// The sockets of nodes for which records are queued. Those leave from the handoff socket, so
+    /// that a slow peer link neither closes the transmit window nor delays a COMMIT to another peer.
+    queued_peer_addresses: FxHashSet<SocketAddr>,
 }
 
 impl Egress {
@@ -37,9 +42,11 @@ impl Egress {
             worker_count,
             reply_mode,
             sender,
+            window: TransmitWindow::default(),
             members: Arc::default(),
             last_endpoints: FxHashMap::default(),
             router_workers: Vec::new(),
+            queued_peer_addresses: FxHashSet::default(),
         }
     }
 
@@ -72,6 +79,7 @@ impl Egress {
         datagram: &[u8],
         output: &mut impl Output,
     ) -> bool {
+        self.window.record_datagram(datagram.len());
         match self.reply_mode {
             ReplyMode::Direct => {
                 output.send_to_client(client_address, ecn, datagram);
@@ -137,7 +145,10 @@ impl Egress {
         (self.last_endpoints.get(&worker.server_id))
             .filter(|endpoint| worker.index < endpoint.worker_count)
             .map(|endpoint| endpoint.get_destination(worker.index, channel))
-            .is_some_and(|destination| self.sender.push(&destination, kind, payload))
+            .is_some_and(|destination| {
+                self.queued_peer_addresses.insert(destination.address);
+                self.sender.push(&destination, kind, payload)
+            })
     }
 
     /// Whether direct and relayed client packets take different paths to `worker`.
@@ -170,9 +181,16 @@ impl Egress {
     /// Passes every queued record to `output`.
     pub(crate) fn flush(&mut self, now: Instant, output: &mut impl Output) {
         self.sender.flush(now, |train| {
+            let is_for_peer = self.queued_peer_addresses.contains(&train.address);
+            let channel = if is_for_peer {
+                Channel::Handoff
+            } else {
+                train.channel
+            };
             for datagram in train.datagrams() {
-                output.send_to_site(train.channel, train.address, datagram);
+                output.send_to_site(channel, train.address, datagram);
             }
         });
+        self.queued_peer_addresses.clear();
     }
 }

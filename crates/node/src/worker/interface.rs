@@ -20,6 +20,9 @@ pub trait Output {
     /// Queues a site datagram on the worker's socket for `channel`.
     fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]);
 
+    /// About how many bytes for clients or for [`Channel::Tunnel`] have not left the machine yet.
+    fn count_unsent_bytes(&mut self) -> usize;
+
     /// Whether every client packet queued before this wait began, for a client or for
     /// [`Channel::Tunnel`], has left the kernel. A wait begins with the first call after one that
     /// returned `true`.

@@ -19,6 +19,7 @@ mod status;
 mod table;
 mod timer_wheel;
 mod transfer;
+mod transmit_window;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -46,6 +47,7 @@ use issuer::Issuer;
 use prefetch::{PREFETCH_GROUP_SIZE, PrefetchGroup};
 use table::{ConnectionTable, Slot};
 use timer_wheel::TimerWheel;
+use transmit_window::CLOSED_WINDOW_POLL_INTERVAL;
 
 /// The largest UDP payload.
 const MAX_DATAGRAM_SIZE: usize = u16::MAX as usize;
@@ -91,6 +93,7 @@ impl<A: Application> Worker<A> {
                 table: ConnectionTable::new(),
                 timers: TimerWheel::new(now),
                 scheduled: VecDeque::new(),
+                has_waiting_connections: false,
                 transport: TransportResources {
                     config: config.transport,
                     issuer: Issuer(IdIssuer::new(config.id_keyring, id, &mut random)),
@@ -259,13 +262,18 @@ impl<A: Application> Worker<A> {
         core.serve_scheduled(now, output);
         core.egress.flush(now, output);
         // An event that came after the application's poll may have given it more work.
-        if !core.scheduled.is_empty()
-            || !self.queued_initials.is_empty()
-            || core.event_count != event_count
-        {
+        if !self.queued_initials.is_empty() || core.event_count != event_count {
             return now;
         }
+        let next_turn = if core.scheduled.is_empty() {
+            Instant::NEVER
+        } else if core.egress.window.is_open() {
+            return now;
+        } else {
+            now + CLOSED_WINDOW_POLL_INTERVAL
+        };
         (core.timers.next_deadline())
+            .min(next_turn)
             .min(application_deadline)
             .min(self.handoff.next_timeout())
     }

@@ -92,17 +92,23 @@ impl<A: Application> Core<A> {
         }
     }
 
-    /// Gives each scheduled connection one turn.
+    /// Gives each scheduled connection one turn, for as long as the transmit window is open.
     pub(crate) fn serve_scheduled(&mut self, now: Instant, output: &mut impl Output) {
+        (self.egress.window).measure_queue(now, || output.count_unsent_bytes());
         for _ in 0..self.scheduled.len() {
-            let Some(slot) = self.scheduled.pop_front() else {
+            if !self.egress.window.is_open() {
+                self.has_waiting_connections = true;
                 return;
+            }
+            let Some(slot) = self.scheduled.pop_front() else {
+                break;
             };
             if let Some(entry) = self.table.get_mut(slot) {
                 entry.metadata.is_scheduled = false;
                 self.serve_connection(now, slot, output);
             }
         }
+        self.has_waiting_connections = false;
     }
 
     /// Runs the application, then sends, then sets the timer. In that order, nothing is
@@ -222,8 +228,15 @@ impl<A: Application> Core<A> {
             return;
         };
         let mut context = self.transport.build_context(now);
+        let max_datagram_count = if !self.egress.window.is_open() {
+            0
+        } else if self.has_waiting_connections {
+            1
+        } else {
+            MAX_DATAGRAMS_PER_TURN
+        };
         let mut datagram_count = 0;
-        while datagram_count < MAX_DATAGRAMS_PER_TURN
+        while datagram_count < max_datagram_count
             && let Some(transmit) = connection.poll_transmit(&mut context, &mut self.scratch)
         {
             datagram_count += 1;
@@ -242,7 +255,7 @@ impl<A: Application> Core<A> {
         }
         let deadline = connection.next_timeout().min(metadata.application_timer);
         self.timers.set(slot, deadline);
-        if datagram_count == MAX_DATAGRAMS_PER_TURN {
+        if datagram_count == max_datagram_count {
             self.schedule(slot);
         }
     }

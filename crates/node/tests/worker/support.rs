@@ -72,6 +72,10 @@ impl Output for Network {
 
     fn send_to_site(&mut self, _: Channel, _: SocketAddr, _: &[u8]) {}
 
+    fn count_unsent_bytes(&mut self) -> usize {
+        0
+    }
+
     fn flush_transmit_queue(&mut self) -> bool {
         true
     }

@@ -12,6 +12,8 @@ use quic_handoff_types::{Ecn, Instant};
 
 /// The most bytes that wait in user space for one socket.
 const QUEUE_CAPACITY: usize = 16 << 20;
+/// An XDP socket counts datagrams, not bytes.
+const TYPICAL_DATAGRAM_LENGTH: usize = 256;
 
 /// The index of the socket of [`Channel::Handoff`], which carries no client packets.
 pub(super) const HANDOFF: usize = 0;
@@ -196,6 +198,18 @@ impl Output for Sockets {
         self.ports[index]
             .queue
             .push(destination, Ecn::NotEct, datagram);
+    }
+
+    fn count_unsent_bytes(&mut self) -> usize {
+        let count_bytes = |port: &Port| {
+            port.queue.count_queued_bytes() + port.socket.count_unsent_bytes().unwrap_or(0)
+        };
+        let xdp_count = self
+            .xdp
+            .as_mut()
+            .map_or(0, XdpSender::count_unsent_datagrams);
+        self.ports[TUNNEL..].iter().map(count_bytes).sum::<usize>()
+            + xdp_count * TYPICAL_DATAGRAM_LENGTH
     }
 
     fn flush_transmit_queue(&mut self) -> bool {

@@ -29,7 +29,7 @@ const MAX_FREE_BUFFERS: usize = 64;
 pub struct Train<'a> {
     /// The destination socket.
     pub address: SocketAddr,
-    /// The destination's channel. The train should leave from the local socket of that channel.
+    /// The destination's channel.
     pub channel: Channel,
     /// The length of every datagram but the last, which may be shorter.
     pub segment_size: usize,

@@ -53,7 +53,8 @@ pub(crate) struct WorkerThread {
 /// What `flush_transmit_queue` waits for.
 #[derive(Default)]
 struct Barrier {
-    last_departure_time: Instant,
+    /// The departure time and length of each client packet that may still be in the transmit queue.
+    departures: Vec<(Instant, usize)>,
     awaited_time: Option<Instant>,
 }
 
@@ -254,7 +255,7 @@ impl ThreadOutput<'_, '_> {
             let mut departure_time = self.time;
             if !is_handoff {
                 departure_time = self.machine.enqueue_transmission(self.time, bytes.len());
-                self.barrier.last_departure_time = departure_time;
+                self.barrier.departures.push((departure_time, bytes.len()));
             }
             let datagram = Datagram {
                 sender: Member::Node(self.server_id),
@@ -281,12 +282,16 @@ impl Output for ThreadOutput<'_, '_> {
         self.queue_datagram(channel == Channel::Handoff, destination, datagram);
     }
 
+    fn count_unsent_bytes(&mut self) -> usize {
+        let departures = &mut self.barrier.departures;
+        departures.retain(|&(departure_time, _)| departure_time > self.time);
+        departures.iter().map(|&(_, length)| length).sum()
+    }
+
     fn flush_transmit_queue(&mut self) -> bool {
         self.flush(|is_handoff| !is_handoff);
-        let awaited_time = *self
-            .barrier
-            .awaited_time
-            .get_or_insert(self.barrier.last_departure_time);
+        let (last_departure_time, _) = self.barrier.departures.last().copied().unwrap_or_default();
+        let awaited_time = *self.barrier.awaited_time.get_or_insert(last_departure_time);
         self.barrier
             .awaited_time
             .take_if(|_| awaited_time <= self.time)

@@ -85,6 +85,26 @@ fn backed_up_transmit_queue_empties_before_the_commit() {
 }
 
 #[test]
+fn drain_finishes_while_the_transmit_rate_is_half_of_the_traffic() {
+    for ingress in [Ingress::Relay, Ingress::Direct] {
+        // The clients need about 30 Mbit/s.
+        let mut scenario = create_drain(0, create_echo_workload(), 100);
+        scenario.ingress = ingress;
+        let limit = Action::LimitTransmitRate {
+            node: 1,
+            kbit_s: 15_000,
+            duration: millis(2000),
+        };
+        scenario.add_action(Trigger::Time(millis(0)), limit);
+        let progress = &run_lossless(&scenario).drains[0].progress;
+        assert!(
+            progress.aborted == 0 && progress.max_freeze_ms < 50.0,
+            "{progress:?}"
+        );
+    }
+}
+
+#[test]
 fn clock_jump_on_either_side_at_each_step_loses_nothing() {
     for (seed, step) in (0..).zip(list_successful_steps()) {
         for node in [1, 2] {
