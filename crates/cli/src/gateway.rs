@@ -46,17 +46,30 @@ pub fn check_backend_argument(application: &str, backend: Option<SocketAddr>) ->
     Ok(())
 }
 
-/// Writes the directory of a connector at `address`. Returns the nodes' `[application]` section.
+/// Writes the directory of a connector at `address`.
 pub fn export_connector(
     files: &SiteFiles,
     site_name: &str,
     address: SocketAddr,
     backend: SocketAddr,
-) -> Result<ApplicationConfig> {
+) -> Result<()> {
     let credentials = files.issue_credentials(Role::Connector)?;
     let config = ConnectorConfig::new(site_name, address, vec![backend.into()], credentials);
     let path = files.directory().join("connector/connector.toml");
     export_config(&config, &path)?;
     ConnectorConfig::load(&path)?;
-    GatewaySettings::with_static_route(DEFAULT_PROTOCOL, address, backend).to_application_config()
+    Ok(())
+}
+
+/// The `[application]` section of nodes that send every client through `connector` to `backend`.
+pub fn create_gateway_config(
+    connector: SocketAddr,
+    backend: SocketAddr,
+    allowed_origins: &[String],
+) -> Result<ApplicationConfig> {
+    let settings = GatewaySettings {
+        allowed_origins: Some(allowed_origins.to_vec()),
+        ..GatewaySettings::with_static_route(DEFAULT_PROTOCOL, connector, backend)
+    };
+    settings.to_application_config()
 }

@@ -11,7 +11,7 @@ use quic_handoff_config::{
 };
 use quic_handoff_types::ServerId;
 
-use crate::gateway::{check_backend_argument, export_connector};
+use crate::gateway::{check_backend_argument, create_gateway_config, export_connector};
 use crate::output::print_result;
 
 const ADMIN_FILE: &str = "admin.toml";
@@ -69,6 +69,14 @@ pub struct Arguments {
     /// The address of the connector beside --backend, as nodes reach it
     #[arg(long, value_name = "IP:PORT", requires = "backend")]
     connector: Option<SocketAddr>,
+    /// A web origin, such as `https://play.example`, whose pages may reach --backend. Repeat it for each [default: none]
+    #[arg(
+        long = "allow-origin",
+        value_name = "ORIGIN",
+        requires = "backend",
+        value_delimiter = ','
+    )]
+    allowed_origins: Vec<String>,
     /// Worker threads of each node and router
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     workers: u8,
@@ -178,7 +186,10 @@ fn write_site(arguments: &Arguments, directory: &Path) -> Result<()> {
             .map(|port| (address.ip(), port).into())
     };
     let gateway_application = (arguments.connector.zip(arguments.backend))
-        .map(|(address, backend)| export_connector(&files, &arguments.site_name, address, backend))
+        .map(|(address, backend)| {
+            export_connector(&files, &arguments.site_name, address, backend)?;
+            create_gateway_config(address, backend, &arguments.allowed_origins)
+        })
         .transpose()?;
     for (server_id, &address) in (1..=u16::MAX).map(ServerId).zip(&arguments.nodes) {
         let path = directory.join(format!("node-{server_id}/node.toml"));

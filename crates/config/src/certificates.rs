@@ -114,8 +114,8 @@ pub(crate) fn load_trust_roots(path: &Path) -> Result<Arc<RootCertStore>, Config
     Ok(Arc::new(roots))
 }
 
-/// Returns at least one certificate.
-pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+/// Reads the certificates of a PEM file, which must hold at least one.
+pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
     let text = read_text(path, Secrecy::Public)?;
     let certificates: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes())
         .collect::<Result<_, _>>()

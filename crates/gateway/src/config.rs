@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_config::{
-    ApplicationConfig, ConfigFile, NodeConfig, SiteCredentialFiles, load_config,
+    ApplicationConfig, ConfigFile, NodeConfig, SiteCredentialFiles, load_config, read_certificates,
 };
 use serde::{Deserialize, Serialize};
+use ureq::http::Uri;
+use ureq::tls::{Certificate, RootCerts};
 
 const MAX_FIRST_MESSAGE_SIZE: usize = 16 << 10;
 const MIN_RESUME_TIMEOUT: Duration = Duration::from_millis(500);
@@ -26,6 +28,9 @@ pub struct GatewaySettings {
     pub route: Option<Route>,
     /// The callback that decides each connection's route.
     pub authorization: Option<AuthorizationSettings>,
+    /// The web origins, such as `https://play.example`, whose pages may open a session. Without the
+    /// key, the route or the callback alone decides.
+    pub allowed_origins: Option<Vec<String>>,
     /// How long a connector can be unreachable before its clients' connections are closed.
     #[serde(default = "get_default_timeout", with = "humantime_serde")]
     pub resume_timeout: Duration,
@@ -101,14 +106,19 @@ impl GatewaySettings {
                 allowed_backends: Vec::new(),
             }],
             authorization: None,
+            allowed_origins: None,
             resume_timeout: get_default_timeout(),
         }
     }
 
-    /// Reads and validates the `[application.settings]` of `config`.
+    /// Reads and validates the `[application.settings]` of `config`, and the file that they name.
     pub fn from_node_config(config: &NodeConfig) -> Result<Self> {
         let settings: Self = config.application.settings.clone().try_into()?;
-        settings.validate().map(|()| settings)
+        settings.validate()?;
+        if let Some(authorization) = &settings.authorization {
+            authorization.load_root_certificates()?;
+        }
+        Ok(settings)
     }
 
     /// Validates the settings, and converts them to a node's `[application]` section.
@@ -148,6 +158,13 @@ impl GatewaySettings {
                 entry.address
             );
         }
+        for origin in self.allowed_origins.iter().flatten() {
+            ensure!(
+                is_serialized_origin(origin),
+                "allowed_origins has {origin:?}, but a browser sends SCHEME://HOST or SCHEME://HOST:PORT, \
+                 in lowercase, with no path, wildcard or default port"
+            );
+        }
         validate_resume_timeout(self.resume_timeout)?;
         match (&self.route, &self.authorization) {
             (Some(route), None) => self
@@ -157,6 +174,12 @@ impl GatewaySettings {
             (None, Some(authorization)) => authorization.validate(),
             _ => bail!("set exactly one of route and authorization"),
         }
+    }
+
+    /// Whether a page of `origin` may open a session.
+    pub(crate) fn allows_origin(&self, origin: &str) -> bool {
+        (self.allowed_origins.as_ref())
+            .is_none_or(|origins| origins.iter().any(|allowed| allowed == origin))
     }
 
     pub(crate) fn find_connector(&self, name: &str) -> Option<usize> {
@@ -186,20 +209,43 @@ impl GatewaySettings {
     }
 }
 
+/// Whether a browser can send `text` as its Origin header
+/// ([RFC 6454 §6.2](https://www.rfc-editor.org/rfc/rfc6454#section-6.2)).
+fn is_serialized_origin(text: &str) -> bool {
+    let serialize = |uri: Uri| {
+        let (scheme, host) = (uri.scheme_str()?, uri.host()?);
+        Some(match (scheme, uri.port_u16()) {
+            (_, None) | ("http", Some(80)) | ("https", Some(443)) => format!("{scheme}://{host}"),
+            (_, Some(port)) => format!("{scheme}://{host}:{port}"),
+        })
+    };
+    let origin = text.to_lowercase().parse().ok().and_then(serialize);
+    origin.as_deref() == Some(text) && !text.contains('*')
+}
+
 impl AuthorizationSettings {
+    /// The CAs that may issue the certificate of an `https` URL.
+    pub(crate) fn load_root_certificates(&self) -> Result<RootCerts> {
+        let Some(path) = &self.ca_certificate else {
+            return Ok(RootCerts::WebPki);
+        };
+        let certificates = read_certificates(path).context("key authorization.ca_certificate")?;
+        let certificates = certificates.iter();
+        Ok((certificates.map(|der| Certificate::from_der(der).to_owned())).into())
+    }
+
+    /// No message quotes `url`, which may hold a password or an API key.
     fn validate(&self) -> Result<()> {
-        let uri = self.url.parse::<ureq::http::Uri>().ok();
-        let scheme = uri.as_ref().and_then(|uri| uri.scheme_str());
+        let uri: Uri = (self.url.parse()).context("authorization.url is not a valid URL")?;
+        let scheme = uri.scheme_str().unwrap_or_default();
         ensure!(
-            matches!(scheme, Some("http" | "https")),
-            "authorization.url = {:?} must be an http or https URL",
-            self.url
+            matches!(scheme, "http" | "https"),
+            "authorization.url has the scheme {scheme:?}, but must start with http:// or https://"
         );
         if let Some(path) = &self.ca_certificate {
             ensure!(
-                scheme == Some("https"),
-                "authorization.ca_certificate needs an https URL, but authorization.url = {:?} is not encrypted",
-                self.url
+                scheme == "https",
+                "authorization.ca_certificate needs an https URL, but authorization.url starts with http://"
             );
             ensure!(
                 path.is_absolute(),

@@ -7,58 +7,25 @@ use ppp::v2::{Addresses, Header};
 use quic_handoff_gateway::AuthorizationSettings;
 use quic_handoff_gateway::protocol::ErrorCode;
 use serde_json::{Value, json};
-use tiny_http::{Request, Response, Server};
+use tiny_http::Response;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
+use crate::callback::Callback;
 use crate::support::*;
 
 /// Text that would change a JSON document or a header that was built by concatenation.
 const AWKWARD_TEXT: &str = "\",\"backend\":\"x\\ é";
 
-struct Callback(Server);
-
-impl Callback {
-    fn start_site(max_first_message_size: usize, timeout_seconds: u64) -> (Self, GatewaySite) {
-        let server = Server::http("127.0.0.1:0").unwrap();
-        let site = GatewaySite::start_with(|_, settings| {
-            settings.connectors[0].allowed_backends =
-                vec![settings.route.take().unwrap().backend.into()];
-            settings.authorization = Some(AuthorizationSettings {
-                url: format!("http://{}/authorize", server.server_addr()),
-                ca_certificate: None,
-                timeout: Duration::from_secs(timeout_seconds),
-                max_first_message_size,
-            });
-        });
-        (Self(server), site)
-    }
-
-    fn receive_request(&self) -> (Request, Value) {
-        let mut request = self
-            .0
-            .recv_timeout(Duration::from_secs(60))
-            .unwrap()
-            .unwrap();
-        assert_eq!(
-            (request.method().as_str(), request.url()),
-            ("POST", "/authorize")
-        );
-        let body = serde_json::from_reader(request.as_reader()).unwrap();
-        (request, body)
-    }
-
-    /// Answers the next request, and returns its body.
-    fn answer_request(&self, status: u16, answer: &Value) -> Value {
-        let (request, body) = self.receive_request();
-        // The node stops reading an answer that is over its limit.
-        let _ = request.respond(Response::from_string(answer.to_string()).with_status_code(status));
-        body
-    }
-
-    fn expect_no_request(&self) {
-        assert!(self.0.recv_timeout(QUIET_TIME).unwrap().is_none());
-    }
+fn start_site(max_first_message_size: usize, timeout_seconds: u64) -> (Callback, GatewaySite) {
+    let callback = Callback::start();
+    let site = GatewaySite::start_with_authorization(&AuthorizationSettings {
+        url: format!("http://{}/authorize", callback.address()),
+        ca_certificate: None,
+        timeout: Duration::from_secs(timeout_seconds),
+        max_first_message_size,
+    });
+    (callback, site)
 }
 
 fn create_route(site: &GatewaySite, player_id: &str) -> Value {
@@ -91,7 +58,7 @@ async fn read_header(socket: &mut TcpStream) -> (String, BTreeMap<u8, String>) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn callback_is_asked_once_and_its_answer_reaches_the_backend_after_a_drain() {
-    let (callback, mut site) = Callback::start_site(100, 60);
+    let (callback, mut site) = start_site(100, 60);
     let (backend, client) = (site.start_backend().await, site.connect_client().await);
     let (mut send, _receive) = client.open_bi().await.unwrap();
     send.write_all(b"\0\x06\"\r\n\0\xff}game bytes")
@@ -137,7 +104,7 @@ async fn callback_is_asked_once_and_its_answer_reaches_the_backend_after_a_drain
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn drain_waits_for_a_pending_callback_and_nothing_reaches_the_backend_before_it() {
-    let (callback, site) = Callback::start_site(0, 60);
+    let (callback, site) = start_site(0, 60);
     let (backend, client) = (site.start_backend().await, site.connect_client().await);
     client.send_datagram("early".into()).unwrap();
     client
@@ -170,7 +137,7 @@ async fn drain_waits_for_a_pending_callback_and_nothing_reaches_the_backend_befo
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn callback_gets_the_webtransport_path_and_origin() {
-    let (callback, site) = Callback::start_site(100, 60);
+    let (callback, site) = start_site(100, 60);
     let backend = site.start_backend().await;
     let browser = site
         .connect_browser("/match?token=%22a%0d%0a", AWKWARD_TEXT)
@@ -189,7 +156,7 @@ async fn callback_gets_the_webtransport_path_and_origin() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn rejection_and_invalid_answers_close_the_client_before_the_backend_sees_it() {
-    let (callback, mut site) = Callback::start_site(100, 60);
+    let (callback, mut site) = start_site(100, 60);
     let backend = site.start_backend().await;
     let other_address = json!(site.ports.take_address(1));
     let edit_route = |key: &str, value: Value| {
@@ -230,13 +197,13 @@ async fn rejection_and_invalid_answers_close_the_client_before_the_backend_sees_
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn silent_callback_closes_the_client() {
-    let (_callback, site) = Callback::start_site(0, 1);
+    let (_callback, site) = start_site(0, 1);
     expect_close(&site.connect_client().await, ErrorCode::AuthorizationFailed).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn invalid_first_message_closes_the_client_without_a_callback() {
-    let (callback, site) = Callback::start_site(100, 5);
+    let (callback, site) = start_site(100, 5);
     let late_client = site.connect_client().await;
     late_client
         .open_uni()
@@ -271,4 +238,29 @@ async fn invalid_first_message_closes_the_client_without_a_callback() {
         "first message timed out"
     );
     callback.expect_no_request();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn page_of_an_unlisted_origin_never_reaches_the_backend() {
+    let site = GatewaySite::start_with(|_, settings| {
+        settings.allowed_origins = Some(vec!["https://play.example".to_owned()])
+    });
+    let backend = site.start_backend().await;
+    for origin in ["https://play.example.net", "http://play.example", "null"] {
+        let browser = site.connect_browser("/", origin).await;
+        // The close may arrive first.
+        let _ = browser.send_datagram("early");
+        let close = wait_for(browser.accept_uni())
+            .await
+            .unwrap_err()
+            .to_string();
+        assert!(close.contains("not in allowed_origins"), "{close}");
+    }
+    backend.expect_no_connection().await;
+    backend.socket.try_recv(&mut [0]).unwrap_err();
+
+    let browser = site.connect_browser("/", "https://play.example").await;
+    let _stream = browser.open_bi().await.unwrap().await.unwrap();
+    backend.accept_socket().await;
+    backend.open_stream(&site.connect_client().await).await;
 }

@@ -73,6 +73,17 @@ async fn killed_connector_resets_the_backend_and_closes_the_client() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn connector_keeps_its_sessions_after_sighup() {
+    let mut site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, _receive, mut socket) = backend.open_stream(&client).await;
+    site.connector.member.reload().unwrap();
+    site.move_connection();
+    transfer_bytes(&mut send, &mut socket).await;
+    site.connector.member.check_running().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn restarted_connector_serves_only_new_clients() {
     let mut site = GatewaySite::start();
     let (backend, client) = (site.start_backend().await, site.connect_client().await);

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_cluster::{Cluster, ClusterOptions, PortRange, SERVER_NAME, SiteLayout};
-use quic_handoff_gateway::GatewaySettings;
 use quic_handoff_gateway::protocol::ErrorCode;
+use quic_handoff_gateway::{AuthorizationSettings, GatewaySettings};
 use quic_handoff_gateway_tools::{
     DEFAULT_PROTOCOL, LocalConnector, create_client_endpoint, create_client_tls,
 };
@@ -35,6 +35,15 @@ pub struct GatewaySite {
 impl GatewaySite {
     pub fn start() -> Self {
         Self::start_with(|_, _| {})
+    }
+
+    /// The callback may select the site's one backend.
+    pub fn start_with_authorization(authorization: &AuthorizationSettings) -> Self {
+        Self::start_with(|_, settings| {
+            let route = settings.route.take().unwrap();
+            settings.connectors[0].allowed_backends = vec![route.backend.into()];
+            settings.authorization = Some(authorization.clone());
+        })
     }
 
     /// `edit_settings` gets each node's index and settings.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use crossbeam_channel::Sender;
 use serde::Deserialize;
 use ureq::Agent;
-use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
+use ureq::tls::TlsConfig;
 
 use super::{AuthorizationRequest, Verdict};
 use crate::AuthorizationSettings;
@@ -77,20 +77,7 @@ impl Callback {
 }
 
 fn build_agent(settings: &AuthorizationSettings) -> Result<Agent> {
-    let mut tls = TlsConfig::builder();
-    if let Some(path) = &settings.ca_certificate {
-        let describe =
-            || format!("read a certificate from authorization.ca_certificate = {path:?}");
-        let pem = std::fs::read(path).with_context(describe)?;
-        let certificates: Vec<_> = parse_pem(&pem)
-            .filter_map(|item| match item {
-                Ok(PemItem::Certificate(certificate)) => Some(certificate),
-                _ => None,
-            })
-            .collect();
-        certificates.first().with_context(describe)?;
-        tls = tls.root_certs(RootCerts::new_with_certs(&certificates));
-    }
+    let tls = TlsConfig::builder().root_certs(settings.load_root_certificates()?);
     let config = Agent::config_builder()
         .timeout_global(Some(settings.timeout))
         .http_status_as_error(false)
@@ -121,7 +108,9 @@ fn post_request(agent: &Agent, url: &str, request: &AuthorizationRequest) -> Res
         )),
         401 | 403 => {
             let mut reason = serde_json::from_slice(&body)
-                .map_or("rejected".to_owned(), |r: Rejection| r.reason);
+                .map_or("rejected".to_owned(), |rejection: Rejection| {
+                    rejection.reason
+                });
             reason.truncate(reason.floor_char_boundary(MAX_REASON_LENGTH));
             Ok(Verdict::Rejected(reason))
         }

@@ -41,6 +41,10 @@ impl GatewayState {
         }
     }
 
+    fn start_admission(stage: Stage) -> Self {
+        Self::new(0, Session::default(), Some(Admission::new(stage)))
+    }
+
     pub(super) fn is_open(&self) -> bool {
         self.admission.is_none()
     }
@@ -70,6 +74,11 @@ impl Relay {
 
     pub fn accept(&mut self, connection: &mut dyn Connection) -> GatewayState {
         let settings = self.settings.clone();
+        if (connection.origin()).is_some_and(|origin| !settings.allows_origin(origin)) {
+            let reason = "the page's origin is not in allowed_origins";
+            connection.close(ErrorCode::Rejected.to_u64(), reason);
+            return GatewayState::start_admission(Stage::Authorizing);
+        }
         let is_native = connection.request_path().is_none();
         let stage = match &settings.authorization {
             Some(authorization) if authorization.max_first_message_size > 0 && is_native => {
@@ -79,7 +88,7 @@ impl Relay {
             Some(_) => self.request_authorization(connection, None),
             None => Stage::Authorizing,
         };
-        let mut state = GatewayState::new(0, Session::default(), Some(Admission::new(stage)));
+        let mut state = GatewayState::start_admission(stage);
         if let Some(route) = &settings.route {
             self.apply_route(&mut state, connection, route);
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use quic_handoff_config::Role;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use socket2::SockRef;
 
@@ -19,15 +19,16 @@ use crate::link::{Epoll, Identity, Mailbox, MailboxSender, accept_link, bind_dat
 /// The most handshakes that one worker's listener runs at once. Further connections are closed.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 
-/// Runs a connector until SIGTERM or SIGINT, which reset its backend connections.
+/// Runs a connector until SIGTERM or SIGINT, which reset its backend connections. SIGHUP has no
+/// effect, because the credentials are read again for each link.
 pub fn run_connector(config: &ConnectorConfig) -> Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     quic_handoff_io::disable_core_dumps()?;
     let max_open_files = raise_open_file_limit()?;
     let _connector = RunningConnector::start(config)?;
     tracing::info!(address = %config.address, workers = config.workers, max_open_files, "connector is serving");
     quic_handoff_io::notify_supervisor("READY=1");
-    signals.forever().next();
+    signals.forever().find(|&signal| signal != SIGHUP);
     Ok(())
 }
 

@@ -42,12 +42,12 @@ fn invalid_settings_are_refused() {
         ),
         (
             "route =",
-            "authorization = { url = 'ftp://localhost' } #",
-            "ftp://localhost",
+            "authorization = { url = 'ftp://user:password@localhost' } #",
+            r#"the scheme "ftp""#,
         ),
         (
             "route =",
-            "authorization = { url = 'http://localhost', ca_certificate = '/ca.pem' } #",
+            "authorization = { url = 'http://localhost/?key=password', ca_certificate = '/ca.pem' } #",
             "needs an https URL",
         ),
         ("route =", "rout =", "unknown field `rout`"),
@@ -57,6 +57,30 @@ fn invalid_settings_are_refused() {
             validate_settings(&SETTINGS.replace(from, to)).unwrap_err()
         );
         assert!(message.contains(expected), "{message}");
+        assert!(!message.contains("password"), "{message}");
+    }
+}
+
+#[test]
+fn origin_that_no_browser_sends_is_refused() {
+    let validate = |origin| validate_settings(&format!("{SETTINGS}allowed_origins = ['{origin}']"));
+    for origin in [
+        "https://play.example",
+        "http://localhost:8000",
+        "https://[::1]:80",
+    ] {
+        validate(origin).unwrap();
+    }
+    for origin in [
+        "play.example",
+        "https://play.example/",
+        "https://Play.example",
+        "https://play.example:443",
+        "https://*.example",
+        "*",
+    ] {
+        let message = validate(origin).unwrap_err().to_string();
+        assert!(message.contains(&format!("has {origin:?}")), "{message}");
     }
 }
 
