@@ -133,6 +133,22 @@ impl Connection {
         self.enter_closed_phase(now, Phase::Drained, reason, None);
     }
 
+    /// Ends a handshake at its deadline. A client with Handshake keys may know the longer idle
+    /// timeout, so it gets a CONNECTION_CLOSE frame
+    /// ([RFC 9000 §10.1](https://www.rfc-editor.org/rfc/rfc9000#section-10.1)). Any other client
+    /// gets none, because its next Initial packet can still start a handshake.
+    #[cold]
+    pub(super) fn abandon_handshake(&mut self, context: &mut Context) {
+        let frame = self.handshake.as_mut().and_then(|handshake| {
+            handshake.discard_initial_level(context.buffers);
+            handshake.get_level_mut(Space::Handshake)?;
+            let error_code = ErrorCode::CONNECTION_REFUSED.0;
+            Some(CloseFrame::new(error_code, Some(0), "handshake timed out"))
+        });
+        let reason = CloseReason::HandshakeTimeout;
+        self.enter_closed_phase(context.now, Phase::Drained, reason, frame);
+    }
+
     /// Does nothing if the connection is already closed: the first reason stands.
     fn enter_closed_phase(
         &mut self,

@@ -40,6 +40,8 @@ const FINAL_ACK_PERIOD: Duration = Duration::from_millis(2_500);
 /// The largest 1-RTT packet that is buffered until the client's Finished arrives.
 const MAX_EARLY_PACKET_SIZE: usize = 1_500;
 
+/// The offset in a ClientHello of the length of `legacy_session_id`.
+const SESSION_ID_LENGTH_OFFSET: u64 = 38;
 const UNEXPECTED_MESSAGE_ALERT: u8 = 10;
 const HANDSHAKE_FAILURE_ALERT: u8 = 40;
 
@@ -70,6 +72,8 @@ pub(super) struct Handshake {
 pub(super) struct Level {
     pub(super) keys: LongHeaderKeys,
     pub(super) output: CryptoOutput,
+    /// The packets that failed authentication.
+    pub(super) failure_count: u64,
     input: ReceiveBuffer,
     /// The end of the highest CRYPTO data received.
     input_end: u64,
@@ -80,6 +84,7 @@ impl Level {
         Self {
             keys,
             output: CryptoOutput::default(),
+            failure_count: 0,
             input: ReceiveBuffer::default(),
             input_end: 0,
         }
@@ -123,6 +128,11 @@ impl Handshake {
         }
     }
 
+    /// Returns whether the Initial level still had keys.
+    pub(super) fn discard_initial_level(&mut self, buffers: &mut BufferPool) -> bool {
+        discard_level(&mut self.initial, buffers)
+    }
+
     pub(super) fn release(&mut self, buffers: &mut BufferPool) {
         discard_level(&mut self.initial, buffers);
         discard_level(&mut self.handshake, buffers);
@@ -160,12 +170,12 @@ impl Handshake {
                 format!("CRYPTO data up to offset {end} exceeds the reassembly limits"),
             )
         };
-        if end > level.input.read_offset() + MAX_CRYPTO_WINDOW {
-            return Err(exceed_buffer());
-        }
         level.input_end = level.input_end.max(end);
         if is_finished {
             return level.require_consumed().map(|()| None);
+        }
+        if end > level.input.read_offset() + MAX_CRYPTO_WINDOW {
+            return Err(exceed_buffer());
         }
         level
             .input
@@ -187,6 +197,9 @@ impl Handshake {
                     TransportError::new(code, error.to_string())
                 })?;
             level.input.consume(length, buffers);
+        }
+        if space == Space::Initial {
+            require_empty_session_id(offset, data)?;
         }
         self.collect_tls_output(buffers)
     }
@@ -269,6 +282,19 @@ impl Level {
             ));
         }
         Ok(())
+    }
+}
+
+/// Fails if `data`, at `offset` of a ClientHello, requests the middlebox compatibility mode
+/// ([RFC 9001 §8.4](https://www.rfc-editor.org/rfc/rfc9001#section-8.4)).
+fn require_empty_session_id(offset: u64, data: &[u8]) -> Result<(), TransportError> {
+    let index = SESSION_ID_LENGTH_OFFSET.checked_sub(offset);
+    match index.and_then(|index| data.get(index as usize)) {
+        None | Some(0) => Ok(()),
+        Some(length) => Err(TransportError::new(
+            ErrorCode::PROTOCOL_VIOLATION,
+            format!("ClientHello has a legacy_session_id of {length} bytes"),
+        )),
     }
 }
 
@@ -366,7 +392,7 @@ impl Connection {
             return Ok(());
         };
         self.paths.active.set_validated();
-        if discard_level(&mut handshake.initial, context.buffers) {
+        if handshake.discard_initial_level(context.buffers) {
             self.recovery.discard_space(Space::Initial);
         }
         if handshake.tls.is_handshaking() {
@@ -380,7 +406,10 @@ impl Connection {
             .iter()
             .try_for_each(Level::require_consumed)?;
         let (suite, [client, server]) = handshake.take_secrets(ONE_RTT_LABELS)?;
-        self.keys = Some(OneRttKeys::new(suite, client, server));
+        let keys = self.keys.insert(OneRttKeys::new(suite, client, server));
+        if let Some(level) = &handshake.handshake {
+            keys.add_failures(level.failure_count);
+        }
         self.session.protocol = handshake.tls.alpn_protocol().unwrap_or_default().into();
         self.session.server_name = handshake.tls.server_name().map(Box::from);
         self.session.client_certificate = handshake

@@ -18,6 +18,7 @@ mod transmit;
 mod transmit_handshake;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use quic_handoff_types::{ConnectionId, ConnectionKey, Instant, ResetToken};
 
@@ -209,10 +210,13 @@ impl Connection {
             .as_ref()
             .is_some_and(|handshake| handshake.deadline <= now)
         {
-            return self.close_silently(now, CloseReason::HandshakeTimeout);
+            return self.abandon_handshake(context);
         }
         if self.idle.handle_timeout(now) {
             return self.close_silently(now, CloseReason::IdleTimeout);
+        }
+        if self.idle.is_ping_due() {
+            self.streams.repeat_blocked_frames();
         }
         if let Some(keys) = &mut self.keys {
             keys.handle_timeout(now);
@@ -235,6 +239,16 @@ impl Connection {
         if let Some(handshake) = &mut self.handshake {
             handshake.release(buffers);
         }
+    }
+
+    /// The keep-alive interval after a packet in `space`. Without one, the idle timeout would
+    /// discard data that waits for credit.
+    #[inline]
+    fn select_keep_alive_interval(&self, context: &Context, space: Space) -> Option<Duration> {
+        (self.handshake.as_ref())
+            .and_then(|handshake| handshake.get_keep_alive_interval(space))
+            .or(context.config.keep_alive_interval)
+            .or_else(|| (self.streams.is_flow_control_blocked()).then(|| self.idle.timeout() / 3))
     }
 
     /// Applies `update` to the paths, and restores what depends on them.

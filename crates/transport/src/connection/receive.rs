@@ -153,15 +153,18 @@ impl Connection {
                     .handshake
                     .as_mut()
                     .and_then(|handshake| handshake.get_level_mut(space))
-                && let Some(packet) = DecryptedPacket::open_long(
+            {
+                let largest = self.recovery.largest_received(space);
+                match DecryptedPacket::open_long(
                     space,
                     packet,
                     protected.start,
                     &level.keys,
-                    self.recovery.largest_received(space),
-                )
-            {
-                self.handle_packet(context, arrival, packet)?;
+                    largest,
+                ) {
+                    Some(packet) => self.handle_packet(context, arrival, packet)?,
+                    None => level.failure_count += 1,
+                }
             }
         }
         // A reset can have any header form: https://www.rfc-editor.org/rfc/rfc9000#section-10.3
@@ -279,9 +282,7 @@ impl Connection {
             arrival.ecn,
             arrival.received_at,
         );
-        let keep_alive_interval = (self.handshake.as_ref())
-            .and_then(|handshake| handshake.get_keep_alive_interval(space))
-            .or(context.config.keep_alive_interval);
+        let keep_alive_interval = self.select_keep_alive_interval(context, space);
         self.idle
             .record_received(now, self.recovery.pto(), keep_alive_interval);
         match space {

@@ -195,6 +195,11 @@ impl OneRttKeys {
         Ok(())
     }
 
+    /// Counts the Handshake packets that failed authentication towards the integrity limit.
+    pub(crate) fn add_failures(&mut self, count: u64) {
+        self.schedule.failure_count += count;
+    }
+
     #[cold]
     fn count_failure<T>(&mut self) -> Result<Option<T>, TransportError> {
         self.schedule.failure_count += 1;

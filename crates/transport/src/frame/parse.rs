@@ -95,9 +95,7 @@ impl<'a> Frame<'a> {
                 Self::Crypto { offset, data }
             }
             NEW_TOKEN => Self::NewToken {
-                token: reader
-                    .read_prefixed_bytes()
-                    .filter(|token| !token.is_empty())?,
+                token: reader.read_prefixed_bytes()?,
             },
             MAX_DATA => Self::MaxData {
                 limit: reader.read_varint()?,

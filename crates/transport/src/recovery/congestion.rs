@@ -54,6 +54,14 @@ impl Cubic {
         }
     }
 
+    /// A controller that ignores the packets sent before `now`, which took another path.
+    pub fn new_for_path(now: Instant) -> Self {
+        Self {
+            recovery_start: Some(subtract_age(now, 1)),
+            ..Self::new()
+        }
+    }
+
     #[inline]
     pub fn window(&self) -> u32 {
         self.window

@@ -65,10 +65,12 @@ impl EcnValidator {
     /// newly acknowledged `marked_count` marked packets. Returns whether they report congestion.
     #[inline]
     pub fn validate_counts(&mut self, counts: Option<EcnCounts>, marked_count: u64) -> bool {
+        let previous = self.peer_counts;
+        // Invalid counts are also the baseline for the next path.
+        self.peer_counts = counts.unwrap_or(previous);
         if self.state == EcnState::Disabled || (counts.is_none() && marked_count == 0) {
             return false;
         }
-        let previous = self.peer_counts;
         let valid_counts = counts.filter(|counts| {
             counts.ect1 == previous.ect1
                 && counts.ect0 >= previous.ect0
@@ -82,7 +84,6 @@ impl EcnValidator {
         if marked_count > 0 {
             self.state = EcnState::Capable;
         }
-        self.peer_counts = counts;
         counts.ce > previous.ce
     }
 

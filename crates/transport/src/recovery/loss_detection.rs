@@ -72,12 +72,10 @@ impl Recovery {
         state.sent.apply_ack(ack, on_packet, sink)?;
         state.received.confirm_report(summary.ack_end);
         let has_loss_candidate = state.sent.get_loss_deadline(Duration::default).is_some();
-        let had_rtt_sample = self.rtt.has_sample();
-
         if let Some(sent_at) = summary.latest_sent_at {
             self.pto_count = 0;
             if summary.includes_largest && summary.includes_ack_eliciting {
-                self.sample_rtt(space, ack, measure_age(sent_at, received_at));
+                self.sample_rtt(space, ack, now, measure_age(sent_at, received_at));
             }
             if space == Space::Application
                 && is_largest_new
@@ -88,7 +86,7 @@ impl Recovery {
             }
         }
         if has_loss_candidate {
-            self.detect_losses(space, now, had_rtt_sample, sink);
+            self.detect_losses(space, now, sink);
         }
         // An underused window does not grow: https://www.rfc-editor.org/rfc/rfc9002#section-7.8
         if 2 * self.bytes_in_flight_after_send >= self.congestion.window().into()
@@ -107,18 +105,20 @@ impl Recovery {
     }
 
     #[inline]
-    fn sample_rtt(&mut self, space: Space, ack: &Ack, sample_micros: u64) {
-        if space != Space::Application {
-            self.rtt.add_sample(sample_micros, 0);
-        } else if ack.largest >= self.rtt_sample_floor {
-            let ack_delay = ack.delay.saturating_mul(1 << self.peer_ack_delay_exponent);
-            let max_ack_delay = match self.is_ack_delay_requested {
-                true => REQUESTED_ACK_DELAY.as_micros() as u32,
-                false => self.peer_max_ack_delay_micros,
-            };
-            let ack_delay = ack_delay.min(max_ack_delay.into()) as u32;
-            self.rtt.add_sample(sample_micros, ack_delay);
-        }
+    fn sample_rtt(&mut self, space: Space, ack: &Ack, now: Instant, sample_micros: u64) {
+        // https://www.rfc-editor.org/rfc/rfc9002#section-5.3
+        let max_ack_delay = match space {
+            Space::Initial => 0,
+            Space::Handshake => u32::MAX,
+            Space::Application if ack.largest < self.rtt_sample_floor => return,
+            Space::Application if self.is_ack_delay_requested => {
+                REQUESTED_ACK_DELAY.as_micros() as u32
+            }
+            Space::Application => self.peer_max_ack_delay_micros,
+        };
+        let ack_delay = ack.delay.saturating_mul(1 << self.peer_ack_delay_exponent);
+        let ack_delay = ack_delay.min(max_ack_delay.into()) as u32;
+        self.rtt.add_sample(now, sample_micros, ack_delay);
     }
 
     /// Removes the lost packets of `space` and reduces the window. Persistent congestion needs an
@@ -127,7 +127,7 @@ impl Recovery {
         &mut self,
         space: Space,
         now: Instant,
-        had_rtt_sample: bool,
+
         sink: &mut impl FnMut(SentFrame, Outcome),
     ) {
         let loss_delay = self.rtt.loss_delay();
@@ -152,7 +152,7 @@ impl Recovery {
             } else if packet.has_any(IN_FLIGHT) {
                 latest_lost_sent_at = Some(packet.sent_at);
                 is_large_packet_lost |= packet.size > BASE_MTU;
-                if packet.has_any(ACK_ELICITING) {
+                if packet.has_any(ACK_ELICITING) && self.rtt.had_sample_at(packet.sent_at) {
                     let start = *run_start.get_or_insert(packet.sent_at);
                     is_persistent |= packet.sent_at - start > persistent_duration;
                 }
@@ -168,7 +168,7 @@ impl Recovery {
             self.congestion
                 .reduce_window(now, sent_at, self.mtu.current());
         }
-        if is_persistent && had_rtt_sample {
+        if is_persistent {
             self.congestion.collapse_window(self.mtu.current());
             self.rtt.restart_minimum();
         }
@@ -199,9 +199,7 @@ impl Recovery {
             }
             let mut space_sink = |frame, outcome| sink(space, frame, outcome);
             match timer {
-                LossTimer::TimeThreshold => {
-                    self.detect_losses(space, now, self.rtt.has_sample(), &mut space_sink)
-                }
+                LossTimer::TimeThreshold => self.detect_losses(space, now, &mut space_sink),
                 LossTimer::Probe => {
                     self.pto_count = MAX_PTO_COUNT.min(self.pto_count + 1);
                     return self.request_probes(space, now, sink);

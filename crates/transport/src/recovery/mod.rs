@@ -210,7 +210,7 @@ impl Recovery {
             state.sent.detach_from_path();
         }
         self.rtt = RttEstimator::new();
-        self.congestion = Cubic::new();
+        self.congestion = Cubic::new_for_path(now);
         self.pacer = Pacer::new(now, INITIAL_WINDOW);
         self.ecn.restart(self.is_ecn_enabled);
         self.mtu.restart(now);

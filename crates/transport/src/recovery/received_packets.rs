@@ -33,6 +33,8 @@ pub(super) struct ReceivedPackets {
     /// Ack-eliciting packets since the last ACK frame.
     unreported_count: u32,
     is_ack_urgent: bool,
+    /// A packet that elicits no ACK revealed a gap, so the next one that does is urgent.
+    has_unreported_gap: bool,
     policy: AckPolicy,
 }
 
@@ -58,6 +60,7 @@ impl ReceivedPackets {
             ecn_counts: EcnCounts::default(),
             unreported_count: 0,
             is_ack_urgent: false,
+            has_unreported_gap: false,
             policy: AckPolicy {
                 ack_eliciting_threshold: u32::from(!max_ack_delay.is_zero()),
                 max_ack_delay_micros: super::clamp_ack_delay(max_ack_delay),
@@ -108,11 +111,14 @@ impl ReceivedPackets {
             Ecn::Ce => self.ecn_counts.ce += 1,
         }
         if !is_ack_eliciting {
+            self.has_unreported_gap |= (1..=number).contains(&previous_end)
+                && self.is_reordering_reportable(number, previous_end);
             return;
         }
         self.unreported_count = self.unreported_count.saturating_add(1);
         self.is_ack_urgent |= self.unreported_count > self.policy.ack_eliciting_threshold
             || ecn == Ecn::Ce
+            || self.has_unreported_gap
             || self.is_reordering_reportable(number, previous_end);
         let delay = Duration::from_micros(self.policy.max_ack_delay_micros.into());
         self.ack_deadline = self.ack_deadline.min(received_at + delay - TIMER_MARGIN);
@@ -195,6 +201,7 @@ impl ReceivedPackets {
         }
         self.unreported_count = 0;
         self.is_ack_urgent = false;
+        self.has_unreported_gap = false;
         self.ack_deadline = Instant::NEVER;
         true
     }
@@ -227,6 +234,7 @@ impl ReceivedPackets {
             ecn_counts,
             unreported_count,
             is_ack_urgent: _,
+            has_unreported_gap: _,
             policy:
                 AckPolicy {
                     ack_eliciting_threshold,
@@ -294,6 +302,7 @@ impl ReceivedPackets {
             ecn_counts: restore_counts(ecn_counts, 1 << 61, "received.ecn_counts")?,
             unreported_count,
             is_ack_urgent: unreported_count > 0,
+            has_unreported_gap: false,
             policy: AckPolicy {
                 ack_eliciting_threshold,
                 max_ack_delay_micros,

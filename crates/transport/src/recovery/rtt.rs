@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_snapshot::{self as snapshot, InvalidField, require};
+use quic_handoff_types::Instant;
 
 /// [RFC 9002 §6.2.2](https://www.rfc-editor.org/rfc/rfc9002#section-6.2.2).
 const INITIAL_RTT_MICROS: u32 = 333_000;
@@ -18,7 +19,8 @@ pub(super) struct RttEstimator {
     smoothed: u32,
     variation: u32,
     minimum: u32,
-    has_sample: bool,
+    /// [`Instant::NEVER`] until there is a sample.
+    first_sample_at: Instant,
 }
 
 impl RttEstimator {
@@ -28,17 +30,17 @@ impl RttEstimator {
             smoothed: INITIAL_RTT_MICROS,
             variation: INITIAL_RTT_MICROS / 2,
             minimum: u32::MAX,
-            has_sample: false,
+            first_sample_at: Instant::NEVER,
         }
     }
 
     /// [RFC 9002 §5.3](https://www.rfc-editor.org/rfc/rfc9002#section-5.3).
     #[inline]
-    pub fn add_sample(&mut self, sample_micros: u64, ack_delay_micros: u32) {
+    pub fn add_sample(&mut self, now: Instant, sample_micros: u64, ack_delay_micros: u32) {
         self.latest = sample_micros.clamp(1, MAX_RTT_MICROS.into()) as u32;
         self.minimum = self.minimum.min(self.latest);
-        if !self.has_sample {
-            self.has_sample = true;
+        if self.first_sample_at == Instant::NEVER {
+            self.first_sample_at = now;
             self.smoothed = self.latest;
             self.variation = self.latest / 2;
             return;
@@ -60,9 +62,10 @@ impl RttEstimator {
         self.minimum = self.latest;
     }
 
+    /// Whether a sample existed at `time`.
     #[inline]
-    pub fn has_sample(&self) -> bool {
-        self.has_sample
+    pub fn had_sample_at(&self, time: Instant) -> bool {
+        self.first_sample_at <= time
     }
 
     #[inline]
@@ -91,13 +94,13 @@ impl RttEstimator {
             smoothed,
             variation,
             minimum: _,
-            has_sample,
+            first_sample_at,
         } = self;
         snapshot::RttEstimate {
             latest_micros: latest,
             smoothed_micros: smoothed,
             variation_micros: variation,
-            has_sample,
+            has_sample: first_sample_at != Instant::NEVER,
         }
     }
 
@@ -119,7 +122,10 @@ impl RttEstimator {
             smoothed,
             variation,
             minimum: u32::MAX,
-            has_sample,
+            first_sample_at: match has_sample {
+                true => Instant::default(),
+                false => Instant::NEVER,
+            },
         })
     }
 }

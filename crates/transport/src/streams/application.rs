@@ -6,8 +6,8 @@ use std::mem;
 use quic_handoff_types::StreamId;
 
 use super::{
-    Incoming, READABLE_EVENT, STOPPED_EVENT, SendFlow, SendHalf, StreamError, StreamEvent, Streams,
-    build_stream_id,
+    Delivery, Incoming, READABLE_EVENT, STOPPED_EVENT, SendFlow, SendHalf, StreamError,
+    StreamEvent, Streams, build_stream_id,
 };
 use crate::buffer::BufferPool;
 use crate::codec::MAX_VARINT;
@@ -149,7 +149,11 @@ impl Streams {
             && let Some(half) = &mut self.table[slot].receive
             && !half.stop.is_requested()
         {
-            half.stop.request();
+            // After the last byte or a reset, the client has nothing left to stop.
+            half.stop = match half.is_size_known && !half.has_gap() {
+                true => Delivery::Acked,
+                false => Delivery::Pending,
+            };
             half.error_code = error_code.min(MAX_VARINT);
             self.receive_flow
                 .add_consumed_bytes(half.discard_bytes(pool));
@@ -218,6 +222,7 @@ impl Streams {
             && half.check_writable().is_ok()
         {
             half.fin.request();
+            half.blocked = Delivery::None;
             self.settle_stream(slot);
         }
     }

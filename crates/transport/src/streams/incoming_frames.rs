@@ -86,8 +86,7 @@ impl Streams {
         })?;
         half.check_window();
         let needs_settling = is_new_fin || half.has_pending_frames();
-        let is_complete = half.count_unconsumed_bytes() == half.buffer.readable_bytes() as u64;
-        if half.buffer.readable_bytes() > readable_bytes || (is_new_fin && is_complete) {
+        if half.buffer.readable_bytes() > readable_bytes || (is_new_fin && !half.has_gap()) {
             self.raise_event(slot, READABLE_EVENT);
         }
         if needs_settling {
@@ -110,7 +109,9 @@ impl Streams {
                 .record_end_offset(half, id, final_size, true)?;
             self.receive_flow
                 .add_consumed_bytes(half.discard_bytes(pool));
-            if !half.is_discarding() {
+            if half.stop.is_requested() {
+                half.stop = Delivery::Acked;
+            } else if !half.is_reset {
                 half.is_reset = true;
                 half.error_code = error_code;
                 self.raise_event(slot, READABLE_EVENT);

@@ -297,7 +297,7 @@ impl Streams {
         if stream
             .receive
             .as_ref()
-            .is_some_and(|half| half.is_size_known && half.stop.is_requested())
+            .is_some_and(|half| half.is_size_known && half.stop == Delivery::Acked)
         {
             stream.receive = None;
         }
@@ -335,6 +335,9 @@ impl Streams {
         self.send_flow.buffered_bytes -= half.buffer.buffered_bytes() as u64;
         half.buffer.release(pool);
         self.send_flow.written_bytes -= written_offset - half.buffer.end_offset();
+        if self.send_flow.written_bytes < self.send_flow.max_data {
+            self.send_flow.blocked = Delivery::None;
+        }
         half.reset_code = error_code;
         half.reset = Delivery::Pending;
         half.fin = Delivery::None;

@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, StreamId};
 
 use super::delivery::PacketOutput;
 use super::window::Tuning;
-use super::{StreamCounts, Streams};
+use super::{Delivery, StreamCounts, Streams};
 use crate::buffer::BufferPool;
 use crate::codec::Writer;
 use crate::frame::Frame;
@@ -25,6 +25,41 @@ impl Streams {
         self.receive_flow.window.is_update_pending
             || self.send_flow.blocked.is_pending()
             || self.counts.iter().any(StreamCounts::has_pending_frames)
+    }
+
+    /// Whether a writer waits for the client's credit, with no data in flight.
+    #[inline]
+    pub fn is_flow_control_blocked(&self) -> bool {
+        self.send_flow.buffered_bytes == 0
+            && self
+                .waiting_writers
+                .iter()
+                .any(|&id| self.find_writable_slot(id).is_some())
+    }
+
+    /// Schedules DATA_BLOCKED and STREAM_DATA_BLOCKED frames for the writers that have no credit
+    /// ([RFC 9000 §4.1](https://www.rfc-editor.org/rfc/rfc9000#section-4.1)).
+    #[cold]
+    pub fn repeat_blocked_frames(&mut self) {
+        for id in self.waiting_writers.clone() {
+            if let Some(slot) = self.find_writable_slot(id)
+                && let Some(half) = &mut self.table[slot].send
+            {
+                if half.get_credit() == 0 {
+                    half.blocked = Delivery::Pending;
+                }
+                if self.send_flow.written_bytes == self.send_flow.max_data {
+                    self.send_flow.blocked = Delivery::Pending;
+                }
+                self.settle_stream(slot);
+            }
+        }
+    }
+
+    fn find_writable_slot(&self, id: StreamId) -> Option<usize> {
+        let slot = self.table.find_slot(id)?;
+        let half = self.table[slot].send.as_ref()?;
+        half.check_writable().is_ok().then_some(slot)
     }
 
     /// Fills the packet in `writer`, and returns whether it wrote a frame. Streams take turns, and

@@ -79,7 +79,15 @@ impl ReceiveHalf {
     /// Whether nothing but the stream's end is left to report.
     #[inline]
     pub fn is_at_end(&self) -> bool {
-        self.is_size_known && self.buffer.read_offset() == self.received_offset
+        self.is_size_known
+            && self.buffer.read_offset() == self.received_offset
+            && !self.stop.is_requested()
+    }
+
+    /// Whether a byte below the largest received offset is missing.
+    #[inline]
+    pub fn has_gap(&self) -> bool {
+        self.count_unconsumed_bytes() != self.buffer.readable_bytes() as u64
     }
 
     /// The bytes that count against flow control and are not consumed, gaps included.
@@ -102,9 +110,8 @@ impl ReceiveHalf {
 
     #[inline]
     pub fn has_pending_frames(&self) -> bool {
-        !self.is_size_known
-            && (self.stop.is_pending()
-                || (self.window.is_update_pending && !self.stop.is_requested()))
+        self.stop.is_pending()
+            || (self.window.is_update_pending && !self.is_size_known && !self.stop.is_requested())
     }
 
     /// Writes the frame that [`Self::has_pending_frames`] announced, if it fits.

@@ -127,3 +127,14 @@ fn minimum_rtt_restarts_after_persistent_congestion() {
     let rtt = client.server.connection().round_trip_time();
     assert!(rtt > Duration::from_millis(95), "{rtt:?}");
 }
+
+/// RFC 9000 §13.2.1.
+#[test]
+fn gap_before_a_packet_that_elicits_no_ack_is_reported_for_the_next_one() {
+    let mut client = ScriptedClient::connect_default();
+    client.next_number += 1;
+    assert!(client.send(&[Frame::Padding]).is_empty());
+    let packets = client.send(&[Frame::Ping]);
+    assert!(iter_frames(&packets).any(|frame| matches!(frame, Frame::Ack(_))));
+    assert!(client.send(&[Frame::Ping]).is_empty());
+}

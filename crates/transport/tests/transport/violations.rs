@@ -50,6 +50,7 @@ fn invalid_1_rtt_payloads_close_the_connection() {
         ),
         ("HANDSHAKE_DONE", vec![0x1e], VIOLATION),
         ("NEW_TOKEN", vec![0x07, 1, 1], VIOLATION),
+        ("empty NEW_TOKEN", vec![0x07, 0], VIOLATION),
         (
             "TLS KeyUpdate",
             vec![0x06, 0, 5, 24, 0, 0, 1, 0],
