@@ -88,7 +88,6 @@ impl Host for PermissiveHost {
     fn commit(&mut self, _: ConnectionKey, _: WorkerId) -> Duration {
         Duration::from_secs(4)
     }
-    fn forward_again(&mut self, _: ConnectionKey, _: WorkerId, _: Route) {}
     fn finish(&mut self, _: ConnectionKey, _: Outcome<'_>) {}
     fn discard(&mut self, _: ConnectionKey, _: WorkerId) {}
     fn forward_packet(&mut self, _: ConnectionKey, _: WorkerId, (): ()) {}

@@ -10,8 +10,8 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use quic_handoff_fuzz::Patch;
 use quic_handoff_routing::{
-    CaptureReader, Channel, DEFAULT_SITE_MTU, Destination, Incarnation, RecordHeader, RecordKind,
-    SiteKey, SiteKeyring, SiteReceiver, SiteSender,
+    CaptureReader, Channel, DEFAULT_SITE_MTU, Destination, ForwardTag, Incarnation, RecordHeader,
+    RecordKind, SiteKey, SiteKeyring, SiteReceiver, SiteSender,
 };
 use quic_handoff_types::{Ecn, Instant, Random, ServerId, WorkerId};
 use rand::SeedableRng;
@@ -32,6 +32,11 @@ impl Record {
             server_id: ServerId(1),
             index: self.number,
         };
+        let tag = ForwardTag {
+            origin,
+            sequence: self.number.into(),
+            route: self.number,
+        };
         let kinds = [
             RecordKind::Client {
                 client_address,
@@ -39,7 +44,10 @@ impl Record {
                 held_for: Duration::ZERO,
                 hop_count: self.number,
                 is_routed: self.is_relayed,
+                tag: (self.number > 0).then_some(tag),
             },
+            RecordKind::ForwardProbe(tag),
+            RecordKind::ForwardAck(tag),
             RecordKind::Reply {
                 client_address,
                 ecn,

@@ -196,6 +196,7 @@ fn describe_node(server_id: u16) -> NodeEntry {
         state: MemberState::Serving,
         capacity: 1,
         is_reachable: true,
+        acknowledges_forwarding: true,
     }
 }
 

@@ -14,16 +14,17 @@ const FIRST_RELAYED_ATTEMPT: u8 = 2;
 
 /// A timer whose interval grows by half at each expiry.
 #[derive(Clone, Copy)]
-pub(crate) struct Backoff {
+pub struct Backoff {
     /// When the message is next repeated.
     pub due_at: Instant,
     /// How many times it has been repeated.
     pub attempt: u8,
-    pub interval: Duration,
+    pub(crate) interval: Duration,
     max_interval: Duration,
 }
 
 impl Backoff {
+    /// A timer that first expires after `interval`.
     pub fn start(now: Instant, interval: Duration, max_interval: Duration) -> Self {
         let interval = interval.min(max_interval);
         Self {
@@ -53,6 +54,6 @@ pub(crate) fn get_relayed_route(attempt: u8) -> Option<Route> {
 }
 
 /// Every route of repetition number `attempt`.
-pub(crate) fn list_routes(attempt: u8) -> impl Iterator<Item = Route> {
+pub fn list_routes(attempt: u8) -> impl Iterator<Item = Route> {
     std::iter::once(Route::Direct).chain(get_relayed_route(attempt))
 }

@@ -248,13 +248,6 @@ impl<P> HandoffEndpoint<P> {
             .map_or(Route::Direct, |redirect| redirect.route)
     }
 
-    /// Whether a packet that follows the redirect of `key` should also take a relayed route,
-    /// because the direct link may have been cut since the owner last answered on it.
-    #[inline]
-    pub fn needs_relayed_copy(&self, now: Instant, key: ConnectionKey) -> bool {
-        self.shared.redirects.needs_relayed_copy(now, key)
-    }
-
     /// Drops a redirect that is stale, as a packet at its hop limit shows.
     pub fn forget_redirect(&mut self, key: ConnectionKey) {
         self.shared.redirects.remove(key);

@@ -50,10 +50,6 @@ pub trait Host {
     /// connection's idle timeout, within which a RELEASE can still save it.
     fn commit(&mut self, key: ConnectionKey, target: WorkerId) -> Duration;
 
-    /// Sends the copies of a committed connection's packets again by `route`, and later packets
-    /// too, because COMMIT is unanswered and the direct link may be cut.
-    fn forward_again(&mut self, key: ConnectionKey, target: WorkerId, route: Route);
-
     /// Ends a committed handoff.
     fn finish(&mut self, key: ConnectionKey, outcome: Outcome<'_>);
 
@@ -85,6 +81,21 @@ pub enum Route {
     Direct,
     /// Through a router or a third node. Successive attempt numbers should select different ones.
     Relayed(u32),
+}
+
+impl Route {
+    /// The wire form: 0 for the direct route, or the relay attempt plus 1.
+    pub fn to_byte(self) -> u8 {
+        match self {
+            Self::Direct => 0,
+            Self::Relayed(attempt) => (attempt % u32::from(u8::MAX)) as u8 + 1,
+        }
+    }
+
+    /// The inverse of [`Self::to_byte`].
+    pub fn from_byte(byte: u8) -> Self {
+        (byte.checked_sub(1)).map_or(Self::Direct, |attempt| Self::Relayed(attempt.into()))
+    }
 }
 
 /// Whether a connection could be frozen now.

@@ -33,6 +33,7 @@ mod statistics;
 mod target;
 mod transfer;
 
+pub use backoff::{Backoff, list_routes};
 pub use config::{Config, compute_cooldown};
 pub use endpoint::HandoffEndpoint;
 pub use host::{Candidate, Host, Outcome, Refusal, Route, Snapshot, Step};

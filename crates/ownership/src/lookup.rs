@@ -288,7 +288,7 @@ impl<P> Lookups<P> {
                 if worker != context.shared.local {
                     context
                         .host
-                        .send_message(worker, decode_route(route_byte), message);
+                        .send_message(worker, Route::from_byte(route_byte), message);
                     message_count += 1;
                 }
             }
@@ -311,7 +311,7 @@ impl<P> Lookups<P> {
                     server_id: ServerId(entry.get_u16()),
                     index: entry.get_u8(),
                 },
-                route: decode_route(*route_byte),
+                route: Route::from_byte(*route_byte),
             };
             let is_hint_usable =
                 redirect.owner != context.shared.local && self.is_member(redirect.owner.server_id);
@@ -361,7 +361,7 @@ pub(crate) fn answer_query<H: Host>(
         message.put_slice(chunk);
         context
             .host
-            .send_message(origin, decode_route(route_byte), &message);
+            .send_message(origin, Route::from_byte(route_byte), &message);
     }
     Some(())
 }
@@ -386,10 +386,4 @@ fn start_message(kind: Kind, route_byte: u8) -> Vec<u8> {
     let mut message = kind.to_prefix().to_vec();
     message.put_u8(route_byte);
     message
-}
-
-fn decode_route(route_byte: u8) -> Route {
-    route_byte
-        .checked_sub(1)
-        .map_or(Route::Direct, |attempt| Route::Relayed(attempt.into()))
 }

@@ -1,17 +1,11 @@
 //! Where connections that are not on this worker were last known to be.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Route;
-
-/// The ages at which a direct redirect also needs a relayed copy of each packet. Before them, most
-/// packets are the normal last round trip with old connection IDs. After them, heartbeats have
-/// revealed a link that was cut during the handoff.
-const RELAYED_COPY_AGES: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Redirect {
@@ -44,15 +38,6 @@ impl Redirects {
     pub fn get(&self, now: Instant, key: ConnectionKey) -> Option<Redirect> {
         let (redirect, expires_at) = self.entries.get(&key)?;
         (now < *expires_at).then_some(*redirect)
-    }
-
-    #[inline]
-    pub fn needs_relayed_copy(&self, now: Instant, key: ConnectionKey) -> bool {
-        (self.entries.get(&key)).is_some_and(|&(redirect, expires_at)| {
-            now < expires_at
-                && redirect.route == Route::Direct
-                && RELAYED_COPY_AGES.contains(&(now + self.lifetime - expires_at))
-        })
     }
 
     pub fn insert(&mut self, now: Instant, key: ConnectionKey, redirect: Redirect) {

@@ -386,6 +386,14 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
                 ("held", sum(|status| status.counters.held_packets)),
                 ("forwarded", sum(|status| status.counters.forwarded_packets)),
                 (
+                    "forward_retransmission",
+                    sum(|status| status.counters.forward_retransmissions),
+                ),
+                (
+                    "forward_timeout",
+                    sum(|status| status.counters.forward_timeouts),
+                ),
+                (
                     "stateless_reset",
                     sum(|status| status.counters.stateless_resets),
                 ),

@@ -71,6 +71,7 @@ impl Forwarder {
             held_for: Duration::ZERO,
             hop_count: 0,
             is_routed: true,
+            tag: None,
         };
         let counter = match self.table.route(&self.id_keyring, datagram) {
             Some(route)

@@ -19,7 +19,7 @@ pub use membership::{
     HeartbeatCounters, JoinStatus, MemberInfo, Membership, MembershipConfig, Role,
 };
 pub use site::{
-    CaptureReader, DEFAULT_SITE_MTU, OpenError, RecordHeader, RecordKind, Records, SITE_MTU_RANGE,
-    SiteKey, SiteKeyring, SiteReceiver, SiteSender, Train,
+    CaptureReader, DEFAULT_SITE_MTU, ForwardTag, OpenError, RecordHeader, RecordKind, Records,
+    SITE_MTU_RANGE, SiteKey, SiteKeyring, SiteReceiver, SiteSender, Train,
 };
 pub use table::{MemberState, MemberTable, NodeEntry, Route};

@@ -82,7 +82,7 @@ impl<A: Application> Worker<A> {
             match serving_worker.filter(|worker| worker.server_id != core.id.server_id) {
                 Some(worker) => {
                     packet.origin.is_hashed = true;
-                    return core.forward_packet(worker, Route::Direct, packet);
+                    return core.forward_packet(now, worker, Route::Direct, packet);
                 }
                 None => Admission::Refuse,
             }

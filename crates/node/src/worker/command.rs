@@ -97,7 +97,9 @@ impl<A: Application> Worker<A> {
                 + count(Category::Prepared),
             held_bytes: self.core.hold_budget.used_bytes(),
             table_sizes: self.handoff.measure_tables(),
-            is_handoff_idle: self.handoff.is_idle() && self.queued_initials.is_empty(),
+            is_handoff_idle: self.handoff.is_idle()
+                && self.queued_initials.is_empty()
+                && self.core.unacknowledged.is_empty(),
             last_service_packet: self.last_service_packet,
             last_tunnel_packet: self.last_tunnel_packet,
             last_commit: self.core.last_commit,

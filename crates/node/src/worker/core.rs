@@ -12,6 +12,7 @@ use super::issuer::Issuer;
 use super::quota::HandshakeBudget;
 use super::table::{ConnectionTable, Slot};
 use super::timer_wheel::TimerWheel;
+use super::unacknowledged::UnacknowledgedPackets;
 use super::{Counters, WorkerLimits};
 
 pub(crate) struct Core<A: Application> {
@@ -29,6 +30,7 @@ pub(crate) struct Core<A: Application> {
     pub(crate) transport: TransportResources,
     pub(crate) egress: Egress,
     pub(crate) hold_budget: HoldBudget,
+    pub(crate) unacknowledged: UnacknowledgedPackets,
     pub(crate) handshake_budget: HandshakeBudget,
     /// Holds one datagram while the application reads it, or one packet while it is built.
     pub(crate) scratch: Box<[u8]>,

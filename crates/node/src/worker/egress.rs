@@ -151,12 +151,6 @@ impl Egress {
             })
     }
 
-    /// Whether direct and relayed client packets take different paths to `worker`.
-    pub(crate) fn has_alternate_route(&self, worker: WorkerId) -> bool {
-        (self.members.get_node(worker.server_id)).is_some_and(|node| node.is_reachable)
-            && self.select_relay(worker, 0, Channel::Tunnel).is_some()
-    }
-
     /// Successive attempts go through the routers, then through the other nodes.
     fn select_relay(
         &self,

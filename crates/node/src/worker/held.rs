@@ -29,6 +29,19 @@ pub(crate) struct Origin {
     pub(crate) is_hashed: bool,
 }
 
+impl Origin {
+    /// The origin of a datagram that has come straight from its client.
+    pub(crate) fn new(client_address: SocketAddr, ecn: Ecn) -> Self {
+        Self {
+            client_address,
+            ecn,
+            held_for: Duration::ZERO,
+            hop_count: 0,
+            is_hashed: false,
+        }
+    }
+}
+
 /// A copy of a client datagram.
 pub(crate) struct HeldPacket {
     origin: Origin,
@@ -105,13 +118,7 @@ mod tests {
 
     #[test]
     fn held_packets_stop_at_the_connection_limit_and_at_the_worker_limit() {
-        let origin = Origin {
-            client_address: ([192, 0, 2, 1], 1).into(),
-            ecn: Ecn::NotEct,
-            held_for: Duration::ZERO,
-            hop_count: 0,
-            is_hashed: false,
-        };
+        let origin = Origin::new(([192, 0, 2, 1], 1).into(), Ecn::NotEct);
         let bytes = &mut vec![0; (32 << 10) - size_of::<HeldPacket>()];
         let packet = Packet { origin, bytes };
         let mut budget = HoldBudget::default();

@@ -14,7 +14,7 @@ use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 use super::Output;
 use super::core::Core;
 use super::held::{HeldPacket, HeldPackets};
-use super::table::{Category, Entry, Metadata, Phase, Session, Stage, Suspended};
+use super::table::{Category, Metadata, Session, Stage, Suspended};
 
 /// A worker for the length of one call into its handoff endpoint.
 pub(crate) struct HandoffHost<'a, A: Application, O> {
@@ -102,9 +102,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn commit(&mut self, key: ConnectionKey, target: WorkerId) -> Duration {
-        let route = Route::Direct;
-        let (metadata, Suspended { stage, held }) = self.core.take_suspended(key);
-        (self.core).suspend(metadata, Stage::Committed { target, route }, held);
+        let (metadata, Suspended { stage, mut held }) = self.core.take_suspended(key);
         let Stage::Frozen(frozen, state) = stage else {
             panic!("connection {key} is committed but not frozen");
         };
@@ -115,22 +113,13 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         // The connection has left, so a panic here has nothing to close.
         let remove_state = || self.core.application.remove(key, state, Removal::Moved);
         let _ = catch_unwind(AssertUnwindSafe(remove_state));
-        self.forward_again(key, target, route);
-        idle_timeout
-    }
-
-    fn forward_again(&mut self, key: ConnectionKey, target: WorkerId, route: Route) {
-        let suspended = self.get_suspended(key);
-        let Stage::Committed { route: current, .. } = &mut suspended.stage else {
-            panic!("connection {key} is forwarded but not committed");
-        };
-        *current = route;
-        let mut held = std::mem::take(&mut suspended.held);
         let skipped_count = usize::from(Mutation::DropHeldPacket.is_active());
         for packet in held.packets.iter_mut().skip(skipped_count) {
-            (self.core).forward_packet(target, route, packet.as_packet(self.now));
+            let packet = packet.as_packet(self.now);
+            (self.core).forward_packet(self.now, target, Route::Direct, packet);
         }
-        self.get_suspended(key).held = held;
+        (self.core).suspend(metadata, Stage::Committed { target }, held);
+        idle_timeout
     }
 
     fn finish(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
@@ -186,7 +175,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         restored.transport.release(&mut self.core.transport.buffers);
         for mut packet in self.core.hold_budget.release(held) {
             let packet = packet.as_packet(self.now);
-            (self.core).forward_packet(source, Route::Direct, packet);
+            (self.core).forward_packet(self.now, source, Route::Direct, packet);
         }
     }
 
@@ -202,19 +191,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         let packet = packet.as_packet(self.now);
         match self.core.table.find_by_key(key) {
             Some(slot) => self.core.deliver_packet(self.now, slot, packet),
-            None => (self.core).forward_packet(owner, Route::Direct, packet),
-        }
-    }
-}
-
-impl<A: Application, O> HandoffHost<'_, A, O> {
-    fn get_suspended(&mut self, key: ConnectionKey) -> &mut Suspended<A::State> {
-        match self.core.table.get_by_key(key) {
-            Some(Entry {
-                phase: Phase::Suspended(suspended),
-                ..
-            }) => suspended,
-            _ => panic!("connection {key} is not suspended"),
+            None => (self.core).forward_packet(self.now, owner, Route::Direct, packet),
         }
     }
 }

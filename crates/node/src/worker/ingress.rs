@@ -1,10 +1,9 @@
 //! Decides what happens to each client datagram: deliver, forward, admit, look up or reset.
 
 use quic_handoff_application::Application;
-use quic_handoff_ownership::Route;
-use quic_handoff_routing::{DecodedId, MemberState, RecordKind};
+use quic_handoff_routing::{DecodedId, MemberState};
 use quic_handoff_transport::{DatagramHeader, PacketKind, write_stateless_reset};
-use quic_handoff_types::{Ecn, Instant, WorkerId};
+use quic_handoff_types::{Ecn, Instant};
 
 use super::core::Core;
 use super::held::{HeldPacket, Packet};
@@ -13,8 +12,6 @@ use super::{Output, Worker};
 
 /// A packet that has been forwarded this often has followed stale redirects, so it starts a lookup.
 const LOOKUP_HOP_COUNT: u8 = 4;
-/// A packet that has been forwarded this often is dropped.
-const MAX_HOP_COUNT: u8 = 16;
 
 impl<A: Application> Worker<A> {
     /// Handles a client datagram. `is_steered` is false if a balancer chose this worker without
@@ -68,25 +65,17 @@ impl<A: Application> Worker<A> {
             if packet.origin.hop_count == LOOKUP_HOP_COUNT {
                 self.handoff.forget_redirect(id.key);
             }
-            let owner = self.handoff.get_redirect(now, id.key).or_else(|| {
-                // A router that hashed the ID may know better that the issuer is gone, so a lookup
-                // decides. A handshake, however, never leaves its issuer.
-                let tries_issuer =
-                    !is_steered || packet.origin.hop_count == 0 && kind != PacketKind::Short;
-                let issuer = tries_issuer.then(|| core.egress.members().route_decoded_id(id))?;
-                issuer.filter(|&worker| worker == id.worker && worker != core.id)
-            });
-            if let Some(owner) = owner {
+            if let Some(owner) = self.handoff.get_redirect(now, id.key) {
                 let route = self.handoff.get_redirect_route(now, id.key);
-                // Only the first hop copies, so a chain of redirects yields at most two packets.
-                if packet.origin.hop_count == 0
-                    && self.handoff.needs_relayed_copy(now, id.key)
-                    && core.egress.has_alternate_route(owner)
-                {
-                    let (origin, bytes) = (packet.origin, &mut *packet.bytes);
-                    core.forward_packet(owner, Route::Relayed(0), Packet { origin, bytes });
-                }
-                return core.forward_packet(owner, route, packet);
+                return core.forward_packet(now, owner, route, packet);
+            }
+            // A router that hashed the ID may know better that the issuer is gone, so a lookup
+            // decides. A handshake, however, never leaves its issuer.
+            if (!is_steered || packet.origin.hop_count == 0 && kind != PacketKind::Short)
+                && id.worker != core.id
+                && core.egress.members().route_decoded_id(id) == Some(id.worker)
+            {
+                return core.route_packet(id.worker, packet);
             }
         }
         match (kind, id) {
@@ -127,25 +116,6 @@ impl<A: Application> Core<A> {
         };
         let node = self.egress.members().get_node(target.server_id);
         node.is_none_or(|node| node.state == MemberState::Drained)
-    }
-
-    /// Passes a client datagram to another worker.
-    pub(crate) fn forward_packet(&mut self, worker: WorkerId, route: Route, packet: Packet<'_>) {
-        let origin = packet.origin;
-        let kind = RecordKind::Client {
-            client_address: origin.client_address,
-            ecn: origin.ecn,
-            held_for: origin.held_for,
-            hop_count: origin.hop_count.saturating_add(1),
-            is_routed: origin.is_hashed,
-        };
-        if origin.hop_count < MAX_HOP_COUNT
-            && self.egress.send_record(worker, route, kind, packet.bytes)
-        {
-            self.counters.forwarded_packets += 1;
-        } else {
-            self.counters.dropped_packets += 1;
-        }
     }
 
     /// Returns whether the connection of `id` is known to have ended on this worker, and if so

@@ -5,6 +5,7 @@ mod admission;
 mod command;
 mod core;
 mod egress;
+mod forwarding;
 mod handle;
 mod held;
 mod host;
@@ -20,10 +21,10 @@ mod table;
 mod timer_wheel;
 mod transfer;
 mod transmit_window;
+mod unacknowledged;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_ownership::HandoffEndpoint;
@@ -102,6 +103,7 @@ impl<A: Application> Worker<A> {
                 },
                 egress: Egress::new(id, worker_count, config.reply_mode, sender),
                 hold_budget: HoldBudget::default(),
+                unacknowledged: Default::default(),
                 handshake_budget: Default::default(),
                 scratch: vec![0; MAX_DATAGRAM_SIZE].into(),
                 event_count: 0,
@@ -185,7 +187,11 @@ impl<A: Application> Worker<A> {
                 held_for,
                 hop_count,
                 is_routed,
+                tag,
             } => {
+                if let Some(tag) = tag {
+                    self.core.send_forward_ack(tag);
+                }
                 self.last_tunnel_packet = Some(now);
                 let origin = Origin {
                     client_address,
@@ -196,6 +202,8 @@ impl<A: Application> Worker<A> {
                 };
                 self.handle_client_packet(now, Packet { origin, bytes }, id, true, output);
             }
+            RecordKind::ForwardProbe(tag) => self.core.send_forward_ack(tag),
+            RecordKind::ForwardAck(ack) => self.core.handle_forward_ack(now, ack),
             RecordKind::Peer { origin } => {
                 let core = &mut self.core;
                 let host = &mut HandoffHost { now, core, output };
@@ -215,13 +223,7 @@ impl<A: Application> Worker<A> {
         output: &mut impl Output,
     ) {
         self.last_service_packet = Some(now);
-        let origin = Origin {
-            client_address,
-            ecn,
-            held_for: Duration::ZERO,
-            hop_count: 0,
-            is_hashed: false,
-        };
+        let origin = Origin::new(client_address, ecn);
         let id = self.core.decode_id(bytes);
         let slot = id.and_then(|id| self.core.table.find_by_key(id.key));
         self.core.prefetch_connections(slot.as_slice());
@@ -249,6 +251,7 @@ impl<A: Application> Worker<A> {
         self.poll_handoffs(now, output);
         self.serve_initials(now, output);
         let core = &mut self.core;
+        core.poll_forwarding(now);
         core.timers.expire(now, &mut self.expired_slots);
         for slots in self.expired_slots.chunks(PREFETCH_GROUP_SIZE) {
             core.prefetch_connections(slots);
@@ -275,6 +278,7 @@ impl<A: Application> Worker<A> {
         (core.timers.next_deadline())
             .min(next_turn)
             .min(application_deadline)
+            .min(core.unacknowledged.next_timeout())
             .min(self.handoff.next_timeout())
     }
 }

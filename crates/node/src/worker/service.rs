@@ -24,24 +24,19 @@ impl<A: Application> Core<A> {
             return;
         };
         if let Phase::Suspended(suspended) = &mut entry.phase {
-            // A restarted target can send the packet back. Holding it again, or forwarding it by
-            // two routes, would multiply it on each pass.
-            if let Stage::Committed { target, route } = suspended.stage
+            // A restarted target can send the packet back. Holding it again would multiply it on
+            // each pass.
+            if let Stage::Committed { target } = suspended.stage
                 && packet.origin.hop_count >= 2
             {
-                return self.forward_packet(target, route, packet);
+                return self.forward_packet(now, target, Route::Direct, packet);
             }
             let copy = HeldPacket::new(now, &packet);
             let is_held = self.hold_budget.hold(&mut suspended.held, copy);
             self.counters.held_packets += u64::from(is_held);
             match suspended.stage {
-                Stage::Committed { target, route } => {
-                    // DONE can come by either route, and the held copy is then dropped.
-                    if route != Route::Direct {
-                        let (origin, bytes) = (packet.origin, &mut *packet.bytes);
-                        self.forward_packet(target, route, Packet { origin, bytes });
-                    }
-                    self.forward_packet(target, Route::Direct, packet);
+                Stage::Committed { target } => {
+                    self.forward_packet(now, target, Route::Direct, packet);
                 }
                 _ => self.counters.dropped_packets += u64::from(!is_held),
             }

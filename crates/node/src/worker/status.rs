@@ -23,7 +23,8 @@ pub struct Status {
     pub held_bytes: usize,
     /// The sizes of the handoff tables.
     pub table_sizes: TableSizes,
-    /// Whether no batch is in flight, and no packet is held or waits for a lookup.
+    /// Whether no batch is in flight, and no packet is held or waits for a lookup or an
+    /// acknowledgment.
     pub is_handoff_idle: bool,
     /// When a client packet last arrived at the node's own socket on the service address.
     pub last_service_packet: Option<Instant>,
@@ -50,6 +51,10 @@ pub struct Counters {
     pub held_packets: u64,
     /// Client datagrams passed to another worker.
     pub forwarded_packets: u64,
+    /// Further copies of those, sent because a later one was acknowledged first.
+    pub forward_retransmissions: u64,
+    /// Forwarded datagrams that were never acknowledged.
+    pub forward_timeouts: u64,
     /// Datagrams dropped because a buffer was full, the hop limit was reached, or there was no
     /// route.
     pub dropped_packets: u64,

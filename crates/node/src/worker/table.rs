@@ -3,7 +3,6 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use quic_handoff_ownership::Route;
 use quic_handoff_transport::{Connection, Frozen, Prepared, prefetch_value};
 use quic_handoff_types::{ConnectionId, ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
@@ -83,7 +82,7 @@ pub(crate) struct Suspended<State> {
 
 pub(crate) enum Stage<State> {
     Frozen(Frozen, State),
-    Committed { target: WorkerId, route: Route },
+    Committed { target: WorkerId },
     Prepared(Restored<State>),
 }
 

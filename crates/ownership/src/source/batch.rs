@@ -115,7 +115,7 @@ impl Batch {
         context.host.reach_step(Step::CommitSent);
     }
 
-    /// Sends COMMIT by the routes of `attempt`. The held packets follow a relayed copy.
+    /// Sends COMMIT by the routes of `attempt`.
     pub fn send_commit<H: Host>(&self, context: &mut Context<'_, H>, attempt: u8) {
         let Phase::Committed { preparation, .. } = self.phase else {
             return;
@@ -128,13 +128,6 @@ impl Batch {
                 is_relayed: route != Route::Direct,
             };
             context.send(self.target, route, &Message::Commit(commit));
-        }
-        if let Some(route) = get_relayed_route(attempt) {
-            for entry in &self.entries {
-                context
-                    .host
-                    .forward_again(entry.key, self.target.worker, route);
-            }
         }
     }
 

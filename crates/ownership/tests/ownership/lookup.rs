@@ -116,18 +116,6 @@ fn redirect_ends_when_the_owner_leaves_or_it_expires() {
 }
 
 #[test]
-fn redirect_needs_relayed_copies_only_until_heartbeats_would_reveal_a_cut() {
-    let mut network = Network::new(2, WORKER_COUNT, 1);
-    let key = network.add_connections(0, 1, 300)[0];
-    network.drain(0, &[1]);
-    let now = network.now;
-    let endpoint = &network.get_process(0, 0).endpoint;
-    let needs_copy =
-        [0, 60, 1500, 2100].map(|age| endpoint.needs_relayed_copy(now + milliseconds(age), key));
-    assert_eq!(needs_copy, [false, true, true, false]);
-}
-
-#[test]
 fn unanswered_lookups_are_bounded_and_not_cached() {
     let mut network = Network::new(40, WORKER_COUNT, 1);
     let keys = network.add_connections(1, 1, 300);

@@ -141,10 +141,6 @@ impl Host for Worker {
         IDLE_TIMEOUT
     }
 
-    fn forward_again(&mut self, key: ConnectionKey, _target: WorkerId, _route: Route) {
-        assert_eq!(self.entries[&key].role, Role::Committed);
-    }
-
     fn finish(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
         if let Outcome::Released {
             snapshot,

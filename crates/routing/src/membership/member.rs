@@ -48,6 +48,9 @@ pub struct MemberInfo {
     pub snapshot_versions: RangeInclusive<u32>,
     /// How long its process had run at its latest heartbeat. `Membership` sets it.
     pub uptime: Duration,
+    /// Whether its release reads records with a [`ForwardTag`](crate::ForwardTag).
+    #[serde(default)]
+    pub acknowledges_forwarding: bool,
 }
 
 impl MemberInfo {
@@ -62,6 +65,7 @@ impl MemberInfo {
             release: env!("CARGO_PKG_VERSION").to_owned(),
             snapshot_versions: 0..=0,
             uptime: Duration::ZERO,
+            acknowledges_forwarding: true,
         }
     }
 
@@ -72,6 +76,7 @@ impl MemberInfo {
             state: self.state,
             capacity: self.capacity,
             is_reachable,
+            acknowledges_forwarding: self.acknowledges_forwarding,
         })
     }
 }

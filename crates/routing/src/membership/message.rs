@@ -69,6 +69,8 @@ pub(super) struct Announcement {
     max_snapshot_version: u32,
     #[prost(uint64, tag = "12")]
     uptime_millis: u64,
+    #[prost(bool, tag = "13")]
+    acknowledges_forwarding: bool,
 }
 
 impl Announcement {
@@ -98,6 +100,7 @@ impl Announcement {
             min_snapshot_version: *info.snapshot_versions.start(),
             max_snapshot_version: *info.snapshot_versions.end(),
             uptime_millis: info.uptime.as_millis() as u64,
+            acknowledges_forwarding: info.acknowledges_forwarding,
             ..Self::introduce(info)
         }
     }
@@ -130,6 +133,7 @@ impl Announcement {
             release: self.release,
             snapshot_versions: self.min_snapshot_version..=self.max_snapshot_version,
             uptime: std::time::Duration::from_millis(self.uptime_millis),
+            acknowledges_forwarding: self.acknowledges_forwarding,
         })
     }
 }

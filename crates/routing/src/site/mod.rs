@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use envelope::{SiteKey, SiteKeyring};
 pub use receiver::{CaptureReader, OpenError, Records, SiteReceiver};
-pub use record::{RecordHeader, RecordKind};
+pub use record::{ForwardTag, RecordHeader, RecordKind};
 pub use sender::{SiteSender, Train};
 
 /// The MTU of an ordinary Ethernet link.

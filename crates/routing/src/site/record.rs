@@ -9,8 +9,8 @@ use std::time::Duration;
 use quic_handoff_types::{Ecn, ServerId, WorkerId};
 
 pub(super) const PREFIX_LENGTH: usize = 3;
-/// A relayed client packet with an IPv6 address.
-pub(super) const MAX_HEADER_LENGTH: usize = PREFIX_LENGTH + 3 + 19 + 5;
+/// A relayed client packet with an IPv6 address and a [`ForwardTag`].
+pub(super) const MAX_HEADER_LENGTH: usize = PREFIX_LENGTH + 3 + 19 + 5 + 12;
 /// A relayed peer message.
 pub(super) const MAX_PEER_HEADER_LENGTH: usize = PREFIX_LENGTH + 3 + 3;
 
@@ -20,6 +20,9 @@ const TYPE_REPLY: u8 = 2;
 const TYPE_PEER: u8 = 3;
 const TYPE_MEMBERSHIP: u8 = 4;
 pub(super) const TYPE_FRAGMENT: u8 = 5;
+const TYPE_TAGGED_CLIENT: u8 = 6;
+const TYPE_FORWARD_PROBE: u8 = 7;
+const TYPE_FORWARD_ACK: u8 = 8;
 const TYPE_FLAG_RELAY: u8 = 0x80;
 
 const FLAG_IPV6: u8 = 0x04;
@@ -40,7 +43,13 @@ pub enum RecordKind {
         hop_count: u8,
         /// Whether the sender ran the routing function, so the receiver must not hash it again.
         is_routed: bool,
+        /// If set, the receiver answers with a [`Self::ForwardAck`].
+        tag: Option<ForwardTag>,
     },
+    /// A request for a [`Self::ForwardAck`], without a payload.
+    ForwardProbe(ForwardTag),
+    /// Repeats the sequence number and the route of a tag that arrived. It has no payload.
+    ForwardAck(ForwardTag),
     /// A datagram for a router to send from the service address.
     Reply {
         /// The datagram's destination.
@@ -55,6 +64,17 @@ pub enum RecordKind {
     },
     /// A membership message. Workers ignore it.
     Membership,
+}
+
+/// Identifies a forwarded packet or a probe, so that its loss can be detected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ForwardTag {
+    /// The worker that wrote the record, which relays preserve.
+    pub origin: WorkerId,
+    /// The number that the forwarding worker gave the packet or probe.
+    pub sequence: u64,
+    /// 0 for the direct route, or the relay attempt plus 1.
+    pub route: u8,
 }
 
 /// Everything in a record but its payload.
@@ -102,13 +122,28 @@ impl EncodedHeader {
                 held_for,
                 hop_count,
                 is_routed,
+                tag,
             } => {
                 let routed_flag = if is_routed { FLAG_ROUTED } else { 0 };
                 encoded.append_address(client_address, ecn as u8 | routed_flag);
                 let micros = u32::try_from(held_for.as_micros()).unwrap_or(u32::MAX);
                 encoded.append(micros.to_le_bytes());
                 encoded.append([hop_count]);
-                TYPE_CLIENT
+                match tag {
+                    Some(tag) => {
+                        encoded.append_tag(tag);
+                        TYPE_TAGGED_CLIENT
+                    }
+                    None => TYPE_CLIENT,
+                }
+            }
+            RecordKind::ForwardProbe(tag) => {
+                encoded.append_tag(tag);
+                TYPE_FORWARD_PROBE
+            }
+            RecordKind::ForwardAck(tag) => {
+                encoded.append_tag(tag);
+                TYPE_FORWARD_ACK
             }
             RecordKind::Reply {
                 client_address,
@@ -144,6 +179,12 @@ impl EncodedHeader {
     fn append_worker(&mut self, worker: WorkerId) {
         self.append(worker.server_id.0.to_le_bytes());
         self.append([worker.index]);
+    }
+
+    fn append_tag(&mut self, tag: ForwardTag) {
+        self.append_worker(tag.origin);
+        self.append(tag.sequence.to_le_bytes());
+        self.append([tag.route]);
     }
 
     #[inline]
@@ -188,7 +229,7 @@ pub(super) fn decode_body(
         _ => Some(take_worker(&mut body)?),
     };
     let kind = match record_type & !TYPE_FLAG_RELAY {
-        TYPE_CLIENT => {
+        client_type @ (TYPE_CLIENT | TYPE_TAGGED_CLIENT) => {
             let (client_address, flags) = take_address(&mut body)?;
             let micros = u32::from_le_bytes(take_array(&mut body)?);
             let [hop_count] = take_array(&mut body)?;
@@ -198,8 +239,14 @@ pub(super) fn decode_body(
                 held_for: Duration::from_micros(micros.into()),
                 hop_count,
                 is_routed: flags & FLAG_ROUTED != 0,
+                tag: match client_type {
+                    TYPE_CLIENT => None,
+                    _ => Some(take_tag(&mut body)?),
+                },
             }
         }
+        TYPE_FORWARD_PROBE => RecordKind::ForwardProbe(take_tag(&mut body)?),
+        TYPE_FORWARD_ACK => RecordKind::ForwardAck(take_tag(&mut body)?),
         TYPE_REPLY => {
             let (client_address, flags) = take_address(&mut body)?;
             RecordKind::Reply {
@@ -229,6 +276,14 @@ fn take_worker(bytes: &mut &mut [u8]) -> Option<WorkerId> {
     Some(WorkerId {
         server_id: ServerId(u16::from_le_bytes([low, high])),
         index,
+    })
+}
+
+fn take_tag(bytes: &mut &mut [u8]) -> Option<ForwardTag> {
+    Some(ForwardTag {
+        origin: take_worker(bytes)?,
+        sequence: u64::from_le_bytes(take_array(bytes)?),
+        route: u8::from_le_bytes(take_array(bytes)?),
     })
 }
 

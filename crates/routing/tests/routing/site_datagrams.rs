@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use quic_handoff_routing::{
-    Channel, Destination, Endpoint, Incarnation, OpenError, RecordHeader, RecordKind, SiteReceiver,
-    SiteSender,
+    Channel, Destination, Endpoint, ForwardTag, Incarnation, OpenError, RecordHeader, RecordKind,
+    SiteReceiver, SiteSender,
 };
 use quic_handoff_types::{Ecn, Instant};
 use rand::seq::SliceRandom;
@@ -43,13 +43,21 @@ fn create_record(variant: u8, length: usize) -> Record {
         client_address.parse().unwrap(),
         Ecn::from_bits(variant >> 1),
     );
+    let tag = ForwardTag {
+        origin: create_worker_id(200, variant),
+        sequence: u64::MAX - u64::from(variant),
+        route: variant,
+    };
     let kind = match variant % 3 {
+        1 if variant & 64 != 0 => RecordKind::ForwardProbe(tag),
+        2 if variant & 64 != 0 => RecordKind::ForwardAck(tag),
         0 => RecordKind::Client {
             client_address,
             ecn,
             held_for: Duration::from_micros(u64::from(variant) * 1000),
             hop_count: variant,
             is_routed: variant & 8 != 0,
+            tag: (variant & 32 != 0).then_some(tag),
         },
         1 => RecordKind::Reply {
             client_address,

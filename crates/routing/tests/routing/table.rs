@@ -21,6 +21,7 @@ fn build_table(nodes: &[(MemberState, u32)]) -> MemberTable {
             state,
             capacity,
             is_reachable: true,
+            acknowledges_forwarding: true,
         });
     MemberTable::new(entries.collect(), Vec::new())
 }

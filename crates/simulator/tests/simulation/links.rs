@@ -1,5 +1,6 @@
 //! Faults on the link between source and target.
 
+use quic_handoff_load::Workload;
 use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, create_mixed_workload,
@@ -48,6 +49,32 @@ fn link_cut_after_done_does_not_stall_clients_that_still_reach_the_source() {
         };
         scenario.add_action(at_step(Step::DoneReceived), cut);
         assert_stall_is_bounded(&scenario, &run_lossless(&scenario));
+    }
+}
+
+/// A client would repair a lost forwarded packet only after its own round trip, and a lost
+/// DATAGRAM frame never.
+#[test]
+fn loss_on_the_peer_link_loses_no_datagram_and_stalls_under_50_ms() {
+    for seed in 0..3 {
+        let mut workload = Workload::reference();
+        workload.classes.retain(|class| class.transfer.is_none());
+        (workload.classes.iter_mut()).for_each(|class| class.impairment = None);
+        let mut scenario = create_drain(seed, workload, 200);
+        let impairment = Action::ImpairLink {
+            members: PEER_LINK,
+            direction: Direction::Both,
+            conditions: LinkConditions {
+                loss_rate: 0.05,
+                ..LinkConditions::default()
+            },
+            duration: millis(3000),
+        };
+        scenario.add_action(START, impairment);
+        for client in run_lossless(&scenario).clients {
+            assert_eq!(client.counters.datagrams_lost, 0, "seed {seed}");
+            assert!(client.stall < Some(millis(50)), "seed {seed}: {client:?}");
+        }
     }
 }
 

@@ -1,0 +1,205 @@
+//! Copies of forwarded packets, kept until the next worker acknowledges them.
+//!
+//! A packet is sent again only when a later one was acknowledged first. A timeout sends just an
+//! empty probe, so a worker that is merely slow does not get its input twice.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quic_handoff_ownership::Backoff;
+use quic_handoff_types::{Instant, WorkerId};
+
+use super::held::{HeldPacket, Packet};
+
+/// The most bytes that a worker keeps. Further packets are forwarded once.
+const MAX_BYTES: usize = 8 << 20;
+/// By this age, a client has retransmitted the packet's content itself.
+const PACKET_LIFETIME: Duration = Duration::from_secs(1);
+const MAX_RETRANSMISSION_COUNT: u8 = 8;
+const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The unacknowledged packets of one worker.
+#[derive(Default)]
+pub(crate) struct UnacknowledgedPackets {
+    flows: BTreeMap<WorkerId, Flow>,
+    /// The latest sequence number of a packet or a probe.
+    last_sequence: u64,
+    byte_count: usize,
+}
+
+/// The packets for one destination. It is never empty.
+struct Flow {
+    packets: BTreeMap<u64, SentPacket>,
+    probe: Backoff,
+}
+
+struct SentPacket {
+    packet: HeldPacket,
+    expires_at: Instant,
+    /// The `last_sequence` at its latest transmission. The packet keeps its own number, so that a
+    /// late acknowledgment of any copy counts.
+    sent_after: u64,
+    retransmission_count: u8,
+}
+
+impl UnacknowledgedPackets {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.flows.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn next_timeout(&self) -> Instant {
+        (self.flows.values()).fold(Instant::NEVER, |first, flow| first.min(flow.probe.due_at))
+    }
+
+    /// Copies `packet` and returns its sequence number, unless the buffer is full.
+    pub(crate) fn insert(
+        &mut self,
+        now: Instant,
+        destination: WorkerId,
+        packet: &Packet<'_>,
+    ) -> Option<u64> {
+        if self.byte_count >= MAX_BYTES {
+            return None;
+        }
+        let packet = HeldPacket::new(now, packet);
+        self.byte_count += packet.size();
+        self.last_sequence += 1;
+        let flow = self.flows.entry(destination).or_insert_with(|| Flow {
+            packets: BTreeMap::new(),
+            probe: start_probe_timer(now),
+        });
+        let sent = SentPacket {
+            packet,
+            expires_at: now + PACKET_LIFETIME,
+            sent_after: self.last_sequence,
+            retransmission_count: 0,
+        };
+        flow.packets.insert(self.last_sequence, sent);
+        Some(self.last_sequence)
+    }
+
+    /// Handles the acknowledgment of a packet or a probe, and passes each packet that it has
+    /// overtaken to `retransmit`, with its sequence number.
+    pub(crate) fn handle_ack(
+        &mut self,
+        now: Instant,
+        destination: WorkerId,
+        sequence: u64,
+        mut retransmit: impl FnMut(u64, Packet<'_>),
+    ) {
+        let Some(flow) = self.flows.get_mut(&destination) else {
+            return;
+        };
+        if let Some(sent) = flow.packets.remove(&sequence) {
+            self.byte_count -= sent.packet.size();
+            flow.probe = start_probe_timer(now);
+        }
+        for (&lost_sequence, sent) in flow.packets.range_mut(..sequence) {
+            if sent.sent_after < sequence && sent.retransmission_count < MAX_RETRANSMISSION_COUNT {
+                sent.sent_after = self.last_sequence;
+                sent.retransmission_count += 1;
+                flow.probe = start_probe_timer(now);
+                retransmit(lost_sequence, sent.packet.as_packet(now));
+            }
+        }
+        if flow.packets.is_empty() {
+            self.flows.remove(&destination);
+        }
+    }
+
+    /// Passes the destination, sequence number and attempt of each due probe to `send_probe`.
+    /// Returns the number of packets that have expired.
+    #[inline]
+    pub(crate) fn poll(
+        &mut self,
+        now: Instant,
+        mut send_probe: impl FnMut(WorkerId, u64, u8),
+    ) -> u64 {
+        let mut expired_count = 0;
+        self.flows.retain(|&destination, flow| {
+            if !flow.probe.poll(now) {
+                return true;
+            }
+            while let Some(oldest) = flow.packets.first_entry()
+                && oldest.get().expires_at <= now
+            {
+                self.byte_count -= oldest.remove().packet.size();
+                expired_count += 1;
+            }
+            if flow.packets.is_empty() {
+                return false;
+            }
+            self.last_sequence += 1;
+            send_probe(destination, self.last_sequence, flow.probe.attempt);
+            true
+        });
+        expired_count
+    }
+}
+
+fn start_probe_timer(now: Instant) -> Backoff {
+    Backoff::start(now, FIRST_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
+}
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_types::{Ecn, ServerId};
+
+    use super::super::held::Origin;
+    use super::*;
+
+    const START: Instant = Instant::from_micros(0);
+    const DESTINATION: WorkerId = WorkerId {
+        server_id: ServerId(2),
+        index: 0,
+    };
+
+    fn insert_packets(count: usize, length: usize) -> (UnacknowledgedPackets, usize) {
+        let mut packets = UnacknowledgedPackets::default();
+        let origin = Origin::new(([192, 0, 2, 1], 1).into(), Ecn::NotEct);
+        let bytes = &mut vec![0; length];
+        let packet = Packet { origin, bytes };
+        let sequences = (0..count).filter_map(|_| packets.insert(START, DESTINATION, &packet));
+        let inserted_count = sequences.count();
+        (packets, inserted_count)
+    }
+
+    fn acknowledge_sequence(packets: &mut UnacknowledgedPackets, sequence: u64) -> Vec<u64> {
+        let mut retransmitted = Vec::new();
+        packets.handle_ack(START, DESTINATION, sequence, |sequence, _| {
+            retransmitted.push(sequence)
+        });
+        retransmitted
+    }
+
+    #[test]
+    fn overtaken_packet_is_retransmitted_once_until_a_newer_one_overtakes_it_again() {
+        let (mut packets, _) = insert_packets(3, 100);
+        assert_eq!(acknowledge_sequence(&mut packets, 2), [1]);
+        assert!(acknowledge_sequence(&mut packets, 3).is_empty());
+        let mut probes = Vec::new();
+        packets.poll(packets.next_timeout(), |_, sequence, _| {
+            probes.push(sequence)
+        });
+        assert_eq!(probes, [4]);
+        assert_eq!(acknowledge_sequence(&mut packets, 4), [1]);
+        assert!(acknowledge_sequence(&mut packets, 1).is_empty());
+        assert!(packets.is_empty() && packets.byte_count == 0);
+    }
+
+    #[test]
+    fn packets_for_a_silent_worker_are_bounded_and_expire() {
+        let (mut packets, inserted_count) = insert_packets(10_000, 1024 - size_of::<HeldPacket>());
+        assert_eq!(inserted_count, MAX_BYTES / 1024);
+        let (mut now, mut expired_count, mut probe_count) = (START, 0, 0);
+        while !packets.is_empty() {
+            now = packets.next_timeout();
+            expired_count += packets.poll(now, |_, _, _| probe_count += 1);
+        }
+        assert!(now <= START + PACKET_LIFETIME + MAX_PROBE_INTERVAL);
+        assert_eq!((expired_count, packets.byte_count), (8192, 0));
+        assert!((1..60).contains(&probe_count), "{probe_count} probes");
+    }
+}
