@@ -166,7 +166,8 @@ impl Member {
         lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
     }
 
-    pub(crate) fn send_signal(&mut self, signal: Signal) -> Result<()> {
+    /// Sends `signal`, and does not wait for its effect.
+    pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         // A reaped child's ID may belong to another process by now.
         let is_running = self.is_running();
         match &self.child {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
+
 use crate::support::*;
 
 #[test]
@@ -11,6 +13,37 @@ fn sigterm_drains_a_node_before_it_exits() {
     assert!(site.nodes[0].terminate(TIMEOUT).unwrap().success());
     assert_eq!(site.count_connections(1), 50);
     assert_eq!(verify_clients(clients).moved_count, 50);
+}
+
+#[test]
+fn simultaneous_restart_of_every_node_loses_no_connection() {
+    let mut site = TestSite::start(3);
+    let clients = site.connect_clients(60);
+    let mut stopping_nodes: Vec<_> = site.nodes.iter_mut().collect();
+    for node in &mut stopping_nodes {
+        node.send_signal(Signal::TERM).unwrap();
+    }
+    wait_until("every node has restarted", || {
+        for node in stopping_nodes.extract_if(.., |node| !node.is_running()) {
+            assert!(node.poll_exit().unwrap().success());
+            node.start().unwrap();
+        }
+        stopping_nodes.is_empty()
+    });
+    verify_clients(clients);
+}
+
+#[test]
+fn last_node_waits_for_a_restarting_peer_after_sigterm() {
+    let mut site = TestSite::start(2);
+    let clients = site.connect_clients(30);
+    assert!(site.nodes[0].terminate(TIMEOUT).unwrap().success());
+    site.nodes[1].send_signal(Signal::TERM).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    site.nodes[0].start().unwrap();
+    wait_until("the last node has exited", || !site.nodes[1].is_running());
+    assert_eq!(site.count_connections(0), 30);
+    verify_clients(clients);
 }
 
 #[test]

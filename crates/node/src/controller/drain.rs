@@ -8,8 +8,9 @@ use quic_handoff_types::{Instant, ServerId};
 
 use super::DrainTotals;
 use super::site_view::{Selection, SiteView};
+use super::stop_conditions::find_unmet_stop_condition;
 use super::workers::{Workers, count_connections};
-use crate::{Command, ReplyMode};
+use crate::Command;
 
 /// How long the start waits for the remaining links, once those that are ready have enough room.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(50);
@@ -19,13 +20,8 @@ const WITHDRAWAL_TIMEOUT: Duration = Duration::from_millis(500);
 const SELECTION_INTERVAL: Duration = Duration::from_millis(10);
 /// The shortest interval between the starts of two rounds.
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
-/// How long the shutdown of a site's last node waits for another before it closes the connections.
-const NO_TARGET_TIMEOUT: Duration = Duration::from_millis(500);
 /// The extra time that a drain gets to become safe to stop, after it closed connections.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the tunnel must be silent after every member has acknowledged the `Drained` state. It
-/// covers packets that were routed by the previous table and are still in flight.
-const TUNNEL_QUIET_PERIOD: Duration = Duration::from_millis(20);
 
 pub(super) struct Drain {
     options: DrainOptions,
@@ -38,8 +34,6 @@ pub(super) struct Drain {
     initial_state: MemberState,
     targets: Vec<ServerId>,
     next_selection: Instant,
-    /// When the site last had a node that was a target or could become one.
-    last_target_time: Instant,
     /// Why the latest selection lacks room, if it does.
     capacity_errors: Vec<String>,
     closed_count: Option<u64>,
@@ -57,6 +51,8 @@ enum Stage {
     Moving {
         round_start: Instant,
     },
+    /// A shutdown that is back in its initial state, as the target of simultaneous shutdowns.
+    Deferred,
     /// Has announced `Drained`.
     Emptied {
         acknowledgement_time: Option<Instant>,
@@ -82,7 +78,6 @@ impl Drain {
             initial_state: site.state(),
             targets: Vec::new(),
             next_selection: now,
-            last_target_time: now,
             capacity_errors: Vec::new(),
             closed_count: None,
             initial_totals: workers.sum_drains(),
@@ -122,7 +117,7 @@ impl Drain {
 
     pub(super) fn phase(&self) -> DrainPhase {
         match &self.stage {
-            Stage::Connecting | Stage::Confirming { .. } => DrainPhase::Starting,
+            Stage::Connecting | Stage::Confirming { .. } | Stage::Deferred => DrainPhase::Starting,
             Stage::Moving { .. } => DrainPhase::Moving,
             Stage::Emptied { .. } => DrainPhase::WaitingForRouters,
             Stage::Finished(progress) => progress.phase,
@@ -175,7 +170,10 @@ impl Drain {
             Stage::Emptied {
                 acknowledgement_time,
             } => self.advance_emptied(now, acknowledgement_time, site, workers),
-            Stage::Finished(_) => {}
+            Stage::Deferred if site.has_capacity_for_drains(workers.count_connections()) => {
+                self.stage = Stage::Connecting
+            }
+            Stage::Deferred | Stage::Finished(_) => {}
         }
         if now >= self.deadline && !self.phase().is_finished() {
             self.handle_deadline(now, site, workers);
@@ -260,8 +258,13 @@ impl Drain {
             }
         } else {
             self.update_targets(now, site, workers);
-            if self.is_forced && now - self.last_target_time >= NO_TARGET_TIMEOUT {
-                self.deadline = now;
+            if self.is_forced && site.is_needed_as_target(workers.count_connections()) {
+                tracing::warn!(
+                    "too many nodes are stopping, so this one waits for a peer's return"
+                );
+                workers.broadcast(&Command::CancelDrain);
+                site.set_state(self.initial_state);
+                self.stage = Stage::Deferred;
             } else if is_round_finished
                 && self.count_unmoved(workers) > 0
                 && now - round_start >= ROUND_INTERVAL
@@ -291,51 +294,9 @@ impl Drain {
         self.stage = Stage::Emptied {
             acknowledgement_time,
         };
-        if self
-            .find_unmet_stop_condition(acknowledgement_time, site, workers)
-            .is_none()
+        if find_unmet_stop_condition(self.start_time, acknowledgement_time, site, workers).is_none()
         {
             self.finish(now, DrainPhase::SafeToStop, Vec::new(), workers);
-        }
-    }
-
-    /// Why the emptied node is not yet safe to stop, if it is not.
-    fn find_unmet_stop_condition(
-        &self,
-        acknowledgement_time: Option<Instant>,
-        site: &SiteView,
-        workers: &Workers,
-    ) -> Option<&'static str> {
-        let Some(acknowledgement_time) = acknowledgement_time else {
-            return Some("a router or a node has not acknowledged that this node is drained");
-        };
-        let sample_time = workers.oldest_sample_time();
-        let last_tunnel_packet = workers
-            .statuses()
-            .filter_map(|status| status.last_tunnel_packet)
-            .max();
-        let last_service_packet = workers
-            .statuses()
-            .filter_map(|status| status.last_service_packet)
-            .max();
-        let has_balancer = site.reply_mode == ReplyMode::Direct
-            && (last_service_packet.is_some() || !site.has_router());
-        let balancer_quiet_start = last_service_packet.unwrap_or_default().max(self.start_time);
-        if has_balancer && sample_time < balancer_quiet_start + site.policy.balancer_quiet_period {
-            Some(
-                "the balancer still sends client packets to this node; check that it follows /ready",
-            )
-        } else if sample_time
-            < last_tunnel_packet
-                .unwrap_or_default()
-                .max(acknowledgement_time)
-                + TUNNEL_QUIET_PERIOD
-        {
-            Some("routers or peers still send client packets to this node")
-        } else if !workers.are_empty() {
-            Some("the node still holds packets")
-        } else {
-            None
         }
     }
 
@@ -365,7 +326,8 @@ impl Drain {
             Stage::Emptied {
                 acknowledgement_time,
             } => {
-                let reason = self.find_unmet_stop_condition(acknowledgement_time, site, workers);
+                let reason =
+                    find_unmet_stop_condition(self.start_time, acknowledgement_time, site, workers);
                 (
                     MemberState::Cordoned,
                     reason.map(str::to_owned).into_iter().collect(),
@@ -428,9 +390,6 @@ impl Drain {
         }
         self.next_selection = now + SELECTION_INTERVAL;
         let selection = self.select_targets(now, site, workers);
-        if !site.membership.have_other_nodes_left() {
-            self.last_target_time = now;
-        }
         self.capacity_errors = selection.plan.reasons;
         if selection.ready_targets != self.targets {
             self.targets = selection.ready_targets;

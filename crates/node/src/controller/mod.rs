@@ -10,6 +10,7 @@ mod drain;
 mod links;
 mod plan;
 mod site_view;
+mod stop_conditions;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -164,7 +165,8 @@ impl Controller {
     }
 
     /// Starts a drain that cannot be refused or cancelled, because the process must exit.
-    /// Connections that no target has taken within `timeout` are closed.
+    /// Connections that no target has taken within `timeout` are closed. If the serving nodes lack
+    /// capacity for simultaneous shutdowns, those with the highest IDs serve until a peer returns.
     pub fn start_shutdown(&mut self, now: Instant, timeout: Duration) {
         if !self.is_leaving() {
             self.cancel_drain(now);

@@ -92,10 +92,7 @@ impl SiteView {
 
     /// Checks that enough other nodes are serving for this one to leave.
     pub(super) fn check_serving_nodes(&self) -> Result<(), String> {
-        let serving_count = self
-            .iter_peers()
-            .filter(|(_, node)| node.state == MemberState::Serving)
-            .count();
+        let serving_count = self.iter_peers_in_state(MemberState::Serving).count();
         let minimum = self.policy.min_serving_nodes;
         if serving_count >= minimum {
             Ok(())
@@ -112,6 +109,27 @@ impl SiteView {
         self.iter_peers().any(|(server_id, node)| {
             server_id > self.server_id && node.state == MemberState::Draining
         })
+    }
+
+    /// Whether the serving peers can take `connection_count` connections and all draining peers'.
+    pub(super) fn has_capacity_for_drains(&self, connection_count: u64) -> bool {
+        let free_capacity: u64 = (self.iter_peers_in_state(MemberState::Serving))
+            .map(|node| u64::from(node.capacity.saturating_sub(node.load)))
+            .sum();
+        let draining_load: u64 = (self.iter_peers_in_state(MemberState::Draining))
+            .map(|node| u64::from(node.load))
+            .sum();
+        free_capacity >= connection_count + draining_load
+    }
+
+    /// Whether this node is the next that must withdraw from simultaneous drains that lack capacity.
+    pub(super) fn is_needed_as_target(&self, connection_count: u64) -> bool {
+        !self.has_capacity_for_drains(connection_count)
+            && !self.has_draining_successor()
+            && self
+                .iter_peers_in_state(MemberState::Draining)
+                .next()
+                .is_some()
     }
 
     /// Chooses targets, and dials those that have no link yet.
@@ -173,6 +191,11 @@ impl SiteView {
         } else {
             None
         }
+    }
+
+    fn iter_peers_in_state(&self, state: MemberState) -> impl Iterator<Item = &MemberInfo> {
+        let nodes = self.iter_peers().map(|(_, node)| node);
+        nodes.filter(move |node| node.state == state)
     }
 
     /// The other live nodes.

@@ -1,4 +1,4 @@
-//! Controllers on a perfect network with virtual time. Each has one imitation worker, which moves
+//! Controllers on a perfect network with virtual time. Each has one stub worker, which moves
 //! all its connections at once unless it is told to refuse.
 
 use std::net::SocketAddr;
@@ -362,18 +362,38 @@ fn refusal_ends_the_preference_for_a_target() {
 }
 
 #[test]
-fn shutdown_of_the_last_node_closes_its_connections() {
+fn shutdown_of_the_last_node_closes_its_connections_at_the_deadline() {
     let mut site = Site::start(&[100], |_, _| {});
     site.nodes[0]
         .controller
-        .start_shutdown(site.now, Duration::from_secs(30));
+        .start_shutdown(site.now, Duration::from_secs(5));
     assert!(site.nodes[0].controller.undrain(site.now).is_err());
     let progress = site.wait_for_drain(0);
     assert_eq!(
         (progress.phase, progress.closed),
         (DrainPhase::SafeToStop, 100)
     );
-    assert!(progress.elapsed_ms < 2000.0);
+    assert!((5000.0..7000.0).contains(&progress.elapsed_ms));
+}
+
+#[test]
+fn simultaneous_shutdowns_leave_enough_serving_nodes_for_every_connection() {
+    for (connection_count, expected_serving_count) in [(200, 1), (400, 2), (700, 3)] {
+        let mut site = Site::start(&[connection_count; 4], |_, _| {});
+        for node in &mut site.nodes {
+            node.refuses_handoffs = true;
+            node.controller
+                .start_shutdown(site.now, Duration::from_secs(3));
+        }
+        site.run_for(Duration::from_secs(1));
+        let states: Vec<_> = (0..4).map(|index| site.get_state(index)).collect();
+        let mut expected = vec![NodeState::Draining; 4 - expected_serving_count];
+        expected.resize(4, NodeState::Serving);
+        assert_eq!(states, expected);
+        for index in 0..4 {
+            assert_eq!(site.wait_for_drain(index).phase, DrainPhase::SafeToStop);
+        }
+    }
 }
 
 #[test]

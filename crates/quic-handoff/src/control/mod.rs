@@ -37,6 +37,8 @@ const MAX_RECEIVE_BATCHES: usize = 64;
 /// After it has published a member table, the thread lets further changes accumulate for this long
 /// for each node. A table's cost grows with the site too, so tables take a bounded share of a core.
 const TABLE_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
+/// The time that systemd is asked to allow after a shutdown's deadline, for closing connections.
+const STOP_TIMEOUT_MARGIN: Duration = Duration::from_secs(15);
 
 /// What other threads tell the control thread.
 pub(crate) enum Event {
@@ -207,17 +209,21 @@ impl ControlThread {
                     &settings.create_reload_command(),
                 );
             }
-            Event::Shutdown => {
-                tracing::info!("draining in order to stop");
-                self.notify_supervisor("STOPPING=1");
-                self.is_shutting_down = true;
-                self.controller
-                    .start_shutdown(now, self.shared.get_settings().config.drain.timeout);
-            }
+            Event::Shutdown => self.start_shutdown(now),
             Event::WorkerFailed(error) => return ControlFlow::Break(Err(error)),
             Event::Abort => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())
+    }
+
+    fn start_shutdown(&mut self, now: Instant) {
+        let drain = &self.shared.get_settings().config.drain;
+        tracing::info!(timeout = ?drain.timeout, "draining in order to stop; a second SIGINT stops the node at once");
+        let stop_timeout = drain.timeout + drain.balancer_quiet_period + STOP_TIMEOUT_MARGIN;
+        self.notify_supervisor("STOPPING=1");
+        self.notify_supervisor(&format!("EXTEND_TIMEOUT_USEC={}", stop_timeout.as_micros()));
+        self.is_shutting_down = true;
+        self.controller.start_shutdown(now, drain.timeout);
     }
 
     fn send_output(&mut self, now: Instant) {

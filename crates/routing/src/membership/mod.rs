@@ -156,18 +156,6 @@ impl Membership {
             .map(|peer| &peer.info)
     }
 
-    /// Whether every other node was draining or drained when it was last heard. One that went
-    /// silent in another state, or a seed that never answered, may only be cut off.
-    pub fn have_other_nodes_left(&self) -> bool {
-        self.peers.values().all(|peer| {
-            let is_leaving = matches!(
-                peer.info.state,
-                MemberState::Draining | MemberState::Drained
-            );
-            peer.has_joined() && (is_leaving || peer.info.role.server_id().is_none())
-        })
-    }
-
     /// Whether [`members`](Self::members) included a router at the latest
     /// [`poll_table`](Self::poll_table).
     pub fn has_router(&self) -> bool {
