@@ -1,5 +1,9 @@
 //! The idle timeout and keep-alives
 //! ([RFC 9000 §10.1](https://www.rfc-editor.org/rfc/rfc9000#section-10.1)).
+//!
+//! Backed-off retransmissions can all fall into outages, on either side. So the server tests a
+//! silent client's liveness with PING frames at a fixed interval before the timeout. If the answer
+//! shows no loss, the test is not repeated, and an idle connection still times out.
 
 use std::time::Duration;
 
@@ -7,6 +11,14 @@ use quic_handoff_snapshot as snapshot;
 use quic_handoff_types::Instant;
 
 use crate::deadline::{decode_deadline, encode_deadline};
+
+/// A shorter silence starts no liveness test, unless the idle timeout is near.
+const USUAL_SILENCE_MICROS: u64 = 5_000_000;
+/// A shorter idle timeout gets no liveness test.
+const MIN_TESTED_TIMEOUT_MICROS: u64 = 2_000_000;
+/// The number of PING frames between the start of a liveness test and the client's idle timeout.
+const PING_COUNT: u64 = 8;
+const MIN_PING_INTERVAL_MICROS: u64 = 100_000;
 
 pub(super) struct IdleTimer {
     /// The negotiated timeout. It saturates, so `u64::MAX` disables the timer.
@@ -16,6 +28,8 @@ pub(super) struct IdleTimer {
     /// Whether no ack-eliciting packet has been sent since the last packet arrived.
     restarts_on_send: bool,
     is_ping_due: bool,
+    /// `keep_alive_at` has expired, and only PING and ACK frames have been exchanged since.
+    is_testing_liveness: bool,
 }
 
 impl IdleTimer {
@@ -27,6 +41,7 @@ impl IdleTimer {
             keep_alive_at: Instant::NEVER,
             restarts_on_send: false,
             is_ping_due: false,
+            is_testing_liveness: false,
         };
         timer.limit_timeout(timeout);
         timer
@@ -55,15 +70,52 @@ impl IdleTimer {
         self.restart(now, pto);
         self.restarts_on_send = true;
         self.keep_alive_at = keep_alive_interval.map_or(Instant::NEVER, |interval| now + interval);
+        if !self.is_testing_liveness {
+            self.schedule_liveness_test(now);
+        }
+    }
+
+    /// Precedes [`Self::record_received`] after a long silence. If either side has lost packets, a
+    /// PING and its ACK let both detect that without waiting for their probe timeouts.
+    #[cold]
+    pub(super) fn record_end_of_silence(&mut self, is_ack_eliciting: bool, shows_loss: bool) {
+        self.is_testing_liveness &= !is_ack_eliciting && !shows_loss;
+        self.is_ping_due |= shows_loss;
     }
 
     #[inline]
     pub(super) fn record_ack_eliciting_sent(&mut self, now: Instant, pto: Duration) {
-        self.is_ping_due = false;
+        let is_ping = std::mem::take(&mut self.is_ping_due);
         if self.restarts_on_send {
             self.restarts_on_send = false;
             self.restart(now, pto);
+            if self.is_testing_liveness && !is_ping {
+                self.is_testing_liveness = false;
+                self.schedule_liveness_test(now);
+            }
         }
+    }
+
+    #[inline]
+    pub(super) fn is_testing_liveness(&self) -> bool {
+        self.is_testing_liveness
+    }
+
+    #[inline]
+    fn schedule_liveness_test(&mut self, now: Instant) {
+        if let Some(silence) = self.get_tested_silence_micros() {
+            let start = Instant::from_micros(now.as_micros().saturating_add(silence));
+            self.keep_alive_at = self.keep_alive_at.min(start);
+        }
+    }
+
+    /// The silence that starts a liveness test. Many clients send a keep-alive at half of the timeout.
+    #[inline]
+    fn get_tested_silence_micros(&self) -> Option<u64> {
+        let sixteenth = self.timeout_micros / 16;
+        (MIN_TESTED_TIMEOUT_MICROS..u64::MAX)
+            .contains(&self.timeout_micros)
+            .then(|| USUAL_SILENCE_MICROS.clamp(9 * sixteenth, 14 * sixteenth))
     }
 
     #[inline]
@@ -90,8 +142,13 @@ impl IdleTimer {
     /// Returns whether the connection has timed out.
     pub(super) fn handle_timeout(&mut self, now: Instant) -> bool {
         if self.keep_alive_at <= now {
-            // Loss recovery probes until the PING is acknowledged, which sets the timer again.
-            self.keep_alive_at = Instant::NEVER;
+            self.keep_alive_at =
+                self.get_tested_silence_micros()
+                    .map_or(Instant::NEVER, |silence| {
+                        let interval = (self.timeout_micros - silence) / PING_COUNT;
+                        now + Duration::from_micros(interval.max(MIN_PING_INTERVAL_MICROS))
+                    });
+            self.is_testing_liveness = true;
             self.is_ping_due = true;
         }
         self.expires_at <= now
@@ -114,6 +171,7 @@ impl IdleTimer {
             keep_alive_at,
             restarts_on_send,
             is_ping_due,
+            is_testing_liveness,
         } = self;
         snapshot::IdleTimer {
             timeout_micros,
@@ -121,6 +179,7 @@ impl IdleTimer {
             keep_alive_micros: encode_deadline(keep_alive_at, frozen_at),
             restarts_on_send,
             is_ping_due,
+            is_testing_liveness,
         }
     }
 
@@ -131,6 +190,7 @@ impl IdleTimer {
             keep_alive_micros,
             restarts_on_send,
             is_ping_due,
+            is_testing_liveness,
         } = saved;
         Self {
             timeout_micros,
@@ -138,6 +198,7 @@ impl IdleTimer {
             keep_alive_at: decode_deadline(keep_alive_micros, base),
             restarts_on_send,
             is_ping_due,
+            is_testing_liveness,
         }
     }
 }

@@ -73,11 +73,11 @@ impl LocalIds {
         &mut self,
         key: ConnectionKey,
         issuer: &mut dyn ConnectionIdIssuer,
-        is_validating_path: bool,
+        is_migrating: bool,
     ) {
         let is_settled =
             |id: &LocalId| id.delivery == Delivery::Acked && id.sequence >= self.retire_prior_to;
-        if self.is_rotation_requested && !is_validating_path && self.ids.iter().all(is_settled) {
+        if self.is_rotation_requested && !is_migrating && self.ids.iter().all(is_settled) {
             self.is_rotation_requested = false;
             self.retire_prior_to = self.next_sequence;
         }
@@ -91,14 +91,6 @@ impl LocalIds {
             });
             self.next_sequence += 1;
         }
-    }
-
-    /// Whether the client may go on using the ID with `fingerprint`.
-    pub(super) fn is_active(&self, fingerprint: IdFingerprint) -> bool {
-        self.ids.iter().any(|id| {
-            id.sequence >= self.retire_prior_to
-                && compute_id_fingerprint(&id.id) == Some(fingerprint)
-        })
     }
 
     fn count_active(&self) -> usize {

@@ -9,10 +9,13 @@ mod handoff;
 mod handshake;
 mod idle;
 mod local_ids;
+mod migration;
+mod path;
 mod paths;
 mod qlog;
 mod receive;
 mod remote_ids;
+mod send_limits;
 mod session;
 mod transmit;
 mod transmit_handshake;
@@ -105,7 +108,7 @@ impl Connection {
             closing: None,
             qlog: None,
             idle: IdleTimer::new(context.config.idle_timeout),
-            paths: Paths::new(address, ids.client, is_address_validated),
+            paths: Paths::new(address, &ids, is_address_validated),
             handshake: Some(Handshake::new(context, ids, &reset_token, initial_keys)),
             keys: None,
             recovery: Recovery::new(context.now, &context.config.recovery, context.random),
@@ -222,7 +225,9 @@ impl Connection {
             keys.handle_timeout(now);
         }
         if self.paths.next_timeout() <= now {
-            self.update_paths(now, |paths, _| paths.handle_timeout(now));
+            self.update_paths(now, |paths, recovery| {
+                paths.handle_timeout(now, recovery.pto())
+            });
         }
         let is_blocked = self.is_amplification_blocked();
         let (recovery, mut senders) = self.split_senders(context.buffers);
@@ -249,20 +254,6 @@ impl Connection {
             .and_then(|handshake| handshake.get_keep_alive_interval(space))
             .or(context.config.keep_alive_interval)
             .or_else(|| (self.streams.is_flow_control_blocked()).then(|| self.idle.timeout() / 3))
-    }
-
-    /// Applies `update` to the paths, and restores what depends on them.
-    #[cold]
-    fn update_paths(&mut self, now: Instant, update: impl FnOnce(&mut Paths, &Recovery)) {
-        let previous_ip = self.paths.active.address.ip();
-        update(&mut self.paths, &self.recovery);
-        self.control.remote_ids.assign_to_paths(&mut self.paths);
-        self.has_control_work = true;
-        // A change of the port alone is usually a NAT rebinding, which keeps the congestion state:
-        // https://www.rfc-editor.org/rfc/rfc9000#section-9.4
-        if self.paths.active.address.ip() != previous_ip {
-            self.recovery.reset_path(now);
-        }
     }
 
     #[inline]

@@ -168,7 +168,13 @@ impl Connection {
             }
         }
         // A reset can have any header form: https://www.rfc-editor.org/rfc/rfc9000#section-10.3
-        if datagram_tail.is_some_and(|tail| self.control.remote_ids.is_reset_token(&tail)) {
+        if let Some(tail) = datagram_tail
+            && let Some(path) = self.paths.find_mut(arrival.address)
+            && self
+                .control
+                .remote_ids
+                .is_reset_token(path.remote_sequence, &tail)
+        {
             self.start_draining(context.now, CloseReason::StatelessReset, false);
         }
         Ok(())
@@ -246,15 +252,8 @@ impl Connection {
                 format!("packet {number} has reserved bits set or no frames"),
             ));
         }
-        let is_on_active_path = arrival.address == self.paths.active.address;
-        if !is_on_active_path && self.has_id_for_path(arrival.address, id_fingerprint) {
-            self.update_paths(now, |paths, recovery| {
-                paths.add_standby(arrival.address, now, recovery.pto());
-                paths
-                    .find_mut(arrival.address)
-                    .into_iter()
-                    .for_each(|path| path.record_received(arrival.datagram_size));
-            });
+        if arrival.address != self.paths.active.address {
+            self.record_arrival_on_other_path(now, arrival, id_fingerprint);
         }
 
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
@@ -275,6 +274,14 @@ impl Connection {
             }
         }
 
+        if self.idle.is_testing_liveness() || self.recovery.is_backed_off() {
+            let has_gap = self
+                .recovery
+                .largest_received(space)
+                .is_some_and(|largest| number > largest + 1);
+            self.idle
+                .record_end_of_silence(is_ack_eliciting, has_gap || self.recovery.is_backed_off());
+        }
         self.recovery.on_packet_received(
             space,
             number,
@@ -291,36 +298,11 @@ impl Connection {
             Space::Handshake => self.advance_handshake(context)?,
             Space::Application => {
                 if !is_probing && self.paths.record_non_probing(number) {
-                    if !is_on_active_path {
-                        self.update_paths(now, |paths, recovery| {
-                            paths.migrate(arrival.address, now, recovery.pto())
-                        });
-                    }
-                    if is_on_active_path || arrival.address == self.paths.active.address {
-                        self.paths.local_id_fingerprint = id_fingerprint;
-                    }
+                    self.follow_client(now, arrival.address, id_fingerprint);
                 }
             }
         }
         Ok(())
-    }
-
-    /// Whether the server may send to `address`. A client that changes its address and the
-    /// destination ID together wants the paths unlinkable, which takes a spare ID of its own
-    /// ([RFC 9000 §9.5](https://www.rfc-editor.org/rfc/rfc9000#section-9.5)). A change of ID
-    /// that the server demanded says nothing about the client's intent.
-    #[cold]
-    fn has_id_for_path(
-        &mut self,
-        address: SocketAddr,
-        id_fingerprint: Option<IdFingerprint>,
-    ) -> bool {
-        let is_new_choice = self.paths.local_id_fingerprint.is_some_and(|previous| {
-            Some(previous) != id_fingerprint && self.control.local_ids.is_active(previous)
-        });
-        !is_new_choice
-            || self.control.remote_ids.has_unused_id()
-            || self.paths.find_mut(address).is_some()
     }
 
     #[inline]

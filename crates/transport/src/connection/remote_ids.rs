@@ -7,6 +7,7 @@ use quic_handoff_types::{ConnectionId, ResetToken};
 
 use super::control::{create_reference, kind};
 use super::local_ids::restore_reset_token;
+use super::path::Path;
 use super::paths::Paths;
 use crate::codec::MAX_VARINT;
 use crate::error::{ErrorCode, TransportError};
@@ -54,11 +55,17 @@ impl RemoteIds {
             .map(|entry| entry.id)
     }
 
-    /// Whether a new path would get an ID that links it to no other. An empty ID links nothing.
-    pub(super) fn has_unused_id(&self) -> bool {
+    /// The number of IDs that no path has used.
+    pub(super) fn count_unused(&self) -> usize {
         self.ids
             .iter()
-            .any(|entry| entry.sequence >= self.first_unused || entry.id.is_empty())
+            .filter(|entry| entry.sequence >= self.first_unused)
+            .count()
+    }
+
+    /// Whether standby paths hold the client's last spare IDs, which it replaces when they expire.
+    pub(super) fn is_spare_id_in_use(&self) -> bool {
+        self.ids.len() > 1 && self.count_unused() == 0
     }
 
     /// Handles a NEW_CONNECTION_ID frame
@@ -130,20 +137,15 @@ impl RemoteIds {
 
     /// Gives each path an active ID, and retires the used IDs that no path has any more.
     ///
-    /// Each path gets an ID of its own, so that an observer cannot link them
-    /// ([RFC 9000 §9.5](https://www.rfc-editor.org/rfc/rfc9000#section-9.5)). If the client has
-    /// supplied no spare ID, paths share its newest.
+    /// A path without an ID gets an unused one, so that an observer cannot link it to another
+    /// ([RFC 9000 §9.5](https://www.rfc-editor.org/rfc/rfc9000#section-9.5)). If there is none, a
+    /// standby path is removed, and the active path takes the newest ID.
     pub(super) fn assign_to_paths(&mut self, paths: &mut Paths) {
-        for path in paths.iter_mut() {
-            if self.find_id(path.remote_sequence).is_none() {
-                let index = self
-                    .ids
-                    .partition_point(|entry| entry.sequence < self.first_unused);
-                let entry = &self.ids[index.min(self.ids.len() - 1)];
-                (path.remote_sequence, path.remote_id) = (entry.sequence, entry.id);
-                self.first_unused = self.first_unused.max(entry.sequence + 1);
-            }
+        if !self.assign_unused(&mut paths.active) {
+            let newest = &self.ids[self.ids.len() - 1];
+            (paths.active.remote_sequence, paths.active.remote_id) = (newest.sequence, newest.id);
         }
+        paths.retain_standby(|path| self.assign_unused(path));
         while let Some(index) = self.ids.iter().position(|entry| {
             entry.sequence < self.first_unused
                 && paths
@@ -152,6 +154,23 @@ impl RemoteIds {
         }) {
             self.retire_entry(index);
         }
+    }
+
+    /// Gives `path` the first unused ID unless it has an active one. Returns whether it has an ID.
+    fn assign_unused(&mut self, path: &mut Path) -> bool {
+        if self.find_id(path.remote_sequence).is_some() {
+            return true;
+        }
+        let Some(entry) = self
+            .ids
+            .iter()
+            .find(|entry| entry.sequence >= self.first_unused)
+        else {
+            return false;
+        };
+        (path.remote_sequence, path.remote_id) = (entry.sequence, entry.id);
+        self.first_unused = entry.sequence + 1;
+        true
     }
 
     fn retire_entry(&mut self, index: usize) {
@@ -169,15 +188,13 @@ impl RemoteIds {
         }
     }
 
-    /// Whether `tail` is the reset token of an ID that the server has used
+    /// Whether `tail` is the reset token of the ID with the number `sequence`
     /// ([RFC 9000 §10.3.1](https://www.rfc-editor.org/rfc/rfc9000#section-10.3.1)).
-    pub(super) fn is_reset_token(&self, tail: &ResetToken) -> bool {
-        let used = self
-            .ids
-            .iter()
-            .filter(|entry| entry.sequence < self.first_unused);
-        used.filter_map(|entry| entry.reset_token)
-            .any(|token| verify_slices_are_equal(&token, tail).is_ok())
+    pub(super) fn is_reset_token(&self, sequence: u64, tail: &ResetToken) -> bool {
+        let entry = self.ids.iter().find(|entry| entry.sequence == sequence);
+        entry
+            .and_then(|entry| entry.reset_token)
+            .is_some_and(|token| verify_slices_are_equal(&token, tail).is_ok())
     }
 
     pub(super) fn has_pending_frames(&self) -> bool {

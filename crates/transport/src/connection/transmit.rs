@@ -5,16 +5,13 @@ use std::net::SocketAddr;
 use quic_handoff_types::{Ecn, Instant};
 
 use super::ack_frequency::AckFrequency;
+use super::send_limits::Permission;
 use super::{Connection, Phase};
 use crate::codec::Writer;
 use crate::context::Context;
 use crate::frame::Frame;
 use crate::packet::{MIN_DATAGRAM_SIZE, PacketDraft, PacketNumber};
 use crate::recovery::{SentPacketInfo, Space};
-
-/// The smallest allowance that is worth a 1-RTT packet: it fits any header with an ACK frame or a
-/// PATH_CHALLENGE frame.
-const MIN_SHORT_PACKET_SPACE: usize = 96;
 
 /// A datagram that [`Connection::poll_transmit`] wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,16 +31,7 @@ pub(super) struct Contents {
     pub(super) is_ack_eliciting: bool,
     pub(super) is_padded: bool,
     is_mtu_probe: bool,
-}
-
-/// The frames that a 1-RTT packet may have. Each level includes the ones before it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Permission {
-    AckOnly,
-    Control,
-    Data,
-    /// The packet must be ack-eliciting, even if there is no data.
-    Probe,
+    is_on_standby_path: bool,
 }
 
 impl Connection {
@@ -69,18 +57,6 @@ impl Connection {
         }
     }
 
-    /// Whether the anti-amplification limit leaves too little for a datagram on the active path
-    /// ([RFC 9000 §8](https://www.rfc-editor.org/rfc/rfc9000#section-8)).
-    #[inline]
-    pub(super) fn is_amplification_blocked(&self) -> bool {
-        let required = if self.keys.is_some() {
-            MIN_SHORT_PACKET_SPACE
-        } else {
-            MIN_DATAGRAM_SIZE
-        };
-        self.paths.active.send_allowance() < required
-    }
-
     fn write_established_datagram(
         &mut self,
         context: &mut Context,
@@ -96,69 +72,52 @@ impl Connection {
             self.abort(now, error);
             return self.write_close_datagram(context, buffer);
         }
-        let mut is_urgent = false;
         if self.has_control_work {
             if let Some(transmit) = self.write_standby_probe(context, buffer) {
                 return Some(transmit);
             }
+            let is_migrating = self.is_migrating();
             self.control
                 .local_ids
-                .replenish(self.key, context.issuer, self.paths.is_validating());
-            // Congestion control never delays new connection IDs or path validation: the packets
-            // that would open the window may be the ones that they are meant to redirect.
-            is_urgent = self.control.local_ids.has_pending_frames()
-                || self.paths.active.has_pending_frames();
+                .replenish(self.key, context.issuer, is_migrating);
             self.has_control_work = self.control.has_pending_frames()
                 || self.paths.iter_mut().any(|path| path.has_pending_frames());
         }
-        if self.is_amplification_blocked() {
-            return None;
-        }
 
-        let (permission, size_limit) = self.check_congestion(now, is_urgent);
+        let (permission, size_limit) = match self.paths.active.is_validated() {
+            true => self.check_congestion(now),
+            false => self.check_allowance(now)?,
+        };
         if permission == Permission::AckOnly && !self.recovery.is_ack_due(SPACE, now) {
             return self.write_mtu_probe(context, buffer);
         }
 
-        let size_limit = size_limit
-            .min(buffer.len())
-            .min(self.paths.active.send_allowance());
-        let has_control_work = self.has_control_work && permission >= Permission::Control;
+        let size_limit = size_limit.min(buffer.len());
         let datagram = &mut buffer[..size_limit];
         let mut draft = self.begin_short_packet(datagram)?;
         let mut contents = Contents::default();
         let reserved_size = self
             .ack_frequency
             .as_ref()
+            .filter(|_| permission >= Permission::Control)
             .map_or(0, AckFrequency::get_reserved_size);
         draft.append(&mut datagram[..size_limit - reserved_size], |writer| {
-            if has_control_work {
-                // https://www.rfc-editor.org/rfc/rfc9000#section-8.2.1
-                let can_expand = size_limit >= MIN_DATAGRAM_SIZE;
-                contents.is_ack_eliciting = self.paths.active.write_frames(
-                    writer,
-                    can_expand,
-                    now,
-                    self.recovery.pto(),
-                    context.random,
-                );
-                contents.is_padded = contents.is_ack_eliciting && can_expand;
+            if self.has_control_work {
+                contents = self.write_control_frames(context, writer, permission, size_limit);
             }
+            let must_elicit_ack = permission == Permission::Probe
+                || permission >= Permission::Control && self.idle.is_ping_due();
             // After an outage, the client's window may stay full until it gets an ACK.
-            if permission == Permission::Probe || contents.is_ack_eliciting {
+            if must_elicit_ack {
                 self.recovery.repeat_ack();
+                if permission == Permission::Control {
+                    contents.is_ack_eliciting |= Frame::Ping.write(writer);
+                }
             }
             contents.has_ack = self.recovery.write_ack(SPACE, now, writer);
-            if has_control_work {
-                contents.is_ack_eliciting |= self
-                    .control
-                    .write_frames(writer, self.recovery.frames(SPACE));
-            }
             if permission >= Permission::Data {
                 contents.is_ack_eliciting |= self.write_application_frames(context, writer);
-                if !contents.is_ack_eliciting
-                    && (permission == Permission::Probe || self.idle.is_ping_due())
-                {
+                if !contents.is_ack_eliciting && must_elicit_ack {
                     contents.is_ack_eliciting = Frame::Ping.write(writer);
                 }
             }
@@ -182,29 +141,31 @@ impl Connection {
         Some(transmit)
     }
 
-    /// What congestion control allows in the next 1-RTT packet, and the packet's largest size.
-    #[inline]
-    fn check_congestion(&mut self, now: Instant, is_urgent: bool) -> (Permission, usize) {
-        let mtu = self.recovery.mtu();
-        if self.recovery.has_probe(Space::Application) {
-            return (Permission::Probe, mtu);
+    /// Starts a packet of at most `size_limit` bytes with its path validation and control frames.
+    fn write_control_frames(
+        &mut self,
+        context: &mut Context,
+        writer: &mut Writer,
+        permission: Permission,
+        size_limit: usize,
+    ) -> Contents {
+        let (path, mut contents) = (&mut self.paths.active, Contents::default());
+        let must_expand = path.get_probe_size() == MIN_DATAGRAM_SIZE;
+        if permission >= Permission::PathValidation
+            && (!must_expand || size_limit >= MIN_DATAGRAM_SIZE)
+            && path.write_frames(writer, context.now, self.recovery.pto(), context.random)
+        {
+            contents.is_ack_eliciting = true;
+            contents.is_padded = must_expand;
+            // The client's window must have room for its response.
+            self.recovery.repeat_ack();
         }
-        let has_data = is_urgent
-            || self.streams.has_pending_frames()
-            || self.datagrams.has_pending_frames()
-            || self.idle.is_ping_due()
-            || self.has_control_work && self.control.has_pending_frames();
-        let size = match has_data && self.recovery.check_send(Space::Application, now) {
-            true => mtu.min(self.recovery.get_window_space()),
-            false => 0,
-        };
-        if is_urgent && size < mtu && self.recovery.take_exemption() {
-            (Permission::Control, mtu)
-        } else if size > 0 {
-            (Permission::Data, size)
-        } else {
-            (Permission::AckOnly, mtu)
+        if permission >= Permission::Control {
+            contents.is_ack_eliciting |= self
+                .control
+                .write_frames(writer, self.recovery.frames(Space::Application));
         }
+        contents
     }
 
     #[inline]
@@ -248,10 +209,12 @@ impl Connection {
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let number = self.get_packet_number(Space::Application);
-        let path = self.paths.iter_mut().skip(1).find(|path| {
-            path.has_pending_frames() && path.send_allowance() >= MIN_SHORT_PACKET_SPACE
-        })?;
-        let datagram = &mut buffer[..path.send_allowance().min(MIN_DATAGRAM_SIZE)];
+        let path = self
+            .paths
+            .iter_mut()
+            .skip(1)
+            .find(|path| path.is_standby_probe_due())?;
+        let datagram = &mut buffer[..path.get_probe_size()];
         let is_expanded = datagram.len() == MIN_DATAGRAM_SIZE;
         let mut draft = PacketDraft::begin_short(
             datagram,
@@ -260,30 +223,20 @@ impl Connection {
             number,
         );
         draft.append(datagram, |writer| {
-            path.write_frames(
-                writer,
-                is_expanded,
-                context.now,
-                self.recovery.pto(),
-                context.random,
-            )
+            path.write_frames(writer, context.now, self.recovery.pto(), context.random)
         });
         draft.pad(datagram, if is_expanded { MIN_DATAGRAM_SIZE } else { 0 });
-        path.record_sent(draft.end());
+        path.record_standby_probe(draft.end());
         let transmit = Transmit {
             destination: path.address,
             length: draft.end(),
-            ecn: self.recovery.ecn_codepoint(),
+            ecn: Ecn::NotEct,
         };
-        // The packet does not count as in flight, because its fate says nothing about the active
-        // path: https://www.rfc-editor.org/rfc/rfc9000#section-9.4
-        self.finish_packet(
-            context,
-            Space::Application,
-            &draft,
-            datagram,
-            Contents::default(),
-        );
+        let contents = Contents {
+            is_on_standby_path: true,
+            ..Contents::default()
+        };
+        self.finish_packet(context, Space::Application, &draft, datagram, contents);
         Some(transmit)
     }
 
@@ -307,6 +260,7 @@ impl Connection {
             is_ack_eliciting: true,
             is_padded: true,
             is_mtu_probe: true,
+            is_on_standby_path: false,
         };
         self.finish_packet(context, Space::Application, &draft, datagram, contents);
         Some(transmit)
@@ -360,6 +314,7 @@ impl Connection {
             is_ack_eliciting,
             is_padded,
             is_mtu_probe,
+            is_on_standby_path,
         } = contents;
         if let Some(qlog) = &mut self.qlog {
             qlog.record_packet(
@@ -390,6 +345,7 @@ impl Connection {
             is_padded,
             has_ack,
             is_mtu_probe,
+            is_on_standby_path,
         };
         self.recovery
             .on_packet_sent(space, context.now, info, context.random);

@@ -52,7 +52,9 @@ impl Connection {
         start: usize,
     ) -> Option<(Space, PacketDraft, Contents)> {
         let mut draft = self.begin_long_packet(space, datagram, start)?;
-        let is_keep_alive = space == Space::Handshake && self.idle.is_ping_due();
+        let is_keep_alive = space == Space::Handshake
+            && self.idle.is_ping_due()
+            && self.recovery.check_send(space, context.now);
         if is_keep_alive && self.handshake.as_ref()?.is_final_ack_due(context.now) {
             self.recovery.repeat_handshake_ack();
         }

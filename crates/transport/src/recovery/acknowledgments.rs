@@ -70,6 +70,11 @@ impl Recovery {
         }
     }
 
+    /// Whether the next 1-RTT packet gets an ACK frame.
+    pub fn has_unreported_packets(&self) -> bool {
+        self.application.received.has_unreported_packets()
+    }
+
     /// Whether an ACK must be sent even if there is nothing else to send.
     #[inline]
     pub fn is_ack_due(&self, space: Space, now: Instant) -> bool {

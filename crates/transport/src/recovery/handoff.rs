@@ -7,8 +7,9 @@ use quic_handoff_types::Instant;
 
 use super::loss_detection::{MAX_PTO_COUNT, PERSISTENT_CONGESTION_THRESHOLD};
 use super::{
-    Cubic, EcnValidator, MAX_ACK_DELAY_EXPONENT, MAX_ACK_DELAY_MICROS, MTU_PROBE, MtuDiscovery,
-    Pacer, PacketSpace, ReceivedPackets, Recovery, RecoveryConfig, RttEstimator, SentPackets,
+    CONTROL_RESERVE, Cubic, EcnValidator, MAX_ACK_DELAY_EXPONENT, MAX_ACK_DELAY_MICROS, MTU_PROBE,
+    MtuDiscovery, Pacer, PacketSpace, ReceivedPackets, Recovery, RecoveryConfig, RttEstimator,
+    SentPackets,
 };
 
 impl Recovery {
@@ -26,8 +27,7 @@ impl Recovery {
             bytes_in_flight: _,
             bytes_in_flight_after_send: _,
             rtt_sample_floor: _,
-            last_exempt_number: _,
-            exempt_count: _,
+            pre_reduction_number: _,
             peer_max_ack_delay_micros,
             peer_ack_delay_exponent,
             is_ack_delay_requested,
@@ -116,8 +116,7 @@ impl Recovery {
             bytes_in_flight,
             bytes_in_flight_after_send: bytes_in_flight,
             rtt_sample_floor: sent.next_number,
-            last_exempt_number: 0,
-            exempt_count: 0,
+            pre_reduction_number: u64::MAX,
             application: PacketSpace { sent, received },
             peer_max_ack_delay_micros,
             peer_ack_delay_exponent: peer_ack_delay_exponent as u8,
@@ -141,6 +140,16 @@ impl Recovery {
         self.congestion.shift_times(shift);
         self.rtt_sample_floor = self.application.sent.next_number;
         self.pacer = Pacer::new(now, self.pacer.count_tokens(base, self.get_pacing_rate()));
+        // The first packet has the new connection IDs. Neither a held ACK that reports a loss, nor a
+        // reduction that no packet has followed yet, takes their room.
+        let sent = &self.application.sent;
+        let is_entering_recovery = sent.get_probe_origin().is_some_and(|sent_at| {
+            self.congestion
+                .is_in_recovery(sent_at + Duration::from_micros(1))
+        });
+        if is_entering_recovery || self.count_unused_window() >= CONTROL_RESERVE {
+            self.pre_reduction_number = sent.next_number;
+        }
         if frozen_for > self.pto() * PERSISTENT_CONGESTION_THRESHOLD {
             self.congestion.revalidate_window();
         }

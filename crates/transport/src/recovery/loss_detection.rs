@@ -18,6 +18,8 @@ use crate::frame::Ack;
 pub(super) const MAX_PTO_COUNT: u8 = 16;
 /// In probe timeouts ([RFC 9002 §7.6.1](https://www.rfc-editor.org/rfc/rfc9002#section-7.6.1)).
 pub(super) const PERSISTENT_CONGESTION_THRESHOLD: u32 = 3;
+/// From this probe timeout on, probes alone are too rare to find the end of an outage.
+const LONG_PTO_MICROS: u64 = 4_000_000;
 
 /// What one ACK frame newly acknowledged.
 #[derive(Default)]
@@ -202,10 +204,36 @@ impl Recovery {
                 LossTimer::TimeThreshold => self.detect_losses(space, now, &mut space_sink),
                 LossTimer::Probe => {
                     self.pto_count = MAX_PTO_COUNT.min(self.pto_count + 1);
+                    if self.is_backed_off() && self.get_window_space() < 2 * self.mtu() {
+                        return self.declare_all_lost(now, &mut space_sink);
+                    }
                     return self.request_probes(space, now, sink);
                 }
             }
         }
+    }
+
+    /// Whether probes are unanswered, and the next one is seconds away.
+    #[inline]
+    pub fn is_backed_off(&self) -> bool {
+        self.pto_count > 0
+            && self.handshake.is_none()
+            && self.get_pto_micros(Space::Application) << self.pto_count >= LONG_PTO_MICROS
+    }
+
+    /// The alternative to probes that would exceed the window
+    /// ([RFC 9002 §6.2.4](https://www.rfc-editor.org/rfc/rfc9002#section-6.2.4)). The minimum window
+    /// then has room for one retransmission, and for PING frames until the next probe timeout.
+    #[cold]
+    fn declare_all_lost(&mut self, now: Instant, sink: &mut impl FnMut(SentFrame, Outcome)) {
+        while let Some(packet) = self.application.sent.pop_oldest(sink) {
+            self.congestion
+                .reduce_window(now, packet.sent_at, self.mtu.current());
+        }
+        self.congestion.collapse_window(self.mtu.current());
+        self.mtu.cancel_probe();
+        self.bytes_in_flight = 0;
+        self.application.sent.probe_count = 1;
     }
 
     /// Requests probe packets in `space`, and passes the frames for them to `sink`.

@@ -36,8 +36,8 @@ const MAX_ACK_DELAY_MICROS: u32 = (1 << 14) * 1000;
 const MAX_ACK_DELAY_EXPONENT: u8 = 20;
 /// The `max_ack_delay` that the server's ACK_FREQUENCY frame requests.
 pub const REQUESTED_ACK_DELAY: Duration = Duration::from_millis(100);
-/// The most packets that bypass congestion control before the client must acknowledge the last.
-const MAX_EXEMPT_PACKETS: u8 = 32;
+/// The part of the congestion window that data leaves for a packet with two NEW_CONNECTION_ID frames.
+pub const CONTROL_RESERVE: usize = 160;
 
 /// A packet number space ([RFC 9000 §12.3](https://www.rfc-editor.org/rfc/rfc9000#section-12.3)).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,6 +84,9 @@ pub struct SentPacketInfo {
     pub has_ack: bool,
     /// Its size came from [`Recovery::poll_mtu_probe`].
     pub is_mtu_probe: bool,
+    /// It goes to another address than the active path's, so its fate says nothing about that path
+    /// ([RFC 9000 §9.4](https://www.rfc-editor.org/rfc/rfc9000#section-9.4)).
+    pub is_on_standby_path: bool,
 }
 
 #[derive(Debug)]
@@ -120,9 +123,9 @@ pub struct Recovery {
     bytes_in_flight_after_send: u64,
     /// Lower 1-RTT packet numbers were sent before a freeze or a migration, and give no sample.
     rtt_sample_floor: u64,
-    /// The number of the latest packet that bypassed congestion control.
-    last_exempt_number: u64,
-    exempt_count: u8,
+    /// The packet with this number precedes a reduction of the window, which therefore does not
+    /// block it ([RFC 9002 §7.3.2](https://www.rfc-editor.org/rfc/rfc9002#section-7.3.2)).
+    pre_reduction_number: u64,
     peer_max_ack_delay_micros: u32,
     peer_ack_delay_exponent: u8,
     is_ack_delay_requested: bool,
@@ -153,8 +156,7 @@ impl Recovery {
             bytes_in_flight: 0,
             bytes_in_flight_after_send: 0,
             rtt_sample_floor: 0,
-            last_exempt_number: 0,
-            exempt_count: 0,
+            pre_reduction_number: u64::MAX,
             peer_max_ack_delay_micros: 25_000,
             peer_ack_delay_exponent: 3,
             is_ack_delay_requested: false,
@@ -202,18 +204,19 @@ impl Recovery {
     /// Starts again on a path to another IP address
     /// ([RFC 9000 §9.4](https://www.rfc-editor.org/rfc/rfc9000#section-9.4)).
     pub fn reset_path(&mut self, now: Instant) {
-        let handshake_spaces = self
-            .handshake
-            .iter_mut()
-            .flat_map(|spaces| spaces.iter_mut().flatten());
-        for state in handshake_spaces.chain([&mut self.application]) {
-            state.sent.detach_from_path();
-        }
+        self.detach_sent_packets();
         self.rtt = RttEstimator::new();
         self.congestion = Cubic::new_for_path(now);
         self.pacer = Pacer::new(now, INITIAL_WINDOW);
         self.ecn.restart(self.is_ecn_enabled);
         self.mtu.restart(now);
+    }
+
+    /// Keeps the packets that went to the previous address out of congestion control and RTT
+    /// estimation ([RFC 9000 §9.4](https://www.rfc-editor.org/rfc/rfc9000#section-9.4)).
+    pub fn detach_sent_packets(&mut self) {
+        self.application.sent.detach_from_path();
+        self.mtu.cancel_probe();
         self.bytes_in_flight = 0;
         self.bytes_in_flight_after_send = 0;
         self.rtt_sample_floor = self.application.sent.next_number;
@@ -244,25 +247,32 @@ impl Recovery {
                 && self.pacer.check_send(now, mtu, self.get_pacing_rate()))
     }
 
-    /// The bytes by which the congestion window exceeds those in flight.
+    /// The bytes that the congestion window has left for data.
     #[inline]
     pub fn get_window_space(&self) -> usize {
-        u64::from(self.congestion.window()).saturating_sub(self.bytes_in_flight) as usize
+        let reserve = match self.handshake {
+            Some(_) => 0,
+            // Room for the PING frames that test a silent client's liveness.
+            None if self.is_backed_off() => BASE_MTU.into(),
+            None => CONTROL_RESERVE,
+        };
+        self.count_unused_window().saturating_sub(reserve)
     }
 
-    /// Whether the next 1-RTT packet may bypass the congestion window and the pacer. A client can
-    /// cause such packets at will, so the unacknowledged ones are limited.
-    pub fn take_exemption(&mut self) -> bool {
-        let sent = &self.application.sent;
-        if sent.largest_acked >= Some(self.last_exempt_number) {
-            self.exempt_count = 0;
+    /// The bytes that the congestion window has left for new connection IDs and PING frames.
+    pub fn get_control_space(&self) -> usize {
+        match &self.application.sent {
+            sent if sent.is_full() => 0,
+            sent if sent.next_number == self.pre_reduction_number => {
+                self.count_unused_window().max(CONTROL_RESERVE)
+            }
+            _ => self.count_unused_window(),
         }
-        let is_allowed = self.exempt_count < MAX_EXEMPT_PACKETS;
-        if is_allowed {
-            self.exempt_count += 1;
-            self.last_exempt_number = sent.next_number;
-        }
-        is_allowed
+    }
+
+    #[inline]
+    fn count_unused_window(&self) -> usize {
+        u64::from(self.congestion.window()).saturating_sub(self.bytes_in_flight) as usize
     }
 
     /// Whether a probe timeout requires an ack-eliciting packet in `space`.
@@ -318,7 +328,9 @@ impl Recovery {
             self.bytes_in_flight_after_send = self.bytes_in_flight;
             self.pacer.spend_tokens(size);
         }
-        if self.ecn_codepoint() == Ecn::Ect0 {
+        if info.is_on_standby_path {
+            self.rtt_sample_floor = self.application.sent.next_number + 1;
+        } else if self.ecn_codepoint() == Ecn::Ect0 {
             flags |= ECT0;
             self.ecn.on_marked_packet_sent();
         }

@@ -93,6 +93,10 @@ impl MtuDiscovery {
         }
     }
 
+    pub fn cancel_probe(&mut self) {
+        self.is_probe_in_flight = false;
+    }
+
     pub fn on_probe_lost(&mut self, size: u16) {
         self.is_probe_in_flight = false;
         self.lost_probe_count += 1;

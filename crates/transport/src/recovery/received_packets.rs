@@ -161,6 +161,10 @@ impl ReceivedPackets {
         self.unreported_count = self.unreported_count.max((self.end_number() > 0).into());
     }
 
+    pub fn has_unreported_packets(&self) -> bool {
+        self.unreported_count > 0
+    }
+
     pub fn request_immediate_ack(&mut self) {
         self.is_ack_urgent = true;
     }

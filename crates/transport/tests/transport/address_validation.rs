@@ -68,12 +68,38 @@ fn migration_with_a_new_id_waits_for_a_spare_id_of_the_client() {
 }
 
 #[test]
-fn rebinding_during_a_rotation_needs_no_spare_id() {
+fn rebinding_during_a_rotation_gets_the_spare_id_that_earlier_rebindings_left() {
     let mut client = ScriptedClient::connect_default();
+    client.send(&[create_new_id(1, 0)]);
     let packets = client.hand_off();
-    client.send(&[MESSAGE]);
-    client.destination_id = find_new_id(&packets);
     assert_eq!(send_from(&mut client, "192.0.2.1:1").unwrap(), CLIENT_ID);
+    client.destination_id = find_new_id(&packets);
+    assert_eq!(send_from(&mut client, "192.0.2.1:2").unwrap(), b"client-1");
+}
+
+/// RFC 9000 §9.5.
+#[test]
+fn rebinding_during_a_rotation_waits_for_a_spare_id_of_the_client() {
+    let mut client = ScriptedClient::connect_default();
+    client.destination_id = find_new_id(&client.hand_off());
+    assert_eq!(send_from(&mut client, "192.0.2.1:1"), None);
+    client.send(&[create_new_id(1, 0)]);
+    assert_eq!(send_from(&mut client, "192.0.2.1:1").unwrap(), b"client-1");
+}
+
+/// RFC 9000 §9.5.
+#[test]
+fn two_paths_do_not_share_the_one_id_that_replaces_theirs() {
+    let mut client = ScriptedClient::connect_default();
+    send_from(&mut client, "192.0.2.1:1");
+    let mut packets = client.send(&[create_new_id(1, 1)]);
+    packets.extend(client.wait(Duration::from_secs(10)));
+    assert!(!packets.is_empty());
+    assert!(
+        packets
+            .iter()
+            .all(|packet| packet.destination == client.address)
+    );
 }
 
 /// RFC 9000 §21.5.6.

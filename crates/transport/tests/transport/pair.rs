@@ -34,6 +34,8 @@ pub struct Link {
     /// A random extra delay of up to this much, which reorders datagrams.
     pub jitter: Duration,
     pub loss_probability: f64,
+    /// Datagrams wait until this time, as in the receive buffer of a paused process.
+    pub paused_until: Duration,
     /// Longer datagrams are dropped.
     pub mtu: usize,
     /// Replaces the ECN codepoint of each datagram from the server.
@@ -59,6 +61,8 @@ pub struct Pair {
     pub link: Link,
     /// Whether the connection moves after each datagram that the server receives or sends.
     pub hands_off_after_each_datagram: bool,
+    /// Whether the server also stops until [`Link::paused_until`].
+    pub pauses_server: bool,
     /// The ECN codepoint and length of each datagram from the server.
     pub server_datagrams: Vec<(Ecn, usize)>,
     /// The client's clock when the test began.
@@ -122,10 +126,12 @@ impl Pair {
                 delay: Duration::from_millis(10),
                 jitter: Duration::ZERO,
                 loss_probability: 0.0,
+                paused_until: Duration::ZERO,
                 mtu: 1472,
                 remark_ecn: |ecn| ecn,
             },
             hands_off_after_each_datagram: false,
+            pauses_server: false,
             server_datagrams: Vec::new(),
             origin,
             endpoint,
@@ -221,13 +227,22 @@ impl Pair {
     fn step(&mut self, deadline: Duration) {
         let event_count = self.server.events.len() + self.client_events.len();
         self.flush_client();
-        self.flush_server();
+        let server_start = self.link.paused_until * self.pauses_server.into();
+        if self.elapsed >= server_start {
+            self.flush_server();
+        }
         if self.server.events.len() + self.client_events.len() > event_count {
             return;
         }
-        let next_arrival = self.in_flight.first_key_value().map(|(&(time, _), _)| time);
+        let next_arrival = self
+            .in_flight
+            .first_key_value()
+            .map(|(&(time, _), _)| time.max(self.link.paused_until));
         let client_timeout = self.client.poll_timeout().map(|time| time - self.origin);
-        let server_timeout = self.server.next_timeout();
+        let server_timeout = self
+            .server
+            .next_timeout()
+            .map(|time| time.max(server_start));
         assert!(
             server_timeout.is_none_or(|time| time > self.elapsed),
             "a server timer stays expired at {:?}",

@@ -108,8 +108,91 @@ fn unvalidated_address_gets_three_times_its_bytes_across_handoffs_and_is_then_ab
         packets.extend(client.hand_off());
         packets.extend(client.wait(Duration::from_millis(200)));
     }
-    assert!((allowance - 100..=allowance).contains(&count_bytes_to(&packets, NEW_ADDRESS)));
     assert_eq!(client.server.connection().client_address(), old_address);
+    packets.extend(client.wait(Duration::from_secs(30)));
+    assert!((allowance - 100..=allowance).contains(&count_bytes_to(&packets, NEW_ADDRESS)));
+}
+
+#[test]
+fn ack_that_uses_up_the_allowance_has_a_challenge_however_many_were_lost() {
+    let mut client = ScriptedClient::connect_default();
+    client.address = NEW_ADDRESS;
+    for _ in 0..40 {
+        let packets = client.send(&[Frame::Ping]);
+        let has_ack = iter_frames(&packets).any(|frame| matches!(frame, Frame::Ack(_)));
+        assert!(has_ack && find_challenge(&packets, NEW_ADDRESS).is_some());
+        let (connection, buffers) = (
+            client.server.connection.as_mut().unwrap(),
+            &mut client.server.node.buffers,
+        );
+        connection.send_datagram(&[&[0; 60]], buffers).unwrap();
+        client.wait(Duration::from_millis(1000));
+    }
+}
+
+#[test]
+fn failed_path_is_challenged_until_the_client_uses_the_fallback() {
+    let mut client = ScriptedClient::connect_default();
+    let old_address = std::mem::replace(&mut client.address, NEW_ADDRESS);
+    for _ in 0..5 {
+        client.send_payload(
+            ONE_RTT,
+            &[encode_frames(&[Frame::Ping]), vec![0; 1150]].concat(),
+        );
+    }
+    client.wait(Duration::from_secs(4));
+    client.hand_off();
+    assert_eq!(client.server.connection().client_address(), old_address);
+    assert!(find_challenge(&client.wait(Duration::from_secs(4)), NEW_ADDRESS).is_some());
+    client.address = old_address;
+    client.send(&[Frame::Ping]);
+    assert_eq!(
+        find_challenge(&client.wait(Duration::from_secs(30)), NEW_ADDRESS),
+        None
+    );
+}
+
+/// RFC 9000 §8.2.3 and §9.3.2.
+#[test]
+fn path_that_drops_full_size_challenges_is_abandoned() {
+    let mut client = ScriptedClient::connect_default();
+    let old_address = std::mem::replace(&mut client.address, NEW_ADDRESS);
+    let (data, _) = find_challenge(&client.send(&[Frame::Ping]), NEW_ADDRESS).unwrap();
+    client.send(&[Frame::PathResponse { data }]);
+    client.hand_off();
+    client.wait(Duration::from_secs(4));
+    assert_eq!(client.server.connection().client_address(), old_address);
+    assert_eq!(
+        find_challenge(&client.send(&[Frame::Ping]), NEW_ADDRESS)
+            .unwrap()
+            .1,
+        1200
+    );
+}
+
+/// RFC 9000 §9.4.
+#[test]
+fn packet_on_a_standby_path_has_no_ecn_mark_and_gives_no_rtt_sample() {
+    let mut client = ScriptedClient::connect_default();
+    let mut packets = client.send(&[Frame::Datagram { data: b"x" }]);
+    let old_address = std::mem::replace(&mut client.address, NEW_ADDRESS);
+    let datagram = client.seal(
+        ONE_RTT,
+        &encode_frames(&[Frame::PathChallenge { data: [1; 8] }]),
+    );
+    client.deliver(datagram);
+    let (transmit, datagram) = client.server.poll_transmit(client.elapsed).unwrap();
+    assert_eq!(
+        (transmit.destination, transmit.ecn),
+        (NEW_ADDRESS, Ecn::NotEct)
+    );
+    packets.extend(client.open_datagram(transmit, &datagram));
+    let rtt = client.server.connection().round_trip_time();
+    client.address = old_address;
+    client.elapsed += Duration::from_millis(20);
+    let ack_of_both = encode_varints(&[2, packets[1].number, 0, 0, 1]);
+    client.send_payload(ONE_RTT, &ack_of_both);
+    assert_eq!(client.server.connection().round_trip_time(), rtt);
 }
 
 #[test]
@@ -140,7 +223,7 @@ fn late_packet_from_the_old_address_does_not_migrate_back() {
 #[test]
 fn probe_is_answered_on_its_own_path_with_its_own_id_and_does_not_migrate() {
     let mut client = ScriptedClient::connect_default();
-    client.send(&[create_new_id(1, 0)]);
+    client.send(&[create_new_id(1, 0), create_new_id(2, 0)]);
     let old_address = std::mem::replace(&mut client.address, NEW_ADDRESS);
     let datagram = client.seal(
         ONE_RTT,

@@ -10,8 +10,8 @@ use quinn_proto::Dir;
 
 use crate::pair::{Pair, create_test_data};
 use crate::scripted::{
-    INITIAL, ONE_RTT, Packet, ScriptedClient, encode_frames, encode_varints, find_close_code,
-    iter_frames,
+    INITIAL, ONE_RTT, Packet, ScriptedClient, connect_quietly, encode_frames, encode_varints,
+    find_close_code, iter_frames,
 };
 use crate::traffic::{discard_received, request_download};
 
@@ -34,16 +34,6 @@ fn create_request(id: u64) -> Frame<'static> {
 
 fn has_reply(packets: &[Packet], id: u64) -> bool {
     iter_frames(packets).any(|frame| frame == create_request(id))
-}
-
-/// A client that has acknowledged everything, the path MTU probe included.
-fn connect_quietly() -> ScriptedClient {
-    let mut client = ScriptedClient::new_default();
-    let mut packets = client.connect();
-    while !packets.is_empty() {
-        packets = client.acknowledge(&packets);
-    }
-    client
 }
 
 #[test]
@@ -317,48 +307,6 @@ fn target_with_a_smaller_mtu_caps_the_path_mtu() {
             .map(|&(_, length)| length)
             .max(),
         Some(1280)
-    );
-}
-
-#[test]
-fn client_that_never_acknowledges_gets_a_bounded_number_of_control_packets() {
-    let triggers: [fn(u64) -> Frame<'static>; 2] = [
-        |_| Frame::PathChallenge { data: [1; 8] },
-        |sequence| Frame::RetireConnectionId { sequence },
-    ];
-    for create_trigger in triggers {
-        let (mut client, mut latest_sequence, mut packet_count) = (connect_quietly(), 1, 0);
-        for _ in 0..2000 {
-            let packets = client.send(&[create_trigger(latest_sequence)]);
-            for frame in iter_frames(&packets) {
-                if let Frame::NewConnectionId { sequence, .. } = frame {
-                    latest_sequence = latest_sequence.max(sequence);
-                }
-                packet_count += usize::from(frame.is_ack_eliciting());
-            }
-        }
-        assert!((32..300).contains(&packet_count), "{packet_count} packets");
-    }
-}
-
-#[test]
-fn bytes_in_flight_never_exceed_the_window() {
-    let mut client = connect_quietly();
-    let mut sent_bytes = 0;
-    // The client sends faster than the probe timeout, whose packets may exceed the window.
-    for _ in 0..15 {
-        let packets = client.send(&[Frame::Datagram { data: &[0; 1100] }]);
-        let is_in_flight =
-            |packet: &&Packet| packet.iter_frames().any(|frame| frame.is_ack_eliciting());
-        sent_bytes += packets
-            .iter()
-            .filter(is_in_flight)
-            .map(|packet| packet.datagram_size)
-            .sum::<usize>();
-    }
-    assert!(
-        (INITIAL_WINDOW - 1452..=INITIAL_WINDOW).contains(&sent_bytes),
-        "{sent_bytes} bytes"
     );
 }
 

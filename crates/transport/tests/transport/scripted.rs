@@ -475,3 +475,13 @@ pub fn create_new_id(sequence: u64, retire_prior_to: u64) -> Frame<'static> {
         reset_token: [sequence as u8; 16],
     }
 }
+
+/// A client that has acknowledged everything, the path MTU probe included.
+pub fn connect_quietly() -> ScriptedClient {
+    let mut client = ScriptedClient::new_default();
+    let mut packets = client.connect();
+    while !packets.is_empty() {
+        packets = client.acknowledge(&packets);
+    }
+    client
+}

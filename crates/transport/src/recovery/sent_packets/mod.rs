@@ -201,12 +201,18 @@ impl SentPackets {
         if later_count < PACKET_THRESHOLD && now < deadline {
             return None;
         }
+        let is_next_acked = self.packets.get(1).is_some_and(|next| next.has_any(ACKED));
+        Some((self.pop_oldest(sink)?, is_next_acked))
+    }
+
+    /// Removes the oldest packet, and passes its frames to `sink` as lost.
+    pub fn pop_oldest(&mut self, sink: &mut impl FnMut(SentFrame, Outcome)) -> Option<SentPacket> {
+        let packet = *self.packets.front()?;
         self.iter_frames(0)
             .for_each(|frame| sink(frame, Outcome::Lost));
         self.ack_eliciting_count -= u32::from(packet.has_any(ACK_ELICITING));
-        let is_next_acked = self.packets.get(1).is_some_and(|next| next.has_any(ACKED));
         self.remove_first();
-        Some((packet, is_next_acked))
+        Some(packet)
     }
 
     /// The time from which the probe timeout runs, if an ack-eliciting packet is outstanding.

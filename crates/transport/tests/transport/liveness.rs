@@ -1,0 +1,67 @@
+//! The PING frames that a silent client gets before its idle timeout.
+
+use std::time::Duration;
+
+use quic_handoff_transport::CloseReason;
+use quic_handoff_transport::frame::Frame;
+
+use crate::scripted::*;
+
+/// The seconds within `second_count` in which the server sends a PING frame.
+fn list_ping_times(client: &mut ScriptedClient, second_count: u64, is_answered: bool) -> Vec<u64> {
+    let has_ping = |_: &u64| {
+        let packets = client.wait(Duration::from_millis(10));
+        if is_answered && !packets.is_empty() {
+            client.acknowledge(&packets);
+        }
+        iter_frames(&packets).any(|frame| frame == Frame::Ping)
+    };
+    let mut times: Vec<_> = (0..100 * second_count)
+        .filter(has_ping)
+        .map(|step| step / 100)
+        .collect();
+    times.dedup();
+    times
+}
+
+#[test]
+fn idle_client_that_answers_gets_one_ping_and_then_times_out() {
+    let mut client = connect_quietly();
+    assert_eq!(list_ping_times(&mut client, 93, true), [33]);
+    assert_eq!(client.server.find_close_reason(), None);
+    client.wait(Duration::from_secs(1));
+    assert_eq!(
+        client.server.find_close_reason(),
+        Some(&CloseReason::IdleTimeout)
+    );
+}
+
+#[test]
+fn activity_after_an_answered_ping_schedules_another() {
+    let mut client = connect_quietly();
+    list_ping_times(&mut client, 40, true);
+    client.send(&[Frame::Ping]);
+    assert_eq!(list_ping_times(&mut client, 40, true), [33]);
+}
+
+#[test]
+fn unanswered_pings_do_not_back_off_before_the_clients_timeout() {
+    let times = list_ping_times(&mut connect_quietly(), 60, false);
+    assert!(
+        times.windows(2).all(|pair| pair[1] - pair[0] <= 4) && times.last() >= Some(&56),
+        "{times:?}"
+    );
+}
+
+#[test]
+fn answer_with_a_gap_is_acknowledged_so_that_the_client_detects_its_loss() {
+    let mut client = connect_quietly();
+    let packets = client.wait(Duration::from_millis(33_760));
+    client.next_number += 3;
+    let number = client.next_number;
+    let packets = client.acknowledge(&packets);
+    assert!(
+        iter_frames(&packets)
+            .any(|frame| matches!(frame, Frame::Ack(ack) if ack.largest == number))
+    );
+}
