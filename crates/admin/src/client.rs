@@ -5,8 +5,8 @@ use std::time::Duration;
 use quic_handoff_types::ConnectionKey;
 
 use crate::{
-    Channel, DrainOptions, DrainPlan, DrainProgress, MemberStatus, NodeStatus, Protocol, Request,
-    Response, SiteTls,
+    Channel, DrainOptions, DrainPlan, DrainProgress, IdRotationStatus, MemberStatus, NodeStatus,
+    Protocol, Request, Response, SiteTls,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -126,6 +126,11 @@ impl Client {
     /// node. The first call starts the trace, which ends 30 seconds after the last call.
     pub fn collect_qlog(&mut self, key: ConnectionKey) -> Result<Option<String>, Error> {
         call!(self, Request::CollectQlog { key }, Qlog)
+    }
+
+    /// Counts the connections that the removal of an old connection ID key could end.
+    pub fn get_id_rotation(&mut self) -> Result<IdRotationStatus, Error> {
+        call!(self, Request::GetIdRotation, IdRotation)
     }
 
     /// Does what SIGHUP does, and reports the error if the node keeps its old values.

@@ -16,4 +16,4 @@ pub use drain::{
     TimeoutAction,
 };
 pub use request::{Request, Response};
-pub use status::{MemberRole, MemberStatus, NodeState, NodeStatus};
+pub use status::{IdRotationStatus, MemberRole, MemberStatus, NodeState, NodeStatus};

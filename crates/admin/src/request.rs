@@ -1,7 +1,7 @@
 use quic_handoff_types::ConnectionKey;
 use serde::{Deserialize, Serialize};
 
-use crate::{DrainOptions, DrainPlan, DrainProgress, MemberStatus, NodeStatus};
+use crate::{DrainOptions, DrainPlan, DrainProgress, IdRotationStatus, MemberStatus, NodeStatus};
 
 /// A request to a node. The method of [`Client`](crate::Client) with the same name describes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,7 @@ pub enum Request {
     ListConnections { limit: usize },
     InspectConnection { key: ConnectionKey },
     CollectQlog { key: ConnectionKey },
+    GetIdRotation,
     ReloadConfig,
 }
 
@@ -39,6 +40,8 @@ pub enum Response {
     Connection(Option<serde_json::Value>),
     /// A connection's new qlog records, if it is running on the node.
     Qlog(Option<String>),
+    /// The progress of the replacement of connection IDs.
+    IdRotation(IdRotationStatus),
     /// Why the request failed.
     Error(String),
 }

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 
-use quic_handoff_types::ServerId;
+use quic_handoff_types::{KeyringFingerprints, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::DrainProgress;
@@ -97,4 +97,17 @@ pub struct MemberStatus {
     pub incarnation: u64,
     /// The software release.
     pub release: String,
+    /// The keys that it has loaded.
+    #[serde(default)]
+    pub keyring_fingerprints: KeyringFingerprints,
+}
+
+/// How far a node's clients are in replacing their connection IDs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdRotationStatus {
+    /// Connections that are in a handoff, or whose client has not retired every ID from before the
+    /// latest handoff and the latest change of the active key.
+    pub pending_connections: u64,
+    /// Connections that have arrived by handoff since the process started.
+    pub activated_connections: u64,
 }

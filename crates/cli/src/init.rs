@@ -14,7 +14,7 @@ use quic_handoff_types::ServerId;
 use crate::gateway::{check_backend_argument, create_gateway_config, export_connector};
 use crate::output::print_result;
 
-const ADMIN_FILE: &str = "admin.toml";
+pub const ADMIN_FILE: &str = "admin.toml";
 const MAX_SEEDS: usize = 8;
 
 #[derive(clap::Args)]

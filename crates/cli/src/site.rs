@@ -132,6 +132,21 @@ impl Site {
         Ok(members.iter().filter_map(convert_member).collect())
     }
 
+    /// The addresses in the configuration file at which none of `members` is.
+    pub fn find_absent_nodes(&self, members: &[MemberStatus]) -> Vec<SocketAddr> {
+        let is_member = |address| {
+            // Members know a node by its advertised address, which may be another.
+            members.iter().any(|member| member.address == address)
+                || Client::connect(&self.tls, address)
+                    .and_then(|mut client| client.get_status())
+                    .is_ok_and(|status| {
+                        (members.iter()).any(|member| member.incarnation == status.incarnation)
+                    })
+        };
+        let addresses = self.contact_addresses.iter().copied();
+        addresses.filter(|&address| !is_member(address)).collect()
+    }
+
     pub fn find_node(&self, server_id: ServerId) -> Result<NodeAddress> {
         let nodes = self.list_nodes()?;
         let node = nodes.iter().find(|node| node.server_id == server_id);

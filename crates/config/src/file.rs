@@ -145,6 +145,9 @@ pub(crate) fn read_text(path: &Path, secrecy: Secrecy) -> Result<Zeroizing<Strin
     let convert_error = |cause| ConfigError::io("read", path, cause);
     let file = File::open(path).map_err(convert_error)?;
     let metadata = file.metadata().map_err(convert_error)?;
+    if metadata.is_dir() {
+        return Err(ConfigError::invalid(path, "is a directory, not a file"));
+    }
     let mode = metadata.permissions().mode() & 0o777;
     if secrecy == Secrecy::Secret && mode & 0o007 != 0 {
         return Err(ConfigError::invalid(
@@ -178,7 +181,7 @@ pub fn write_public_file(path: &Path, content: &[u8]) -> Result<(), ConfigError>
 }
 
 /// Atomically replaces `path` with a file that only its owner may read.
-pub(crate) fn write_secret_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
+pub fn write_secret_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
     write_atomically(path, content, 0o600)
 }
 

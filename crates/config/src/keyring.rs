@@ -8,7 +8,9 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
+use aws_lc_rs::digest;
 use quic_handoff_routing::IdFormat;
+use quic_handoff_types::KeyringFingerprints;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -50,6 +52,14 @@ impl SiteKeyring {
     pub fn rotate_connection_id_keys(&mut self, step: RotationStep) -> Result<u8, String> {
         self.connection_id_keys
             .rotate(step, self.connection_id_format.config_ids())
+    }
+
+    /// What a member that has loaded these keys reports.
+    pub fn compute_fingerprints(&self) -> KeyringFingerprints {
+        KeyringFingerprints {
+            site_keys: self.site_keys.compute_fingerprint(),
+            connection_id_keys: self.connection_id_keys.compute_fingerprint(),
+        }
     }
 
     /// Reads and validates the file.
@@ -148,6 +158,18 @@ impl<const LENGTH: usize> Keyring<LENGTH> {
     /// The accepted key with the ID `id`.
     pub fn find_key(&self, id: u8) -> Option<&Key<LENGTH>> {
         self.keys.iter().find(|key| key.id == id)
+    }
+
+    /// A hash of the keys and of the active key's ID. It is never 0.
+    fn compute_fingerprint(&self) -> u32 {
+        let mut context = digest::Context::new(&digest::SHA256);
+        context.update(b"quic-handoff keyring fingerprint");
+        for key in self.iter_active_first() {
+            context.update(&[key.id]);
+            context.update(&*key.secret);
+        }
+        let prefix = context.finish().as_ref().first_chunk().copied();
+        u32::from_be_bytes(prefix.expect("SHA-256 has 32 bytes")).max(1)
     }
 
     fn rotate(&mut self, step: RotationStep, ids: RangeInclusive<u8>) -> Result<u8, String> {

@@ -26,7 +26,9 @@ pub use any::AnyConfig;
 pub use authority::{CertificateAuthority, Validity};
 pub use certificates::read_certificates;
 pub use error::ConfigError;
-pub use file::{ConfigFile, export_config, load_config, save_config, write_public_file};
+pub use file::{
+    ConfigFile, export_config, load_config, save_config, write_public_file, write_secret_file,
+};
 pub use identity::{Role, SiteIdentity};
 pub use keyring::{Key, Keyring, NodeKeyring, RotationStep, SiteKeyring};
 pub use node::{ApplicationConfig, DrainConfig, LimitsConfig, NodeConfig};

@@ -2,6 +2,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use quic_handoff_routing::{self as routing, IdConfig, IdKeyring, KeyringError, SiteKey};
+use quic_handoff_types::KeyringFingerprints;
 
 use crate::{ConfigError, SiteKeyring};
 
@@ -12,6 +13,8 @@ pub struct RoutingKeyrings {
     pub connection_ids: Arc<IdKeyring>,
     /// Authenticates site datagrams.
     pub site: Arc<routing::SiteKeyring>,
+    /// What the process reports about these keys.
+    pub fingerprints: KeyringFingerprints,
 }
 
 impl RoutingKeyrings {
@@ -30,6 +33,7 @@ impl RoutingKeyrings {
         Ok(Self {
             connection_ids: Arc::new(IdKeyring::new(id_configs.remove(0), id_configs)?),
             site: Arc::new(routing::SiteKeyring::new(site_keys.remove(0), site_keys)?),
+            fingerprints: file.compute_fingerprints(),
         })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use quic_handoff_admin::{Channel, Protocol, Request, Response};
+use quic_handoff_admin::{Channel, IdRotationStatus, Protocol, Request, Response};
 use quic_handoff_config::Role;
 use quic_handoff_io::TcpServer;
 
@@ -63,6 +63,15 @@ pub(crate) fn handle_request(shared: &Shared, request: Request) -> Response {
         }
         Request::CollectQlog { key } => {
             search_workers(shared, |reply| Message::CollectQlog { key, reply }).map(Response::Qlog)
+        }
+        Request::GetIdRotation => {
+            let total = workers.try_fold(IdRotationStatus::default(), |mut total, worker| {
+                let status = worker.call(THREAD_TIMEOUT, Message::GetIdRotation)?;
+                total.pending_connections += status.pending_connections;
+                total.activated_connections += status.activated_connections;
+                Some(total)
+            });
+            total.map(Response::IdRotation)
         }
         Request::ReloadConfig => Some(match shared.reload_config() {
             Ok(()) => handle_request(shared, Request::GetStatus),

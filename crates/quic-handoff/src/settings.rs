@@ -15,7 +15,7 @@ use quic_handoff_routing::{
     Endpoint, IdKeyring, Incarnation, MemberInfo, MembershipConfig, Role, SiteKeyring,
 };
 use quic_handoff_transport::{ClientAuthentication, Identity, ServerConfig, TlsSettings};
-use quic_handoff_types::WorkerId;
+use quic_handoff_types::{KeyringFingerprints, WorkerId};
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -25,6 +25,7 @@ pub(crate) struct Settings {
     pub(crate) config: NodeConfig,
     pub(crate) site_tls: SiteTls,
     pub(crate) site_keyring: Arc<SiteKeyring>,
+    pub(crate) keyring_fingerprints: KeyringFingerprints,
     pub(crate) site_certificate_expiry: SystemTime,
     /// The earliest expiry of the certificates that clients see.
     pub(crate) public_certificate_expiry: Option<SystemTime>,
@@ -47,6 +48,7 @@ impl Settings {
                 .map(|certificate| certificate.expiry)
                 .min(),
             transport: create_transport_config(&config, public_credentials, application)?,
+            keyring_fingerprints: keyrings.fingerprints,
             site_keyring: keyrings.site,
             id_keyring: keyrings.connection_ids,
             config,
@@ -102,6 +104,7 @@ impl Settings {
             membership: MembershipConfig {
                 local: MemberInfo {
                     capacity: self.get_capacity(),
+                    keyring_fingerprints: self.keyring_fingerprints,
                     snapshot_versions: capabilities.readable_snapshot_versions.clone(),
                     ..MemberInfo::new(Role::Node(config.server_id), endpoint)
                 },

@@ -1,6 +1,7 @@
 //! Identifiers, time and other values shared by the quic-handoff crates.
 
 mod identifiers;
+mod keyring_fingerprints;
 pub mod mutation;
 mod packet;
 mod reply_mode;
@@ -8,6 +9,7 @@ mod stream;
 mod time;
 
 pub use identifiers::{ConnectionKey, ServerId, StreamId, WorkerId};
+pub use keyring_fingerprints::KeyringFingerprints;
 pub use packet::{ConnectionId, Ecn, ResetToken};
 pub use reply_mode::ReplyMode;
 pub use stream::{DatagramError, Incoming, StreamError};

@@ -4,6 +4,7 @@
 //! connection moves once, unless it was on a thread's first node, and the load stays even.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
@@ -27,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Report {
     pub patched: Vec<ServerId>,
     pub remaining: Vec<ServerId>,
+    /// The addresses in the configuration file that had no live node.
+    pub absent: Vec<SocketAddr>,
     pub moved: u64,
     pub lost: u64,
     pub closed: u64,

@@ -62,8 +62,11 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     let _lock = lock_config(&arguments.config)?;
     let state = prepare_state(arguments, &site, &state_path)?;
     state.save(&state_path)?;
+    let mut absent = site.find_absent_nodes(&site.list_members()?);
+    absent.retain(|&address| state.nodes.values().all(|node| node.address != address));
 
     let mut report = Executor::new(arguments, &site, &state_path, state).patch_nodes();
+    report.absent = absent;
     report.elapsed_ms = start_time.elapsed().as_secs_f64() * 1e3;
     if arguments.json {
         print_json(&report)?;
@@ -161,7 +164,7 @@ fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<Roll
 }
 
 fn describe_report(report: &Report) -> String {
-    format!(
+    let mut text = format!(
         "patched {} nodes in {:.1} s, {} remaining: {} handoffs, {} connections lost, {} closed; freeze time {:.1} ms maximum",
         report.patched.len(),
         report.elapsed_ms / 1e3,
@@ -170,5 +173,9 @@ fn describe_report(report: &Report) -> String {
         report.lost,
         report.closed,
         report.max_freeze_ms
-    )
+    );
+    for address in &report.absent {
+        text += &format!("\nnot patched: no live node was at {address}");
+    }
+    text
 }

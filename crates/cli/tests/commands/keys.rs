@@ -1,14 +1,39 @@
 //! Rotation of keys and certificates under load.
 
+use std::path::Path;
 use std::time::Duration;
+
+use quic_handoff_cluster::PortRange;
+use quic_handoff_config::SiteKeyring;
 
 use crate::support::*;
 
-fn apply_rotation_step(site: &mut TestSite, step: &str) {
-    for purpose in ["site", "connection-id", "token"] {
-        run_in_directory(site.directory(), &format!("keys {step} {purpose} --dir ."))
-            .expect_success();
-    }
+fn run_keys(site: &TestSite, words: &str) -> Outcome {
+    run_in_directory(site.directory(), &format!("keys {words} --dir ."))
+}
+
+fn read_keyring(directory: &Path) -> String {
+    std::fs::read_to_string(directory.join("keyring.toml")).unwrap()
+}
+
+#[track_caller]
+fn expect_refusal(site: &TestSite, words: &str, expected_reason: &str) {
+    let old_keyring = read_keyring(site.directory());
+    // Another reason can come first, until heartbeats have reported the latest reload.
+    wait_until(
+        &format!("`keys {words}` reports {expected_reason:?}"),
+        || {
+            let outcome = run_keys(site, &format!("{words} --timeout 0s"));
+            outcome
+                .expect_failure(1, &["nothing was changed"])
+                .stderr
+                .contains(expected_reason)
+        },
+    );
+    assert!(read_keyring(site.directory()) == old_keyring);
+}
+
+fn reload_router(site: &mut TestSite) {
     let count_reloads = |site: &TestSite| {
         let log = std::fs::read_to_string(site.routers[0].log_path()).unwrap();
         log.matches("reloaded").count()
@@ -18,6 +43,9 @@ fn apply_rotation_step(site: &mut TestSite, step: &str) {
     wait_until("the router has reloaded", || {
         count_reloads(site) > reload_count
     });
+}
+
+fn reload_nodes(site: &TestSite) {
     for index in 0..site.nodes.len() {
         site.run_on_node(index, "reload").expect_success();
         // Members have different keyrings for a while.
@@ -25,26 +53,96 @@ fn apply_rotation_step(site: &mut TestSite, step: &str) {
     }
 }
 
+fn apply_rotation_step(site: &mut TestSite, step: &str) {
+    for purpose in ["site", "connection-id", "token"] {
+        run_keys(site, &format!("{step} {purpose}")).expect_success();
+    }
+    reload_router(site);
+    reload_nodes(site);
+}
+
 #[test]
 fn connections_survive_a_rotation_of_every_key() {
     let mut site = TestSite::start(3);
     let old_clients = site.connect_clients(30);
-    apply_rotation_step(&mut site, "add");
-    apply_rotation_step(&mut site, "activate");
-    run_in_directory(
-        site.directory(),
-        "rollout --config admin.toml --exec true --no-restart",
-    )
-    .expect_success();
-    wait_until("every client has used its new owner", || {
-        old_clients.get_progress().moved_count == 30
-    });
-    std::thread::sleep(Duration::from_secs(1));
-    apply_rotation_step(&mut site, "retire");
+    for step in ["add", "activate", "retire"] {
+        apply_rotation_step(&mut site, step);
+    }
+    let keyring = SiteKeyring::load(&site.directory().join("keyring.toml")).unwrap();
+    assert!(keyring.connection_id_keys.find_key(0).is_none());
     let new_clients = site.connect_clients(30);
     site.drain(0).unwrap();
     verify_clients(old_clients);
     verify_clients(new_clients);
+}
+
+#[test]
+fn connection_id_key_is_kept_while_an_unreachable_client_has_an_old_id() {
+    let mut site = TestSite::start_with(2, |options| options.workers = 2, |_| {});
+    let clients = site.connect_clients_to_node(0, 20);
+    apply_rotation_step(&mut site, "add");
+    clients.set_blackhole(0..7, true);
+    wait_until_packets_have_arrived();
+    apply_rotation_step(&mut site, "activate");
+    expect_refusal(&site, "retire connection-id", "old key: 7 on node 1\n");
+    site.drain(0).unwrap();
+    expect_refusal(&site, "retire connection-id", "old key: 7 on node 2\n");
+
+    // From a new port, these clients get nothing until a packet with an old ID has been routed.
+    clients.rebind(0..7);
+    clients.set_blackhole(0..7, false);
+    apply_rotation_step(&mut site, "retire");
+    verify_clients(clients);
+}
+
+#[test]
+fn step_is_refused_until_every_member_has_loaded_the_previous_one() {
+    let mut site = TestSite::start(2);
+    let router = format!("the router at {}", site.layout.routers[0].site.address);
+    run_keys(&site, "add site").expect_success();
+    expect_refusal(
+        &site,
+        "activate site",
+        &format!("on node 1, node 2, {router};"),
+    );
+    reload_nodes(&site);
+    expect_refusal(&site, "activate site", &format!("on {router};"));
+    reload_router(&mut site);
+    run_keys(&site, "activate site").expect_success();
+
+    reload_router(&mut site);
+    site.run_on_node(0, "reload").expect_success();
+    expect_refusal(&site, "retire site", "on node 2;");
+    site.nodes[1].kill().unwrap();
+    let address = site.layout.nodes[1].site.address;
+    expect_refusal(
+        &site,
+        "retire site",
+        &format!("no live node is at {address};"),
+    );
+}
+
+#[test]
+fn stopped_site_is_rotated_with_force_and_member_directories_follow() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ports = PortRange::reserve(8).unwrap();
+    let [node, router, service] = [3, 3, 1].map(|count| ports.take_address(count));
+    let run = |words: &str| run_in_directory(directory.path(), words);
+    run(&format!("init --dir . --site paris --workers 1 --node {node} --router {router} --service-address {service}")).expect_success();
+    let old_keyring = read_keyring(directory.path());
+    let backup_directory = directory.path().join("backup");
+    std::fs::create_dir(&backup_directory).unwrap();
+    std::fs::write(backup_directory.join("keyring.toml"), &old_keyring).unwrap();
+
+    run("keys add site --dir .").expect_success();
+    run("keys activate site --dir . --timeout 0s")
+        .expect_failure(1, &["no node of site paris answers", "--force"]);
+    run("keys activate site --dir . --force").expect_success();
+    for member in ["node-1", "router-1"] {
+        let path = directory.path().join(member).join("keyring.toml");
+        assert_eq!(SiteKeyring::load(&path).unwrap().site_keys.active, 1);
+    }
+    assert!(read_keyring(&backup_directory) == old_keyring);
 }
 
 #[test]

@@ -53,6 +53,17 @@ fn unknown_application_is_named() {
 }
 
 #[test]
+fn directory_in_place_of_a_private_key_is_named() {
+    let site = TestSite::prepare_with(
+        1,
+        |_| {},
+        |layout| layout.nodes[0].credentials.private_key.clear(),
+    );
+    site.run_on_node(0, "config check")
+        .expect_failure(1, &["key credentials", "is a directory"]);
+}
+
+#[test]
 fn expired_certificate_is_named() {
     let mut site = prepare_site();
     let hour = Duration::from_secs(3600);

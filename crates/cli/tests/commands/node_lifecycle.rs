@@ -71,11 +71,6 @@ fn check_unreachable_clients_return(stop_source: impl FnOnce(&mut TestSite)) {
     assert_eq!(verify_clients(clients).moved_count, 30);
 }
 
-/// Longer than the workload's round-trip time.
-fn wait_until_packets_have_arrived() {
-    std::thread::sleep(Duration::from_millis(200));
-}
-
 #[test]
 fn unreachable_client_returns_from_a_new_port_after_the_source_was_killed() {
     check_unreachable_clients_return(|site| site.nodes[0].kill().unwrap());

@@ -106,3 +106,15 @@ fn second_simultaneous_rollout_is_refused() {
     site.run_rollout(&second_rollout, "")
         .expect_failure(1, &["wait for the other rollout"]);
 }
+
+#[test]
+fn node_that_is_down_is_reported_as_not_patched() {
+    let mut site = TestSite::start(3);
+    site.nodes[1].kill().unwrap();
+    wait_until("node 1 has dropped node 2", || {
+        site.get_status(0).unwrap().node_count == 2
+    });
+    let report = site.run_rollout("true", "").expect_success().parse_json();
+    assert_eq!(report["patched"], json!([1, 3]));
+    assert_eq!(report["absent"], json!([site.layout.nodes[1].site.address]));
+}

@@ -211,6 +211,11 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     }
 }
 
+/// Longer than the workload's round-trip time.
+pub fn wait_until_packets_have_arrived() {
+    std::thread::sleep(Duration::from_millis(200));
+}
+
 /// Returns the whole response to a GET request.
 pub fn fetch_http(address: SocketAddr, path: &str) -> String {
     let mut connection = TcpStream::connect(address).unwrap();

@@ -23,7 +23,7 @@ use quic_handoff_admin::{DrainOptions, DrainPhase, DrainPlan, DrainProgress, Nod
 use quic_handoff_routing::{
     Endpoint, JoinStatus, MemberState, Membership, MembershipConfig, OpenError, SiteKeyring, Train,
 };
-use quic_handoff_types::{Instant, Random, ServerId};
+use quic_handoff_types::{Instant, KeyringFingerprints, Random, ServerId};
 
 pub use capabilities::Capabilities;
 use drain::Drain;
@@ -220,6 +220,11 @@ impl Controller {
         self.site.membership.set_capacity(capacity);
         self.site.policy = policy;
         self.workers.broadcast(command);
+    }
+
+    /// Tells the site which keys the node has loaded.
+    pub fn set_keyring_fingerprints(&mut self, fingerprints: KeyringFingerprints) {
+        self.site.membership.set_keyring_fingerprints(fingerprints);
     }
 
     /// Asks every worker for a status that is sampled at or after `now`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quic_handoff_admin::IdRotationStatus;
 use quic_handoff_application::Application;
 use quic_handoff_ownership::Member;
 use quic_handoff_routing::MemberState;
@@ -138,6 +139,20 @@ impl<A: Application> Worker<A> {
                 snapshot_size: connection.estimate_snapshot_size(),
             })
         })
+    }
+
+    /// How far clients are in replacing their connection IDs. It visits every connection.
+    pub fn get_id_rotation(&self) -> IdRotationStatus {
+        let is_pending = |phase: &&Phase<A::State>| match phase {
+            Phase::Running(_, Session::Closed) => false,
+            Phase::Running(connection, _) => connection.is_rotating_connection_ids(),
+            Phase::Suspended(_) => true,
+        };
+        let phases = self.core.table.iter().map(|(_, entry)| &entry.phase);
+        IdRotationStatus {
+            pending_connections: phases.filter(is_pending).count() as u64,
+            activated_connections: self.handoff.statistics().activated_count,
+        }
     }
 
     /// The transport of the connection `key`, if it is running, for diagnostics such as qlog.

@@ -208,6 +208,8 @@ impl ControlThread {
                     settings.get_drain_policy(),
                     &settings.create_reload_command(),
                 );
+                self.controller
+                    .set_keyring_fingerprints(settings.keyring_fingerprints);
             }
             Event::Shutdown => self.start_shutdown(now),
             Event::WorkerFailed(error) => return ControlFlow::Break(Err(error)),

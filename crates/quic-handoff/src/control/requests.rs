@@ -68,6 +68,7 @@ impl ControlThread {
             Request::ListConnections { .. }
             | Request::InspectConnection { .. }
             | Request::CollectQlog { .. }
+            | Request::GetIdRotation
             | Request::ReloadConfig => {
                 unreachable!("the caller's thread answers {request:?}")
             }
@@ -207,5 +208,6 @@ fn describe_member(member: &MemberInfo) -> MemberStatus {
         capacity: member.capacity.into(),
         incarnation: member.endpoint.incarnation.0,
         release: member.release.clone(),
+        keyring_fingerprints: member.keyring_fingerprints,
     }
 }

@@ -154,6 +154,9 @@ impl<A: Application> EventLoop<A> {
                     let connection = self.worker.access_transport(key);
                     let _ = reply.send(connection.map(|connection| connection.collect_qlog(now)));
                 }
+                Message::GetIdRotation(reply) => {
+                    let _ = reply.send(self.worker.get_id_rotation());
+                }
                 Message::Stop => return ControlFlow::Break(()),
             }
         }

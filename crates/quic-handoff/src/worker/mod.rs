@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, Sender};
 use std::task::Wake;
 use std::thread::{self, JoinHandle};
 
+use quic_handoff_admin::IdRotationStatus;
 use quic_handoff_application::{Application, Descriptor, WorkerContext};
 use quic_handoff_config::NodeConfig;
 use quic_handoff_io::{Poller, Waker};
@@ -39,6 +40,7 @@ pub(crate) enum Message {
         key: ConnectionKey,
         reply: Sender<Option<String>>,
     },
+    GetIdRotation(Sender<IdRotationStatus>),
     Stop,
 }
 

@@ -66,7 +66,10 @@ impl<'a> ControlThread<'a> {
             signal_hook::flag::register(signal, flag.clone())?;
         }
         let membership_config = MembershipConfig {
-            local: MemberInfo::new(Role::Router, endpoint),
+            local: MemberInfo {
+                keyring_fingerprints: keyrings.fingerprints,
+                ..MemberInfo::new(Role::Router, endpoint)
+            },
             seeds: config.site.seeds.clone(),
             keyring: keyrings.site.clone(),
             site_mtu: config.site.mtu,
@@ -148,6 +151,8 @@ impl<'a> ControlThread<'a> {
         match RoutingKeyrings::load(&self.config.keyring) {
             Ok(keyrings) => {
                 self.membership.set_keyring(keyrings.site.clone());
+                self.membership
+                    .set_keyring_fingerprints(keyrings.fingerprints);
                 self.shared
                     .update_settings(|settings| settings.keyrings = keyrings);
                 tracing::info!("reloaded the keyring");

@@ -92,6 +92,7 @@ impl WorkerThread {
         let RoutingKeyrings {
             connection_ids,
             site,
+            ..
         } = keyrings.clone();
         Ok(Self {
             index,

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use quic_handoff_types::ServerId;
+use quic_handoff_types::{KeyringFingerprints, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, MemberState, NodeEntry};
@@ -46,6 +46,8 @@ pub struct MemberInfo {
     pub release: String,
     /// The snapshot format versions that it restores.
     pub snapshot_versions: RangeInclusive<u32>,
+    /// The keys that it has loaded.
+    pub keyring_fingerprints: KeyringFingerprints,
     /// How long its process had run at its latest heartbeat. `Membership` sets it.
     pub uptime: Duration,
     /// Whether its release reads records with a [`ForwardTag`](crate::ForwardTag).
@@ -64,6 +66,7 @@ impl MemberInfo {
             load: 0,
             release: env!("CARGO_PKG_VERSION").to_owned(),
             snapshot_versions: 0..=0,
+            keyring_fingerprints: KeyringFingerprints::default(),
             uptime: Duration::ZERO,
             acknowledges_forwarding: true,
         }

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use quic_handoff_types::ServerId;
+use quic_handoff_types::{KeyringFingerprints, ServerId};
 
 use super::{MemberInfo, Role};
 use crate::{Endpoint, Incarnation, MemberState};
@@ -71,6 +71,10 @@ pub(super) struct Announcement {
     uptime_millis: u64,
     #[prost(bool, tag = "13")]
     acknowledges_forwarding: bool,
+    #[prost(fixed32, tag = "14")]
+    site_keys_fingerprint: u32,
+    #[prost(fixed32, tag = "15")]
+    connection_id_keys_fingerprint: u32,
 }
 
 impl Announcement {
@@ -99,6 +103,8 @@ impl Announcement {
             release: info.release.clone(),
             min_snapshot_version: *info.snapshot_versions.start(),
             max_snapshot_version: *info.snapshot_versions.end(),
+            site_keys_fingerprint: info.keyring_fingerprints.site_keys,
+            connection_id_keys_fingerprint: info.keyring_fingerprints.connection_id_keys,
             uptime_millis: info.uptime.as_millis() as u64,
             acknowledges_forwarding: info.acknowledges_forwarding,
             ..Self::introduce(info)
@@ -132,6 +138,10 @@ impl Announcement {
             load: self.load,
             release: self.release,
             snapshot_versions: self.min_snapshot_version..=self.max_snapshot_version,
+            keyring_fingerprints: KeyringFingerprints {
+                site_keys: self.site_keys_fingerprint,
+                connection_id_keys: self.connection_id_keys_fingerprint,
+            },
             uptime: std::time::Duration::from_millis(self.uptime_millis),
             acknowledges_forwarding: self.acknowledges_forwarding,
         })

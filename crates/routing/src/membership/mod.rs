@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_types::{Instant, Random};
+use quic_handoff_types::{Instant, KeyringFingerprints, Random};
 
 use crate::{Incarnation, MemberState, MemberTable, SiteKeyring, SiteReceiver, SiteSender, Train};
 use heartbeat::Request;
@@ -184,6 +184,11 @@ impl Membership {
     /// Sets the connection count that later heartbeats carry.
     pub fn set_load(&mut self, load: u32) {
         self.local.load = load;
+    }
+
+    /// Sets the fingerprints that later heartbeats carry.
+    pub fn set_keyring_fingerprints(&mut self, fingerprints: KeyringFingerprints) {
+        self.local.keyring_fingerprints = fingerprints;
     }
 
     /// Replaces the site keys.

@@ -60,6 +60,10 @@ impl LocalIds {
         }
     }
 
+    pub(super) fn is_rotating(&self) -> bool {
+        self.is_rotation_requested || self.count_active() < self.ids.len()
+    }
+
     pub(super) fn request_rotation(&mut self) {
         self.is_rotation_requested = true;
     }

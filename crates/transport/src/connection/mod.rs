@@ -165,6 +165,11 @@ impl Connection {
         self.has_control_work = true;
     }
 
+    /// Whether the client may still use an ID from before the latest [`Self::rotate_connection_ids`].
+    pub fn is_rotating_connection_ids(&self) -> bool {
+        self.control.local_ids.is_rotating()
+    }
+
     /// Starts to load the connection into the CPU cache, without reading it. A caller that knows
     /// its next connection calls this one connection ahead.
     #[inline]

@@ -1,0 +1,154 @@
+//! `keys`.
+
+mod preconditions;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use quic_handoff_config::{NodeKeyring, RotationStep, SiteFiles, SiteKeyring, write_secret_file};
+use quic_handoff_types::KeyringFingerprints;
+
+use crate::init::ADMIN_FILE;
+use crate::output::print_result;
+use crate::site::Site;
+use preconditions::{
+    check_connection_ids_are_replaced, check_keyring_is_loaded, wait_for_preconditions,
+};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "After each step, copy the keyring to every member and reload them all.\n\
+    `activate` and `retire` of site and connection ID keys change nothing until the running site shows that the step is safe."
+)]
+pub struct Arguments {
+    /// The step of the rotation
+    step: Step,
+    /// Which keys to rotate
+    purpose: Purpose,
+    /// The directory that holds the keyring files. The copies in members' subdirectories change too
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// The node's or administrator's file with which to check the site [default: DIR/admin.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// How long to wait until the step is safe
+    #[arg(long, value_name = "DURATION", default_value = "90s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Skip the checks, for a stopped site or a leaked key. A running site can lose connections
+    #[arg(long, conflicts_with_all = ["config", "timeout"])]
+    force: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Step {
+    /// Add a random key that members accept but do not use yet
+    Add,
+    /// Make members use the newest key
+    Activate,
+    /// Remove the older keys
+    Retire,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Purpose {
+    /// Keys that authenticate datagrams between members
+    Site,
+    /// QUIC-LB keys that encrypt connection IDs
+    ConnectionId,
+    /// Keys that encrypt session tickets and address validation tokens
+    Token,
+}
+
+pub fn run_keys(arguments: &Arguments) -> Result<()> {
+    let file_name = match arguments.purpose {
+        Purpose::Token => SiteFiles::NODE_KEYRING_FILE,
+        Purpose::Site | Purpose::ConnectionId => SiteFiles::KEYRING_FILE,
+    };
+    let path = arguments.directory.join(file_name);
+    let _lock = lock_directory(&arguments.directory)?;
+    let read_keyring =
+        || std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
+    let old_content = read_keyring()?;
+    let key_id = apply_step(arguments, &path)?;
+    let new_content = read_keyring()?;
+    // `init` has put a copy in each member's directory, and a stale one would undo the rotation.
+    for entry in arguments.directory.read_dir()? {
+        let copy_path = entry?.path().join(file_name);
+        let is_member = ["node.toml", "router.toml"]
+            .iter()
+            .any(|name| copy_path.with_file_name(name).exists());
+        if is_member && std::fs::read(&copy_path).is_ok_and(|content| content == old_content) {
+            write_secret_file(&copy_path, &new_content)?;
+        }
+    }
+    let (outcome, next_step) = match arguments.step {
+        Step::Add => ("is accepted", " Then run `keys activate`."),
+        Step::Activate => ("is active", " Then run `keys retire`."),
+        Step::Retire => ("is the only key", ""),
+    };
+    print_result(format_args!(
+        "Key {key_id} {outcome}. Copy {} to every member that has it, and reload them.{next_step}",
+        path.display()
+    ))
+}
+
+/// A step that waits for the site must not overwrite the result of another step.
+fn lock_directory(directory: &Path) -> Result<File> {
+    let name = directory.display();
+    let lock = File::open(directory).with_context(|| format!("cannot open {name}"))?;
+    lock.try_lock()
+        .with_context(|| format!("cannot lock {name}; wait for the other `keys` command"))?;
+    Ok(lock)
+}
+
+/// Edits the keyring at `path`, and returns the ID of its newest key.
+fn apply_step(arguments: &Arguments, path: &Path) -> Result<u8> {
+    let step = match arguments.step {
+        Step::Add => RotationStep::Add,
+        Step::Activate => RotationStep::Activate,
+        Step::Retire => RotationStep::Retire,
+    };
+    let convert_error = |reason| anyhow!("{}: {reason}", path.display());
+    // A client whose ticket or token is refused does a full handshake, so these steps need no check.
+    if arguments.purpose == Purpose::Token {
+        let mut keyring = NodeKeyring::load(path)?;
+        let key_id = keyring.rotate_token_keys(step).map_err(convert_error)?;
+        keyring.save(path)?;
+        return Ok(key_id);
+    }
+    let mut keyring = SiteKeyring::load(path)?;
+    let previous_fingerprints = keyring.compute_fingerprints();
+    let key_id = match arguments.purpose {
+        Purpose::Site => keyring.rotate_site_keys(step),
+        _ => keyring.rotate_connection_id_keys(step),
+    }
+    .map_err(convert_error)?;
+    if step != RotationStep::Add && !arguments.force {
+        wait_until_step_is_safe(arguments, path, previous_fingerprints).context(
+            "the step could lose connections, so nothing was changed (--force skips this check)",
+        )?;
+    }
+    keyring.save(path)?;
+    Ok(key_id)
+}
+
+fn wait_until_step_is_safe(
+    arguments: &Arguments,
+    path: &Path,
+    expected: KeyringFingerprints,
+) -> Result<()> {
+    let default_config = arguments.directory.join(ADMIN_FILE);
+    let site = Site::load(arguments.config.as_ref().unwrap_or(&default_config))?;
+    wait_for_preconditions(arguments.timeout, || {
+        check_keyring_is_loaded(&site, path, |loaded| match arguments.purpose {
+            Purpose::Site => loaded.site_keys == expected.site_keys,
+            _ => loaded.connection_id_keys == expected.connection_id_keys,
+        })?;
+        if (arguments.step, arguments.purpose) == (Step::Retire, Purpose::ConnectionId) {
+            check_connection_ids_are_replaced(&site)?;
+        }
+        Ok(())
+    })
+}

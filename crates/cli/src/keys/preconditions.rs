@@ -1,0 +1,97 @@
+//! What the running site must show before a step of a key rotation is safe.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use quic_handoff_admin::{IdRotationStatus, MemberStatus};
+use quic_handoff_types::KeyringFingerprints;
+
+use crate::output::{format_list, print_progress};
+use crate::site::{NodeAddress, Site};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Repeats `check` until it passes. Returns its last error after `timeout`.
+pub fn wait_for_preconditions(timeout: Duration, check: impl Fn() -> Result<()>) -> Result<()> {
+    let start_time = Instant::now();
+    let mut previous_reason = String::new();
+    loop {
+        match check() {
+            Err(error) if start_time.elapsed() < timeout => {
+                let reason = format!("{error:#}");
+                if reason != previous_reason {
+                    print_progress(format_args!("waiting: {reason}"));
+                    previous_reason = reason;
+                }
+            }
+            result => return result,
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Checks that `is_current` holds for the keys of every node and router.
+pub fn check_keyring_is_loaded(
+    site: &Site,
+    keyring_path: &Path,
+    is_current: impl Fn(KeyringFingerprints) -> bool,
+) -> Result<()> {
+    let members = site.list_members()?;
+    let absent_nodes = site.find_absent_nodes(&members);
+    ensure!(
+        absent_nodes.is_empty(),
+        "no live node is at {}; start it, or remove its address from the configuration file",
+        format_list(absent_nodes)
+    );
+    let name_members = |is_selected: &dyn Fn(KeyringFingerprints) -> bool| {
+        let selected = (members.iter()).filter(|member| is_selected(member.keyring_fingerprints));
+        format_list(selected.map(format_member_name))
+    };
+    let names = name_members(&|fingerprints| fingerprints == KeyringFingerprints::default());
+    ensure!(
+        names.is_empty(),
+        "the keys of {names} are unknown, because part of the site runs a release that does not report them"
+    );
+    let names = name_members(&|fingerprints| !is_current(fingerprints));
+    ensure!(
+        names.is_empty(),
+        "the previous step is not loaded on {names}; copy {} there, and reload",
+        keyring_path.display()
+    );
+    Ok(())
+}
+
+/// Checks that no client can still use a connection ID from before its node's latest reload.
+///
+/// A handoff can hide a connection from one pass over the nodes. It cannot hide it from two passes
+/// between which no node activated a connection.
+pub fn check_connection_ids_are_replaced(site: &Site) -> Result<()> {
+    let statuses = query_id_rotation(site)?;
+    let pending_counts: Vec<_> = (statuses.iter())
+        .filter(|(_, status)| status.pending_connections > 0)
+        .map(|(node, status)| format!("{} on node {}", status.pending_connections, node.server_id))
+        .collect();
+    ensure!(
+        pending_counts.is_empty(),
+        "some connections may still use an ID of an old key: {}",
+        format_list(pending_counts)
+    );
+    ensure!(
+        query_id_rotation(site)? == statuses,
+        "connections are moving between nodes"
+    );
+    Ok(())
+}
+
+fn query_id_rotation(site: &Site) -> Result<Vec<(NodeAddress, IdRotationStatus)>> {
+    let query_node = |node| Ok((node, site.connect(node)?.0.get_id_rotation()?));
+    site.list_nodes()?.into_iter().map(query_node).collect()
+}
+
+fn format_member_name(member: &MemberStatus) -> String {
+    match member.server_id {
+        Some(server_id) => format!("node {server_id}"),
+        None => format!("the router at {}", member.address),
+    }
+}
