@@ -1,4 +1,4 @@
-"""Prints one connection's record, and its client's packets among the run's events. Needs tshark."""
+"""Prints the packets that `quic-handoff-audit extract` has saved, among the run's events."""
 
 import argparse
 import subprocess
@@ -10,14 +10,14 @@ from history import load_history
 FIELDS = "frame.time_epoch udp.srcport udp.dstport udp.length _ws.col.Info"
 
 
-def decode_packets(directory: Path, ports: list[int]) -> list[tuple[int, str]]:
-    selector = " or ".join(f"port {port}" for port in ports)
-    capture = subprocess.check_output(
-        ["tcpdump", "-r", directory / "clients.pcap", "-w", "-", selector]
-    )
-    arguments = ["-r-", "-Tfields", f"-otls.keylog_file:{directory}/tls-keys.log"]
+def decode_packets(directory: Path, connection_id: int) -> list[tuple[int, str]]:
+    arguments = [
+        f"-r{directory}/connection-{connection_id}.pcap",
+        f"-otls.keylog_file:{directory}/tls-keys.log",
+        "-Tfields",
+    ]
     arguments += [f"-e{field}" for field in FIELDS.split()]
-    output = subprocess.check_output(["tshark", *arguments], input=capture)
+    output = subprocess.check_output(["tshark", *arguments])
     rows = (line.split("\t") for line in output.decode().splitlines())
     return [
         (int(float(time_s) * 1e6), f"{source} > {destination} {length} B: {frames}")
@@ -32,7 +32,7 @@ def main() -> None:
     options = parser.parse_args()
     history = load_history(options.directory, 0)
     (connection,) = (each for each in history.connections if each["id"] == options.id)
-    lines = decode_packets(options.directory, history.ports[options.id])
+    lines = decode_packets(options.directory, options.id)
     lines.append(
         (connection["ended_us"], f"== {connection['workload']} {connection['outcome']}")
     )

@@ -1,13 +1,32 @@
-//! Extracts the datagrams that a node sent to clients from a capture of its outgoing traffic.
+//! Finds the QUIC packets in captured frames.
 
 use std::collections::{BTreeMap, HashMap};
 
+use anyhow::{Context, Result};
+use etherparse::{SlicedPacket, TransportSlice, UdpSlice};
+use pcap_file::DataLink;
+
+pub const SERVICE_PORT: u16 = 4433;
 const SITE_HEADER_LENGTH: usize = 15;
 const SITE_TAG_LENGTH: usize = 16;
 const RECORD_REPLY: u8 = 2;
 const RECORD_FRAGMENT: u8 = 5;
 /// quinn's default.
-const CLIENT_CONNECTION_ID_LENGTH: usize = 8;
+pub const CLIENT_CONNECTION_ID_LENGTH: usize = 8;
+
+/// Returns `None` for another transport protocol.
+pub fn parse_udp(link_type: DataLink, frame: &[u8]) -> Result<Option<UdpSlice<'_>>> {
+    let sliced = match link_type {
+        DataLink::ETHERNET => SlicedPacket::from_ethernet(frame),
+        _ => SlicedPacket::from_ip(frame),
+    };
+    Ok(
+        match sliced.context("a captured frame is truncated")?.transport {
+            Some(TransportSlice::Udp(udp)) => Some(udp),
+            _ => None,
+        },
+    )
+}
 
 /// A datagram for the client that has this UDP port.
 pub struct Reply {
@@ -99,9 +118,9 @@ pub struct Packet<'a> {
 
 /// Removes the first packet from `datagram`. Returns `None` if it has no packet number
 /// ([RFC 9000 §17](https://www.rfc-editor.org/rfc/rfc9000#section-17)).
-pub fn take_packet<'a>(datagram: &mut &'a [u8]) -> Option<Packet<'a>> {
+pub fn take_packet<'a>(datagram: &mut &'a [u8], connection_id_length: usize) -> Option<Packet<'a>> {
     if datagram.first()? & 0x80 == 0 {
-        let number_offset = 1 + CLIENT_CONNECTION_ID_LENGTH;
+        let number_offset = 1 + connection_id_length;
         return Some(Packet {
             space: Space::Application,
             connection_id: datagram.get(1..number_offset)?,

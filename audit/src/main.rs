@@ -3,7 +3,9 @@
 mod capture;
 mod client;
 mod decrypt;
+mod extract;
 mod gateway;
+mod keys;
 mod probe;
 mod record;
 mod secrets;
@@ -17,11 +19,14 @@ enum Command {
     Client(client::Options),
     /// Decrypt one node's capture, and search its files and site traffic for secrets
     Decrypt(decrypt::Options),
+    /// Copy each given connection from the clients' capture to connection-ID.pcap
+    Extract(extract::Options),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Client(options) => client::run_clients(options),
+        Command::Extract(options) => extract::extract_connections(&options),
         Command::Decrypt(options) => decrypt::summarize_capture(&options),
     }
 }

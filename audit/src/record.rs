@@ -1,6 +1,6 @@
 //! What the clients write for the judge. Times are microseconds since the Unix epoch.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
@@ -67,6 +67,22 @@ pub struct KeyRecord {
     pub server_handshake_secret: Vec<u8>,
     pub server_secret: Vec<u8>,
     pub other_secrets: Vec<Vec<u8>>,
+}
+
+impl KeyRecord {
+    pub fn list_secrets(&self) -> impl Iterator<Item = &Vec<u8>> {
+        (self.other_secrets.iter())
+            .chain([&self.server_handshake_secret, &self.server_secret])
+            .filter(|secret| !secret.is_empty())
+    }
+}
+
+pub fn read_keys(directory: &Path) -> Result<Vec<KeyRecord>> {
+    let text = fs::read_to_string(directory.join("keys.jsonl"))?;
+    Ok(text
+        .lines()
+        .map(serde_json::from_str)
+        .collect::<Result<_, _>>()?)
 }
 
 /// A file of lines that threads share.

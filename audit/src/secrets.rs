@@ -18,12 +18,7 @@ pub struct SecretScanner {
 
 impl SecretScanner {
     pub fn new(keys: &[KeyRecord]) -> Self {
-        let secrets = (keys.iter()).flat_map(|record| {
-            record
-                .other_secrets
-                .iter()
-                .chain([&record.server_handshake_secret, &record.server_secret])
-        });
+        let secrets = keys.iter().flat_map(KeyRecord::list_secrets);
         let patterns: HashSet<Vec<u8>> = secrets
             .flat_map(|secret| {
                 let texts = [
