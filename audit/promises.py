@@ -171,8 +171,8 @@ def check_stall(history: History, counts: Counts) -> Iterator[str]:
 
 def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
     """Datagrams are never retransmitted, so each reply shows that its packet was not dropped."""
-    faults = extend_by_recovery(history.select_events(*FAULTS))
-    lossy = list_time_slots(faults + history.select_events("overflow"))
+    outages = extend_by_recovery(history.select_events(*OUTAGES))
+    lossy = list_time_slots(outages + history.select_events("overflow"))
     live_periods = defaultdict(list)
     lost_ports = set()
     for connection in history.connections:
