@@ -3,7 +3,7 @@
 //! A packet is sent again only when a later one was acknowledged first. A timeout sends just an
 //! empty probe, so a worker that is merely slow does not get its input twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_ownership::Backoff;
@@ -31,15 +31,15 @@ pub(crate) struct UnacknowledgedPackets {
 /// The packets for one destination. It is never empty.
 struct Flow {
     packets: BTreeMap<u64, SentPacket>,
+    /// The `last_sequence` at each transmission, and the packet's own number, oldest first. A packet
+    /// keeps its number, so that a late acknowledgment of any copy counts.
+    transmissions: VecDeque<(u64, u64)>,
     probe: Backoff,
 }
 
 struct SentPacket {
     packet: HeldPacket,
     expires_at: Instant,
-    /// The `last_sequence` at its latest transmission. The packet keeps its own number, so that a
-    /// late acknowledgment of any copy counts.
-    sent_after: u64,
     retransmission_count: u8,
 }
 
@@ -68,15 +68,16 @@ impl UnacknowledgedPackets {
         self.last_sequence += 1;
         let flow = self.flows.entry(destination).or_insert_with(|| Flow {
             packets: BTreeMap::new(),
+            transmissions: VecDeque::new(),
             probe: start_probe_timer(now),
         });
         let sent = SentPacket {
             packet,
             expires_at: now + PACKET_LIFETIME,
-            sent_after: self.last_sequence,
             retransmission_count: 0,
         };
         flow.packets.insert(self.last_sequence, sent);
+        (flow.transmissions).push_back((self.last_sequence, self.last_sequence));
         Some(self.last_sequence)
     }
 
@@ -96,9 +97,14 @@ impl UnacknowledgedPackets {
             self.byte_count -= sent.packet.size();
             flow.probe = start_probe_timer(now);
         }
-        for (&lost_sequence, sent) in flow.packets.range_mut(..sequence) {
-            if sent.sent_after < sequence && sent.retransmission_count < MAX_RETRANSMISSION_COUNT {
-                sent.sent_after = self.last_sequence;
+        // Each transmission is visited once, even if `sequence` was never sent.
+        let overtaken_count = (flow.transmissions).partition_point(|sent| sent.0 < sequence);
+        for _ in 0..overtaken_count {
+            if let Some((_, lost_sequence)) = flow.transmissions.pop_front()
+                && let Some(sent) = flow.packets.get_mut(&lost_sequence)
+                && sent.retransmission_count < MAX_RETRANSMISSION_COUNT
+            {
+                (flow.transmissions).push_back((self.last_sequence, lost_sequence));
                 sent.retransmission_count += 1;
                 flow.probe = start_probe_timer(now);
                 retransmit(lost_sequence, sent.packet.as_packet(now));
@@ -131,6 +137,8 @@ impl UnacknowledgedPackets {
             if flow.packets.is_empty() {
                 return false;
             }
+            let is_removed = |sent: &mut (u64, u64)| !flow.packets.contains_key(&sent.1);
+            while flow.transmissions.pop_front_if(is_removed).is_some() {}
             self.last_sequence += 1;
             send_probe(destination, self.last_sequence, flow.probe.attempt);
             true
