@@ -11,6 +11,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, Socket, Type};
 
+use crate::DeadlineSocket;
+
 const MAX_MESSAGE_LENGTH: u64 = 4 << 20;
 
 /// What a channel is for. ALPN selects it.
@@ -106,18 +108,10 @@ impl SiteTls {
         while connection.is_handshaking() {
             connection.complete_io(&mut socket)?;
         }
-        let certificate = connection.peer_certificates().and_then(<[_]>::first);
-        let certificate =
-            certificate.ok_or_else(|| io::Error::other("the peer has no certificate"))?;
-        let identity = SiteIdentity::from_certificate(certificate).map_err(io::Error::other)?;
-        if identity.site != self.site {
-            return Err(io::Error::other(format!(
-                "the peer belongs to site {:?}, not {:?}",
-                identity.site, self.site
-            )));
-        }
+        let peer_role =
+            SiteIdentity::read_peer_role(&connection, &self.site).map_err(io::Error::other)?;
         Ok(Channel {
-            peer_role: identity.role,
+            peer_role,
             stream: BufReader::new(TlsStream { connection, socket }),
         })
     }
@@ -210,58 +204,5 @@ impl Read for TlsStream {
                 result => return result,
             }
         }
-    }
-}
-
-/// A TCP socket with a deadline for a whole exchange, which a slow peer cannot extend.
-struct DeadlineSocket {
-    socket: TcpStream,
-    deadline: Instant,
-}
-
-impl DeadlineSocket {
-    fn run_before_deadline(
-        &mut self,
-        mut operation: impl FnMut(&mut TcpStream, Duration) -> io::Result<usize>,
-    ) -> io::Result<usize> {
-        loop {
-            let timeout = self.deadline.saturating_duration_since(Instant::now());
-            if timeout.is_zero() {
-                return Err(io::Error::new(
-                    io::ErrorKind::TimedOut,
-                    "the peer did not answer in time",
-                ));
-            }
-            match operation(&mut self.socket, timeout) {
-                Err(error)
-                    if matches!(
-                        error.kind(),
-                        io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted
-                    ) => {}
-                result => return result,
-            }
-        }
-    }
-}
-
-impl Read for DeadlineSocket {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.run_before_deadline(|socket, timeout| {
-            socket.set_read_timeout(Some(timeout))?;
-            socket.read(buffer)
-        })
-    }
-}
-
-impl Write for DeadlineSocket {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.run_before_deadline(|socket, timeout| {
-            socket.set_write_timeout(Some(timeout))?;
-            socket.write(buffer)
-        })
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

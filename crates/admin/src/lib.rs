@@ -5,12 +5,14 @@
 
 mod channel;
 mod client;
+mod deadline_socket;
 mod drain;
 mod request;
 mod status;
 
 pub use channel::{Channel, Protocol, SiteTls};
 pub use client::{Client, Error};
+pub use deadline_socket::DeadlineSocket;
 pub use drain::{
     DrainOptions, DrainPhase, DrainPlan, DrainProgress, PlannedTarget, RejectedTarget,
     TimeoutAction,

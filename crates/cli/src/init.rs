@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use quic_handoff_config::{
     AdminConfig, AnyConfig, IdFormat, NodeConfig, ReplyMode, Role, RouterConfig, ServiceConfig,
-    SiteConfig, SiteFiles, SiteKeyring, Validity, count_site_ports,
+    SiteConfig, SiteFiles, SiteKeyring, Validity, count_site_ports, export_config,
 };
 use quic_handoff_types::ServerId;
 
@@ -202,7 +202,7 @@ fn write_site(arguments: &Arguments, directory: &Path) -> Result<()> {
         if let Some(application) = &gateway_application {
             config.application = application.clone();
         }
-        config.export(&path)?;
+        export_config(&config, &path)?;
         AnyConfig::load(&path)?;
     }
     for (number, &address) in (1..).zip(&arguments.routers) {
@@ -212,7 +212,7 @@ fn write_site(arguments: &Arguments, directory: &Path) -> Result<()> {
             metrics_address: get_metrics_address(address),
             ..files.create_router_config(create_site_config(address), service.clone())
         };
-        config.export(&path)?;
+        export_config(&config, &path)?;
         AnyConfig::load(&path)?;
     }
     let admin = files.create_admin_config(arguments.nodes.clone())?;

@@ -10,6 +10,7 @@ mod drain;
 mod gateway;
 mod init;
 mod keys;
+mod lock;
 mod logging;
 mod node_control;
 mod output;

@@ -104,7 +104,7 @@ pub(crate) fn load_certified_key(
 }
 
 /// Reads a bundle of one or more CA certificates.
-pub(crate) fn load_trust_roots(path: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
+pub fn load_trust_roots(path: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
     let mut roots = RootCertStore::empty();
     for certificate in read_certificates(path)? {
         roots

@@ -5,6 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use quic_handoff_types::ServerId;
+use rustls::CommonState;
 use rustls::pki_types::{CertificateDer, ServerName};
 
 use crate::certificates::CertificateSummary;
@@ -74,6 +75,19 @@ impl SiteIdentity {
                 "the certificate must have exactly one DNS name of the form ROLE.SITE.{DOMAIN}, but has {names:?}"
             )),
         }
+    }
+
+    /// The role of the peer of a completed handshake. Fails unless the peer belongs to `site`.
+    pub fn read_peer_role(connection: &CommonState, site: &str) -> Result<Role, String> {
+        let certificate = connection.peer_certificates().and_then(<[_]>::first);
+        let peer = Self::from_certificate(certificate.ok_or("the peer has no certificate")?)?;
+        if peer.site != site {
+            return Err(format!(
+                "the peer belongs to site {:?}, not {site:?}",
+                peer.site
+            ));
+        }
+        Ok(peer.role)
     }
 
     /// The TLS server name that only this identity's certificate is valid for.

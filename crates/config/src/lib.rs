@@ -24,7 +24,7 @@ mod xdp;
 pub use admin::AdminConfig;
 pub use any::AnyConfig;
 pub use authority::{CertificateAuthority, Validity};
-pub use certificates::read_certificates;
+pub use certificates::{load_trust_roots, read_certificates};
 pub use error::ConfigError;
 pub use file::{
     ConfigFile, export_config, load_config, save_config, write_public_file, write_secret_file,

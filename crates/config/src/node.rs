@@ -6,7 +6,7 @@ use quic_handoff_types::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, Validation, require, require_range};
-use crate::file::{ConfigFile, export_config, load_config, save_config};
+use crate::file::{ConfigFile, load_config, save_config};
 use crate::site::get_default_worker_count;
 use crate::{
     HandoffConfig, ReplyMode, Role, ServiceConfig, SiteConfig, SiteCredentialFiles,
@@ -63,12 +63,6 @@ impl NodeConfig {
     /// Writes the file atomically.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         save_config(self, path)
-    }
-
-    /// Like [`Self::save`], and copies every file that the configuration names into the directory
-    /// of `path`, which then holds what one machine needs and nothing more.
-    pub fn export(&self, path: &Path) -> Result<(), ConfigError> {
-        export_config(self, path)
     }
 
     /// Loads the site credentials, and checks that they are this node's.

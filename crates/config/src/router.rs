@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, Validation, require_range};
-use crate::file::{ConfigFile, export_config, load_config, save_config};
+use crate::file::{ConfigFile, load_config, save_config};
 use crate::site::get_default_worker_count;
 use crate::{ServiceConfig, SiteConfig};
 
@@ -39,12 +39,6 @@ impl RouterConfig {
     /// Writes the file atomically.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         save_config(self, path)
-    }
-
-    /// Like [`Self::save`], and copies every file that the configuration names into the directory
-    /// of `path`, which then holds what one machine needs and nothing more.
-    pub fn export(&self, path: &Path) -> Result<(), ConfigError> {
-        export_config(self, path)
     }
 }
 

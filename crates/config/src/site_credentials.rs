@@ -41,7 +41,7 @@ impl SiteCredentialFiles {
 /// A member's verified certificate and key, and the CAs that it trusts.
 ///
 /// The TLS configurations accept any certificate from a trusted CA. After the handshake, the
-/// caller checks the peer's site and role with [`SiteIdentity::from_certificate`].
+/// caller checks the peer's site and role with [`SiteIdentity::read_peer_role`].
 #[derive(Clone, Debug)]
 pub struct SiteCredentials {
     /// The identity in the certificate.
@@ -72,7 +72,7 @@ impl SiteCredentials {
             .verify_client_cert(leaf, intermediates, UnixTime::now())
             .map_err(|error| {
                 refuse(format!(
-                    "the CA in {} does not vouch for this certificate ({error}); use a certificate that the site's CA issued",
+                    "this certificate fails verification against the CA in {} ({error}); use a certificate that the site's CA issued",
                     files.ca_certificate.display()
                 ))
             })?;

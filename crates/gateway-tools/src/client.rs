@@ -5,11 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use quic_handoff_config::load_trust_roots;
 use quinn::crypto::rustls::QuicClientConfig;
 use quinn::{ClientConfig, Endpoint, TransportConfig};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,16 +19,7 @@ pub fn create_client_tls(ca_certificate: &Path, protocol: &str) -> Result<rustls
         (1..=255).contains(&protocol.len()),
         "protocol {protocol:?} must have 1 to 255 bytes"
     );
-    let read_roots = || {
-        let mut roots = rustls::RootCertStore::empty();
-        for certificate in CertificateDer::pem_file_iter(ca_certificate)? {
-            roots.add(certificate?)?;
-        }
-        ensure!(!roots.is_empty(), "the file has no PEM certificate");
-        Ok(roots)
-    };
-    let roots =
-        read_roots().with_context(|| format!("cannot read {}", ca_certificate.display()))?;
+    let roots = load_trust_roots(ca_certificate)?;
     let mut tls = rustls::ClientConfig::builder_with_provider(
         rustls::crypto::aws_lc_rs::default_provider().into(),
     )

@@ -24,7 +24,7 @@ pub struct ForwardArguments {
     /// The name in the server's certificate
     #[arg(long, value_name = "NAME", default_value = "localhost")]
     server_name: String,
-    /// The CA certificate that vouches for the server
+    /// The PEM file of the CA that signed the server's certificate
     #[arg(long, value_name = "FILE")]
     ca_certificate: PathBuf,
     /// The ALPN protocol

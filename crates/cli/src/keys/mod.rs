@@ -2,7 +2,6 @@
 
 mod preconditions;
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use quic_handoff_config::{NodeKeyring, RotationStep, SiteFiles, SiteKeyring, wri
 use quic_handoff_types::KeyringFingerprints;
 
 use crate::init::ADMIN_FILE;
+use crate::lock::lock_path;
 use crate::output::print_result;
 use crate::site::Site;
 use preconditions::{
@@ -67,7 +67,8 @@ pub fn run_keys(arguments: &Arguments) -> Result<()> {
         Purpose::Site | Purpose::ConnectionId => SiteFiles::KEYRING_FILE,
     };
     let path = arguments.directory.join(file_name);
-    let _lock = lock_directory(&arguments.directory)?;
+    // A step that waits for the site must not overwrite the result of another step.
+    let _lock = lock_path(&arguments.directory, "keys command")?;
     let read_keyring =
         || std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
     let old_content = read_keyring()?;
@@ -92,15 +93,6 @@ pub fn run_keys(arguments: &Arguments) -> Result<()> {
         "Key {key_id} {outcome}. Copy {} to every member that has it, and reload them.{next_step}",
         path.display()
     ))
-}
-
-/// A step that waits for the site must not overwrite the result of another step.
-fn lock_directory(directory: &Path) -> Result<File> {
-    let name = directory.display();
-    let lock = File::open(directory).with_context(|| format!("cannot open {name}"))?;
-    lock.try_lock()
-        .with_context(|| format!("cannot lock {name}; wait for the other `keys` command"))?;
-    Ok(lock)
 }
 
 /// Edits the keyring at `path`, and returns the ID of its newest key.

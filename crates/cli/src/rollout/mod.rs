@@ -3,7 +3,6 @@
 mod executor;
 mod state;
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -12,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use quic_handoff_types::ServerId;
 
 use crate::drain::DeadlineOptions;
+use crate::lock::lock_path;
 use crate::output::{format_list, print_json, print_progress, print_result};
 use crate::site::{Site, parse_server_id};
 use executor::{Executor, Report};
@@ -59,7 +59,9 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     let site = Site::load(&arguments.config)?;
     let default_path = || format!("rollout-{}.json", site.name).into();
     let state_path = arguments.state_file.clone().unwrap_or_else(default_path);
-    let _lock = lock_config(&arguments.config)?;
+    // Two rollouts at once would exceed `--max-unavailable`, and one could stop a node that the
+    // other has just returned to service.
+    let _lock = lock_path(&arguments.config, "rollout")?;
     let state = prepare_state(arguments, &site, &state_path)?;
     state.save(&state_path)?;
     let mut absent = site.find_absent_nodes(&site.list_members()?);
@@ -84,19 +86,6 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
         state_path.display()
     ));
     Ok(ExitCode::FAILURE)
-}
-
-/// Two rollouts at once would exceed `--max-unavailable`, and one could stop a node that the other
-/// has just returned to service.
-fn lock_config(path: &Path) -> Result<File> {
-    let file = File::open(path)?;
-    file.try_lock().with_context(|| {
-        format!(
-            "cannot lock {}; wait for the other rollout that uses it",
-            path.display()
-        )
-    })?;
-    Ok(file)
 }
 
 /// Merges the record of an unfinished rollout with the nodes that are live now.

@@ -139,7 +139,7 @@ impl Session {
         sink: Sink<'_>,
     ) {
         if let Some(index) = self.find_stream(stream) {
-            self.transfer(connection, index, sink);
+            self.serve_channel(connection, index, sink);
         } else {
             self.add_stream(stream);
             self.open_waiting_streams(connection, sink);
@@ -153,7 +153,7 @@ impl Session {
         sink: Sink<'_>,
     ) {
         if let Some(index) = self.find_stream(stream) {
-            self.transfer(connection, index, sink);
+            self.serve_channel(connection, index, sink);
         }
     }
 
@@ -167,7 +167,7 @@ impl Session {
     ) {
         if let Some(index) = self.find_stream(stream) {
             self.channels[index].is_stopped = true;
-            self.transfer(connection, index, sink);
+            self.serve_channel(connection, index, sink);
         }
     }
 
@@ -180,7 +180,7 @@ impl Session {
     ) {
         if let Some(index) = self.find_channel(number) {
             self.channels[index].pipe.handle_data(data);
-            self.transfer(connection, index, sink);
+            self.serve_channel(connection, index, sink);
         }
     }
 
@@ -199,15 +199,15 @@ impl Session {
             let channel = &mut self.channels[index];
             connection.stop(StreamId(channel.stream), code);
             channel.pipe.abandon_output();
-            self.transfer(connection, index, sink);
+            self.serve_channel(connection, index, sink);
         } else {
-            self.abort(connection, index, code, sink.as_deref_mut());
+            self.abort_channel(connection, index, code, sink.as_deref_mut());
             self.open_waiting_streams(connection, sink);
         }
     }
 
     /// Serves one channel. If it ends, a waiting stream can get its own.
-    fn transfer(&mut self, connection: &mut dyn Connection, index: usize, mut sink: Sink<'_>) {
+    fn serve_channel(&mut self, connection: &mut dyn Connection, index: usize, mut sink: Sink<'_>) {
         self.transfer_channel(connection, index, sink.as_deref_mut());
         self.open_waiting_streams(connection, sink);
     }
@@ -231,7 +231,7 @@ impl Session {
         mut sink: Sink<'_>,
     ) {
         if let Err(code) = self.read_stream(connection, index) {
-            return self.abort(connection, index, code, sink);
+            return self.abort_channel(connection, index, code, sink);
         }
         let channel = &mut self.channels[index];
         channel.write_stream(connection);
@@ -243,21 +243,27 @@ impl Session {
         if channel.pipe.is_finish_confirmed()
             && (channel.pipe.is_end_delivered() || channel.is_stopped)
         {
-            self.remove(connection, index, sink);
+            self.remove_channel(connection, index, sink);
         }
     }
 
-    fn abort(&mut self, connection: &mut dyn Connection, index: usize, code: u64, sink: Sink<'_>) {
+    fn abort_channel(
+        &mut self,
+        connection: &mut dyn Connection,
+        index: usize,
+        code: u64,
+        sink: Sink<'_>,
+    ) {
         let channel = &self.channels[index];
         let stream = StreamId(channel.stream);
         connection.stop(stream, code);
         if stream.is_bidirectional() && !channel.pipe.is_end_delivered() {
             connection.reset(stream, code);
         }
-        self.remove(connection, index, sink);
+        self.remove_channel(connection, index, sink);
     }
 
-    fn remove(&mut self, connection: &dyn Connection, index: usize, sink: Sink<'_>) {
+    fn remove_channel(&mut self, connection: &dyn Connection, index: usize, sink: Sink<'_>) {
         let channel = self.channels.remove(index);
         if let Some(output) = sink {
             output.push(connection.key(), Frame::RemoveChannel(channel.number));

@@ -1,16 +1,14 @@
 //! Starts and stops the threads of a connector.
 
-use std::net::{Shutdown, SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::net::{SocketAddr, TcpStream};
 use std::thread::{Builder, JoinHandle};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use quic_handoff_config::Role;
+use quic_handoff_io::TcpServer;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use socket2::SockRef;
 
 use super::worker::{Link, MAILBOX_TOKEN, Message, Worker};
 use crate::ConnectorConfig;
@@ -49,8 +47,8 @@ pub fn raise_open_file_limit() -> Result<Option<u64>> {
 
 /// The threads of a connector. Dropping it stops them.
 pub struct RunningConnector {
-    workers: Vec<(Arc<TcpListener>, MailboxSender<Message>)>,
-    threads: Vec<JoinHandle<()>>,
+    listeners: Vec<TcpServer>,
+    workers: Vec<(MailboxSender<Message>, JoinHandle<()>)>,
 }
 
 impl RunningConnector {
@@ -64,16 +62,15 @@ impl RunningConnector {
         };
         identity.load_credentials()?;
         let mut connector = Self {
+            listeners: Vec::new(),
             workers: Vec::new(),
-            threads: Vec::new(),
         };
         for index in 0..config.workers {
             let address = SocketAddr::new(
                 config.address.ip(),
                 config.address.port() + u16::from(index),
             );
-            let started = connector.start_worker(config, identity.clone(), address);
-            started.with_context(|| format!("listen on {address}"))?;
+            connector.start_worker(config, identity.clone(), address)?;
         }
         Ok(connector)
     }
@@ -84,70 +81,54 @@ impl RunningConnector {
         identity: Identity,
         address: SocketAddr,
     ) -> Result<()> {
-        let listener = Arc::new(TcpListener::bind(address)?);
-        let socket = bind_datagram_socket(address)?;
         let epoll = Epoll::new()?;
         let mailbox = Mailbox::new(&epoll, MAILBOX_TOKEN)?;
-        let sender = mailbox.create_sender();
-        self.workers.push((listener.clone(), sender.clone()));
-        let (config, worker_count) = (config.clone(), config.workers);
+        let (sender, worker_count) = (mailbox.create_sender(), config.workers);
+        let accept = move |socket| admit_node(&identity, socket, worker_count, &sender);
+        self.listeners
+            .push(TcpServer::start(address, MAX_HANDSHAKE_COUNT, accept)?);
+        let socket = bind_datagram_socket(address)
+            .with_context(|| format!("cannot bind UDP address {address}"))?;
+        let (sender, config) = (mailbox.create_sender(), config.clone());
         let serve = move || {
             Worker::new(&config, epoll, mailbox, socket)
                 .expect("a new socket can be registered")
                 .run()
         };
-        self.threads
-            .push(Builder::new().name("connector".to_owned()).spawn(serve)?);
-        let accept = move || accept_links(&listener, identity, worker_count, &sender);
-        self.threads
-            .push(Builder::new().name("accept".to_owned()).spawn(accept)?);
+        let thread = Builder::new().name("connector".to_owned()).spawn(serve)?;
+        self.workers.push((sender, thread));
         Ok(())
     }
 }
 
 impl Drop for RunningConnector {
     fn drop(&mut self) {
-        for (listener, sender) in &self.workers {
-            // This makes the blocked `accept` call fail.
-            let _ = SockRef::from(&**listener).shutdown(Shutdown::Both);
+        self.listeners.clear();
+        for (sender, thread) in self.workers.drain(..) {
             sender.send(Message::Stop);
+            // A thread that panicked has already printed why.
+            let _ = thread.join();
         }
-        // A thread that panicked has already printed why.
-        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
-fn accept_links(
-    listener: &TcpListener,
-    identity: Identity,
+/// Runs the handshake of a link, and passes the link to the worker of `sender`.
+fn admit_node(
+    identity: &Identity,
+    socket: TcpStream,
     worker_count: u8,
     sender: &MailboxSender<Message>,
 ) {
-    // Each handshake thread holds a reference, so the reference count is their number.
-    let identity = Arc::new(identity);
-    loop {
-        let (socket, address) = match listener.accept() {
-            Ok(_) if Arc::strong_count(&identity) > MAX_HANDSHAKE_COUNT => continue,
-            Ok(accepted) => accepted,
-            Err(error) if error.kind() == std::io::ErrorKind::InvalidInput => return,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a link");
-                std::thread::sleep(Duration::from_millis(100));
-                continue;
-            }
-        };
-        let (identity, sender) = (identity.clone(), sender.clone());
-        // Without a thread the socket is closed, and the node dials again.
-        let _ = Builder::new().spawn(move || match accept_link(&identity, socket, worker_count) {
-            Ok((stream, cipher, peer)) => {
-                sender.send(Message::Link(Box::new(Link {
-                    stream,
-                    cipher,
-                    peer,
-                    datagram_address: None,
-                })));
-            }
-            Err(error) => tracing::warn!(%address, cause = format!("{error:#}"), "refused a link"),
-        });
+    let address = socket.peer_addr().ok();
+    match accept_link(identity, socket, worker_count) {
+        Ok((stream, cipher, peer)) => {
+            sender.send(Message::Link(Box::new(Link {
+                stream,
+                cipher,
+                peer,
+                datagram_address: None,
+            })));
+        }
+        Err(error) => tracing::warn!(?address, cause = format!("{error:#}"), "refused a link"),
     }
 }

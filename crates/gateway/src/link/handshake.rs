@@ -6,9 +6,10 @@
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use quic_handoff_admin::DeadlineSocket;
 use quic_handoff_config::{Role, SiteCredentialFiles, SiteCredentials, SiteIdentity};
 use rustls::{ClientConnection, ServerConnection, Side};
 use socket2::{SockRef, TcpKeepalive};
@@ -102,37 +103,29 @@ fn connect_datagram_socket(address: SocketAddr, cipher: &mut PacketCipher) -> Re
 /// Authenticates a node. Also returns its role.
 pub fn accept_link(
     identity: &Identity,
-    mut socket: TcpStream,
+    socket: TcpStream,
     worker_count: u8,
 ) -> Result<(LinkStream, PacketCipher, Role)> {
     configure_socket(&socket)?;
     let mut config = identity.load_credentials()?.build_server_config();
     config.alpn_protocols = vec![LINK_PROTOCOL.to_vec()];
     let mut tls = ServerConnection::new(Arc::new(config))?;
-    let deadline = std::time::Instant::now() + HANDSHAKE_TIMEOUT;
-    tls.complete_io(&mut DeadlineStream {
-        socket: &socket,
-        deadline,
-    })
-    .context("TLS handshake")?;
+    let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    let mut stream = DeadlineSocket { socket, deadline };
+    tls.complete_io(&mut stream).context("TLS handshake")?;
     ensure!(
         tls.alpn_protocol() == Some(LINK_PROTOCOL),
         "the peer offered no link protocol version"
     );
-    let certificate = tls
-        .peer_certificates()
-        .and_then(<[_]>::first)
-        .context("the peer sent no certificate")?;
-    let peer = SiteIdentity::from_certificate(certificate).map_err(anyhow::Error::msg)?;
+    let peer = SiteIdentity::read_peer_role(&tls, &identity.site).map_err(anyhow::Error::msg)?;
     ensure!(
-        peer.site == identity.site && matches!(peer.role, Role::Node(_)),
-        "the peer is {peer}, not a node of site {:?}",
-        identity.site
+        matches!(peer, Role::Node(_)),
+        "the peer is {peer}, not a node"
     );
-    rustls::Stream::new(&mut tls, &mut socket).write_all(&[worker_count])?;
+    rustls::Stream::new(&mut tls, &mut stream).write_all(&[worker_count])?;
     let tls = rustls::Connection::from(tls);
     let cipher = PacketCipher::new(&tls, Side::Server)?;
-    Ok((LinkStream::new(socket, tls)?, cipher, peer.role))
+    Ok((LinkStream::new(stream.socket, tls)?, cipher, peer))
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
@@ -147,29 +140,4 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
             .with_interval(interval),
     )?;
     socket.set_tcp_user_timeout(Some(LINK_TIMEOUT))
-}
-
-/// Fails reads after `deadline`, so that a slow peer cannot hold a handshake thread.
-struct DeadlineStream<'a> {
-    socket: &'a TcpStream,
-    deadline: std::time::Instant,
-}
-
-impl Read for DeadlineStream<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if std::time::Instant::now() > self.deadline {
-            return Err(io::ErrorKind::TimedOut.into());
-        }
-        self.socket.read(buffer)
-    }
-}
-
-impl Write for DeadlineStream<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.socket.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

@@ -45,7 +45,7 @@ fn connection_lost_in_a_handoff_is_a_reset_at_the_backend() {
     simulation.nodes[0]
         .gateway
         .remove(ConnectionKey::from_bits(0), state, Removal::Moved);
-    simulation.settle();
+    simulation.run_until_idle();
     simulation
         .connector
         .handle_timeout(Instant::default() + RESUME_TIMEOUT);
@@ -67,7 +67,7 @@ fn restarted_connector_never_reconnects_a_backend() {
             .iter()
             .all(|client| client.connection.timer == Some(RESUME_TIMEOUT))
     );
-    simulation.settle();
+    simulation.run_until_idle();
     let expected = Some(ErrorCode::SessionLost.to_u64());
     assert!(
         simulation
@@ -86,7 +86,7 @@ fn closing_client_delivers_its_finished_streams_and_resets_the_rest() {
     simulation.nodes[0]
         .gateway
         .remove(key, state, Removal::Closed(CloseReason::IdleTimeout));
-    simulation.settle();
+    simulation.run_until_idle();
     let sockets = simulation.backend.0.borrow();
     let [unfinished, finished] = [0, 1].map(|number| {
         sockets[&SocketId {
@@ -130,7 +130,7 @@ fn many_blocked_streams_share_one_window_and_all_resume() {
     }
     simulation.advance_handoff(0);
     assert!(simulation.clients[0].snapshot.as_ref().unwrap().len() < (256 + 20 * 8) << 10);
-    simulation.settle();
+    simulation.run_until_idle();
     simulation.check_streams();
 }
 
@@ -169,8 +169,8 @@ fn late_event_of_a_failed_stream_opens_no_socket() {
     for socket in simulation.backend.0.borrow().values() {
         socket.borrow_mut().has_failed = true;
     }
-    simulation.settle();
+    simulation.run_until_idle();
     simulation.act_as_client(0, |_| Some(Event::Readable(StreamId(0))));
-    simulation.settle();
+    simulation.run_until_idle();
     assert_eq!(simulation.backend.0.borrow().len(), CLIENT_COUNT);
 }

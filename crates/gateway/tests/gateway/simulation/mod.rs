@@ -372,7 +372,7 @@ impl Simulation {
     }
 
     /// Ends every fault and every handoff, and delivers everything.
-    fn settle(&mut self) {
+    fn run_until_idle(&mut self) {
         for node in 0..GATEWAY_COUNT {
             if self.nodes[node].link.is_none() {
                 self.toggle_link(node);
@@ -446,11 +446,11 @@ impl Simulation {
 
     fn start_traffic(seed: u64) -> Self {
         let mut simulation = Self::new(seed);
-        simulation.settle();
+        simulation.run_until_idle();
         for client in 0..CLIENT_COUNT {
             simulation.send_on_stream(client, StreamId(0), b"hello", None);
         }
-        simulation.settle();
+        simulation.run_until_idle();
         simulation
     }
 }
@@ -466,7 +466,7 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
             Simulation::start_traffic(seed)
         };
         (0..3_000).for_each(|_| simulation.take_random_step(fails_links));
-        simulation.settle();
+        simulation.run_until_idle();
         simulation.check_streams();
         let datagrams: Vec<_> = simulation
             .clients

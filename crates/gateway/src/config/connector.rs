@@ -1,0 +1,82 @@
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use quic_handoff_config::{ConfigFile, SiteCredentialFiles, load_config};
+use serde::{Deserialize, Serialize};
+
+use super::{BackendRange, get_default_timeout, validate_resume_timeout};
+
+/// A connector's configuration file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConnectorConfig {
+    /// The name of the site whose nodes can connect.
+    pub site: String,
+    /// Worker `i` listens on this port plus `i`, for both TCP and UDP.
+    pub address: SocketAddr,
+    /// The number of worker threads.
+    #[serde(default = "get_default_worker_count")]
+    pub workers: u8,
+    /// The only backends that the connector opens sockets to.
+    pub allowed_backends: Vec<BackendRange>,
+    /// How long a session waits for a node before its backend connections are reset.
+    #[serde(default = "get_default_timeout", with = "humantime_serde")]
+    pub resume_timeout: Duration,
+    /// A certificate with the role `connector`.
+    pub credentials: SiteCredentialFiles,
+}
+
+fn get_default_worker_count() -> u8 {
+    1
+}
+
+impl ConnectorConfig {
+    /// A configuration with one worker and the default timeout.
+    pub fn new(
+        site: &str,
+        address: SocketAddr,
+        allowed_backends: Vec<BackendRange>,
+        credentials: SiteCredentialFiles,
+    ) -> Self {
+        Self {
+            site: site.to_owned(),
+            address,
+            workers: get_default_worker_count(),
+            allowed_backends,
+            resume_timeout: get_default_timeout(),
+            credentials,
+        }
+    }
+
+    /// Reads and validates the file. Relative paths start at its directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        Ok(load_config(path)?)
+    }
+
+    pub(crate) fn check_values(&self) -> Result<()> {
+        let (port, workers) = (self.address.port(), self.workers);
+        ensure!(workers > 0, "workers = 0 must be at least 1");
+        ensure!(
+            port > 0 && port.checked_add(u16::from(workers) - 1).is_some(),
+            "address = \"{}\" must leave {workers} ports between 1 and 65535",
+            self.address
+        );
+        ensure!(
+            !self.allowed_backends.is_empty(),
+            "allowed_backends = [] must list at least one backend"
+        );
+        validate_resume_timeout(self.resume_timeout)
+    }
+}
+
+impl ConfigFile for ConnectorConfig {
+    fn collect_paths(&mut self) -> Vec<&mut PathBuf> {
+        self.credentials.collect_paths().into()
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        self.check_values().map_err(|error| error.to_string())
+    }
+}
