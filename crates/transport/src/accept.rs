@@ -16,7 +16,7 @@ use crate::packet::{
     PacketNumber, VERSION, write_long_header,
 };
 use crate::parameters::HandshakeIds;
-use crate::recovery::Space;
+use crate::recovery::{INITIAL_NUMBER_RANGE, Space};
 use crate::token::{TokenStatus, check_token, create_retry_token};
 
 /// How the server treats new clients at present.
@@ -140,7 +140,7 @@ fn try_accept(
     let packet = DecryptedPacket::open_long(Space::Initial, packet, protected.start, &keys, None)?;
     if let Some((code, reason)) = refusal {
         // Another node may answer the same packet with the same keys, so the number is random.
-        let number = PacketNumber::new(context.random.random_range(0..1 << 30), None);
+        let number = PacketNumber::new(context.random.random_range(0..INITIAL_NUMBER_RANGE), None);
         let mut draft = PacketDraft::begin_long(
             response,
             0,

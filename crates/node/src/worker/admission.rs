@@ -46,7 +46,7 @@ impl<A: Application> Worker<A> {
         if is_overloaded && self.accepts_new_connections {
             return;
         }
-        while let Some(packets) = self.queued_initials.pop() {
+        while let Some(packets) = self.queued_initials.pop(now) {
             for mut packet in packets {
                 self.handle_initial(now, packet.as_packet(now), output);
             }

@@ -1,6 +1,7 @@
 //! Initial packets that wait for CPU time.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::collections::hash_map::{Entry, HashMap};
 use std::time::Duration;
 
 use quic_handoff_types::{ConnectionId, Instant};
@@ -15,16 +16,19 @@ const MAX_PACKETS_PER_HANDSHAKE: usize = 32;
 const MAX_PACKET_SIZE: usize = 9_000;
 /// Without this limit, an overloaded worker spends its time on clients that have timed out.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// While the oldest handshake has waited longer, the newest is served first. The wait becomes the
+/// client's first RTT sample, and its probe timeout is three times that.
+const MAX_ORDERED_TIME: Duration = Duration::from_millis(100);
 
-/// A queue in which the packets with one destination connection ID share the first one's position.
+/// A queue in which the packets with one destination connection ID share one position.
 ///
 /// A retransmission with a position of its own could be served after its handshake has completed,
 /// and would then start a second one.
 #[derive(Default)]
 pub(super) struct InitialQueue {
-    /// With the arrival time of the first packet. `None` is an ID too long for QUIC version 1.
+    /// `None` is an ID too long for QUIC version 1. An entry is stale unless its time is in `packets`.
     order: VecDeque<(Instant, Option<ConnectionId>)>,
-    packets: HashMap<Option<ConnectionId>, Vec<HeldPacket>>,
+    packets: HashMap<Option<ConnectionId>, (Instant, Vec<HeldPacket>)>,
     packet_count: usize,
 }
 
@@ -35,7 +39,7 @@ impl InitialQueue {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.order.is_empty()
+        self.packet_count == 0
     }
 
     /// Returns whether `packet` was within the limits.
@@ -49,22 +53,41 @@ impl InitialQueue {
             return false;
         }
         let id = ConnectionId::new(destination_id);
-        let packets = self.packets.entry(id).or_insert_with(|| {
-            self.order.push_back((now, id));
-            Vec::new()
-        });
+        let (queued_at, packets) = self.packets.entry(id).or_default();
         if packets.len() == MAX_PACKETS_PER_HANDSHAKE {
             return false;
+        }
+        // A retransmission gives an RTT sample of its own, so the handshake is new again.
+        if packets.is_empty() || now - *queued_at > MAX_ORDERED_TIME {
+            *queued_at = now;
+            self.order.push_back((now, id));
         }
         packets.push(HeldPacket::new(now, packet));
         self.packet_count += 1;
         true
     }
 
-    /// Removes the packets of the handshake that has waited longest.
-    pub(super) fn pop(&mut self) -> Option<Vec<HeldPacket>> {
-        let (_, id) = self.order.pop_front()?;
-        let packets = self.packets.remove(&id)?;
+    /// Removes the packets of the handshake to serve next.
+    pub(super) fn pop(&mut self, now: Instant) -> Option<Vec<HeldPacket>> {
+        loop {
+            let entry = match now - self.order.front()?.0 > MAX_ORDERED_TIME {
+                true => self.order.pop_back(),
+                false => self.order.pop_front(),
+            };
+            if let Some(packets) = self.remove_packets(entry?) {
+                return Some(packets);
+            }
+        }
+    }
+
+    fn remove_packets(
+        &mut self,
+        (queued_at, id): (Instant, Option<ConnectionId>),
+    ) -> Option<Vec<HeldPacket>> {
+        let (_, packets) = match self.packets.entry(id) {
+            Entry::Occupied(entry) if entry.get().0 == queued_at => entry.remove(),
+            _ => return None,
+        };
         self.packet_count -= packets.len();
         Some(packets)
     }
@@ -72,8 +95,11 @@ impl InitialQueue {
     /// Drops the handshakes that have waited too long, and returns the number of their packets.
     pub(super) fn drop_expired(&mut self, now: Instant) -> usize {
         let previous_count = self.packet_count;
-        while (self.order.front()).is_some_and(|&(queued_at, _)| now - queued_at > MAX_QUEUE_TIME) {
-            self.pop();
+        while let Some(entry) = self
+            .order
+            .pop_front_if(|(queued_at, _)| now - *queued_at > MAX_QUEUE_TIME)
+        {
+            self.remove_packets(entry);
         }
         previous_count - self.packet_count
     }
@@ -104,14 +130,27 @@ mod tests {
         for id in [1, 2, 1] {
             assert!(push_packet(&mut queue, 0, id));
         }
-        let counts: Vec<_> = std::iter::from_fn(|| Some(queue.pop()?.len())).collect();
+        let counts: Vec<_> =
+            std::iter::from_fn(|| Some(queue.pop(Instant::default())?.len())).collect();
         assert_eq!((counts, queue.len()), (vec![2, 1], 0));
+    }
+
+    #[test]
+    fn overloaded_queue_serves_the_latest_packet_first() {
+        let mut queue = InitialQueue::default();
+        for (time_ms, id) in [(0, 1), (500, 2), (600, 3), (600, 3), (600, 3), (999, 1)] {
+            push_packet(&mut queue, time_ms, id);
+        }
+        let now = Instant::from_micros(1_010_000);
+        assert_eq!(queue.drop_expired(now), 0);
+        let counts: Vec<_> = std::iter::from_fn(|| Some(queue.pop(now)?.len())).collect();
+        assert_eq!(counts, [2, 3, 1]);
     }
 
     #[test]
     fn handshake_expires_after_max_queue_time() {
         let mut queue = InitialQueue::default();
-        for (time_ms, id) in [(0, 1), (300, 1), (500, 2)] {
+        for (time_ms, id) in [(0, 1), (50, 1), (500, 2)] {
             push_packet(&mut queue, time_ms, id);
         }
         assert_eq!(queue.drop_expired(Instant::from_micros(1_200_000)), 2);

@@ -1,8 +1,7 @@
 //! The TLS handshake ([RFC 9001 §4](https://www.rfc-editor.org/rfc/rfc9001#section-4)). All of its
 //! state is dropped when it is confirmed.
 
-use std::fmt;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_types::{Instant, ResetToken};
@@ -13,13 +12,14 @@ use super::ack_frequency::AckFrequency;
 use super::control::CryptoOutput;
 use super::final_flight::FinalFlight;
 use super::receive::Arrival;
+use super::secret_collector::{HANDSHAKE_LABELS, ONE_RTT_LABELS, SecretCollector};
 use super::{Connection, Phase};
 use crate::buffer::{BufferPool, ReceiveBuffer};
 use crate::context::Context;
 use crate::crypto::{CipherSuite, LongHeaderKeys, OneRttKeys, Secret};
 use crate::error::{ErrorCode, TransportError};
 use crate::parameters::{ClientParameters, HandshakeIds, encode_server_parameters};
-use crate::recovery::{REQUESTED_ACK_DELAY, Space};
+use crate::recovery::{INITIAL_NUMBER_RANGE, REQUESTED_ACK_DELAY, Space};
 use crate::token::create_new_token;
 
 /// How far beyond the next expected byte CRYPTO data may be.
@@ -37,6 +37,14 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// retransmits it. Its probe timeout has no such risk.
 const FINAL_ACK_PERIOD: Duration = Duration::from_millis(2_500);
 
+/// Each Handshake packet restarts the handshake timeout, up to this many timeouts in all. After
+/// dropped Initial packets, a client's probe timeout can exceed one.
+const MAX_TIMEOUT_COUNT: u32 = 3;
+
+/// The RTT that a handshake with a limited deadline assumes until it has a sample. A lost flight is
+/// then repeated twice before the client repeats its Initial packet, which goes to another node.
+const LIMITED_INITIAL_RTT: Duration = Duration::from_millis(80);
+
 /// The largest 1-RTT packet that is buffered until the client's Finished arrives.
 const MAX_EARLY_PACKET_SIZE: usize = 1_500;
 
@@ -45,16 +53,10 @@ const SESSION_ID_LENGTH_OFFSET: u64 = 38;
 const UNEXPECTED_MESSAGE_ALERT: u8 = 10;
 const HANDSHAKE_FAILURE_ALERT: u8 = 40;
 
-/// The key log labels of the client's and the server's secrets.
-const HANDSHAKE_LABELS: [&str; 2] = [
-    "CLIENT_HANDSHAKE_TRAFFIC_SECRET",
-    "SERVER_HANDSHAKE_TRAFFIC_SECRET",
-];
-const ONE_RTT_LABELS: [&str; 2] = ["CLIENT_TRAFFIC_SECRET_0", "SERVER_TRAFFIC_SECRET_0"];
-
 pub(super) struct Handshake {
     pub(super) ids: HandshakeIds,
     pub(super) deadline: Instant,
+    max_deadline: Instant,
     tls: quic::ServerConnection,
     secrets: Arc<SecretCollector>,
     initial: Option<Level>,
@@ -108,6 +110,11 @@ impl Handshake {
         Box::new(Self {
             ids,
             deadline: context.now + context.config.handshake_timeout,
+            max_deadline: context.now
+                + context
+                    .config
+                    .handshake_timeout
+                    .saturating_mul(MAX_TIMEOUT_COUNT),
             tls,
             secrets,
             initial: Some(Level::new(initial_keys)),
@@ -239,7 +246,7 @@ impl Handshake {
 
     /// Whether a keep-alive also acknowledges the client's Handshake packets.
     pub(super) fn is_final_ack_due(&self, now: Instant) -> bool {
-        self.deadline <= now + FINAL_ACK_PERIOD
+        self.max_deadline <= now + FINAL_ACK_PERIOD
     }
 
     /// [RFC 9001 §5.7](https://www.rfc-editor.org/rfc/rfc9001#section-5.7).
@@ -313,6 +320,8 @@ impl Connection {
     pub fn limit_handshake_deadline(&mut self, deadline: Instant) {
         if let Some(handshake) = &mut self.handshake {
             handshake.deadline = handshake.deadline.min(deadline);
+            handshake.max_deadline = handshake.max_deadline.min(deadline);
+            self.recovery.set_initial_rtt(LIMITED_INITIAL_RTT);
         }
     }
 
@@ -344,6 +353,11 @@ impl Connection {
                 supports_ack_frequency,
                 max_datagram_frame_size,
             } = parameters;
+            // If routing changed within the ClientHello, another node has acknowledged a part of it.
+            if self.recovery.has_sent_initial_packet() {
+                self.recovery
+                    .skip_initial_numbers(INITIAL_NUMBER_RANGE, context.random);
+            }
             self.idle.limit_timeout(idle_timeout);
             self.recovery.set_peer_parameters(
                 max_ack_delay,
@@ -396,6 +410,9 @@ impl Connection {
             self.recovery.discard_space(Space::Initial);
         }
         if handshake.tls.is_handshaking() {
+            handshake.deadline = handshake
+                .max_deadline
+                .min(context.now + context.config.handshake_timeout);
             return Ok(());
         }
 
@@ -432,44 +449,5 @@ impl Connection {
         early_packet.map_or(Ok(()), |(arrival, mut packet)| {
             self.handle_packets(context, &arrival, &mut packet, None)
         })
-    }
-}
-
-/// A key log that keeps one connection's traffic secrets until the transport takes them.
-#[derive(Default)]
-struct SecretCollector(Mutex<[Option<Secret>; 4]>);
-
-impl SecretCollector {
-    fn find_index(label: &str) -> Option<usize> {
-        HANDSHAKE_LABELS
-            .iter()
-            .chain(&ONE_RTT_LABELS)
-            .position(|&known| known == label)
-    }
-
-    fn take_secret(&self, label: &str) -> Option<Secret> {
-        let slot =
-            &mut self.0.lock().unwrap_or_else(PoisonError::into_inner)[Self::find_index(label)?];
-        // Assignment drops the secret in place, which zeroizes it. A move would not.
-        let secret = slot.clone();
-        *slot = None;
-        secret
-    }
-}
-
-impl rustls::KeyLog for SecretCollector {
-    fn log(&self, label: &str, _client_random: &[u8], secret: &[u8]) {
-        if let Some(index) = Self::find_index(label) {
-            self.0.lock().unwrap_or_else(PoisonError::into_inner)[index] =
-                Some(Secret::new(secret));
-        }
-    }
-}
-
-impl fmt::Debug for SecretCollector {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("SecretCollector")
-            .finish_non_exhaustive()
     }
 }

@@ -15,6 +15,7 @@ mod paths;
 mod qlog;
 mod receive;
 mod remote_ids;
+mod secret_collector;
 mod send_limits;
 mod session;
 mod transmit;

@@ -433,6 +433,12 @@ impl Connection {
         space: Space,
         ack: &Ack,
     ) -> Result<(), TransportError> {
+        // Another node can have answered the same Initial packet, from a higher random number, and
+        // the client then acknowledges the packets of both.
+        if space == Space::Initial {
+            self.recovery
+                .skip_initial_numbers(ack.largest, context.random);
+        }
         let (recovery, mut senders) = self.split_senders(context.buffers);
         recovery.on_ack_received(
             space,

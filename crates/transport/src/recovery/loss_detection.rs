@@ -49,11 +49,6 @@ impl Recovery {
         let Some(state) = select_space(&mut self.application, &mut self.handshake, space) else {
             return Ok(());
         };
-        // Another node can have answered the same Initial packet, from a higher random number, and
-        // the client then acknowledges the packets of both.
-        if space == Space::Initial && ack.largest >= state.sent.next_number {
-            return Ok(());
-        }
         let is_largest_new = state.sent.largest_acked < Some(ack.largest);
         let mut summary = AckSummary::default();
         let on_packet = |packet: &SentPacket| {

@@ -8,6 +8,7 @@ mod acknowledgments;
 mod congestion;
 mod ecn;
 mod handoff;
+mod handshake;
 mod loss_detection;
 mod mtu;
 mod pacer;
@@ -36,6 +37,8 @@ const MAX_ACK_DELAY_MICROS: u32 = (1 << 14) * 1000;
 const MAX_ACK_DELAY_EXPONENT: u8 = 20;
 /// The `max_ack_delay` that the server's ACK_FREQUENCY frame requests.
 pub const REQUESTED_ACK_DELAY: Duration = Duration::from_millis(100);
+/// Initial packet numbers start below this.
+pub const INITIAL_NUMBER_RANGE: u64 = 1 << 30;
 /// The part of the congestion window that data leaves for a packet with two NEW_CONNECTION_ID frames.
 pub const CONTROL_RESERVE: usize = 160;
 
@@ -138,7 +141,7 @@ impl Recovery {
     pub fn new(now: Instant, config: &RecoveryConfig, random: &mut Random) -> Self {
         // Two nodes can answer one Initial packet with the same keys. A random start keeps them
         // from using the same packet numbers too.
-        let first_initial_number = random.random_range(0..1 << 30);
+        let first_initial_number = random.random_range(0..INITIAL_NUMBER_RANGE);
         Self {
             application: PacketSpace {
                 sent: SentPackets::new(0, random.random_range(64..256)),
@@ -180,25 +183,6 @@ impl Recovery {
     /// Subtracts ACK delays of up to [`REQUESTED_ACK_DELAY`] from later RTT samples.
     pub fn allow_requested_ack_delay(&mut self) {
         self.is_ack_delay_requested = true;
-    }
-
-    /// Forgets the Initial or the Handshake space
-    /// ([RFC 9002 §6.4](https://www.rfc-editor.org/rfc/rfc9002#section-6.4)). Discarding the
-    /// Handshake space discards both, and confirms the handshake.
-    pub fn discard_space(&mut self, space: Space) {
-        if self.find_space(space).is_none() {
-            return;
-        }
-        match (space, &mut self.handshake) {
-            (Space::Initial, Some(spaces)) => spaces[0] = None,
-            (Space::Handshake, handshake) => *handshake = None,
-            _ => return,
-        }
-        self.bytes_in_flight = self
-            .iter_spaces()
-            .map(|(_, state)| state.sent.count_bytes_in_flight())
-            .sum();
-        self.pto_count = 0;
     }
 
     /// Starts again on a path to another IP address

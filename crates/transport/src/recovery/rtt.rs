@@ -34,6 +34,12 @@ impl RttEstimator {
         }
     }
 
+    pub fn set_initial_estimate(&mut self, micros: u32) {
+        if self.first_sample_at == Instant::NEVER {
+            (self.latest, self.smoothed, self.variation) = (micros, micros, micros / 2);
+        }
+    }
+
     /// [RFC 9002 §5.3](https://www.rfc-editor.org/rfc/rfc9002#section-5.3).
     #[inline]
     pub fn add_sample(&mut self, now: Instant, sample_micros: u64, ack_delay_micros: u32) {

@@ -15,6 +15,7 @@ mod estimators;
 mod handoff;
 mod handshake;
 mod handshake_errors;
+mod handshake_loss;
 mod key_update;
 mod late_input;
 mod liveness;

@@ -215,6 +215,16 @@ impl Pair {
         );
     }
 
+    /// Sends a datagram that another node wrote.
+    pub fn send_to_client(&mut self, bytes: Vec<u8>) {
+        self.send(Datagram {
+            is_to_server: false,
+            client_address: self.client_address,
+            ecn: Ecn::NotEct,
+            bytes,
+        });
+    }
+
     pub fn find_client_error(&self) -> Option<&ConnectionError> {
         self.client_events.iter().find_map(|event| match event {
             quinn_proto::Event::ConnectionLost { reason } => Some(reason),

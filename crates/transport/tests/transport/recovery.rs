@@ -347,6 +347,11 @@ fn ack_of_another_nodes_initial_packet_does_not_end_the_handshake() {
     let foreign_number = client.send_tls_flight()[0].number + 1000;
     let ack = encode_varints(&[2, foreign_number, 0, 0, 0]);
     assert_eq!(find_close_code(&client.send_payload(INITIAL, &ack)), None);
+    // The client would discard a lower number as a duplicate.
+    client.largest_received[INITIAL] = client.largest_received[INITIAL].max(Some(foreign_number));
+    assert!(
+        client.send_payload(INITIAL, &encode_frames(&[Frame::Ping]))[0].number > foreign_number
+    );
     let packets = client.send_tls_flight();
     assert!(iter_frames(&packets).any(|frame| matches!(frame, Frame::HandshakeDone)));
 }

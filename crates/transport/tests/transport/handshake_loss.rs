@@ -1,0 +1,141 @@
+//! Handshakes that meet an overloaded node, a drain or a change of routing.
+
+use std::time::Duration;
+
+use quic_handoff_transport::CloseReason;
+use quic_handoff_transport::frame::Frame;
+use quic_handoff_types::Ecn;
+
+use crate::pair::{CLIENT_ADDRESS, Pair, create_client_config, create_test_data};
+use crate::scripted::{HANDSHAKE, INITIAL, ScriptedClient, encode_frames};
+use crate::server::*;
+
+/// A pair with a 5 s idle timeout, whose client has just lost its Finished and has a probe timeout
+/// of about 6 s, as after a wait for an overloaded node.
+fn create_pair_with_lost_finished() -> Pair {
+    let mut transport = quinn_proto::TransportConfig::default();
+    transport
+        .initial_rtt(Duration::from_millis(100))
+        .max_idle_timeout(Some(Duration::from_secs(5).try_into().unwrap()));
+    let mut client_config = create_client_config(create_default_client_tls());
+    client_config.transport_config(transport.into());
+    let mut pair = Pair::new(create_server_config(), client_config, 1);
+    // Two Initial flights are dropped, the third waits 500 ms, and the Finished is dropped.
+    lose_finished(
+        &mut pair,
+        [
+            (1.0, 10, 850),
+            (0.0, 500, 100),
+            (0.0, 10, 455),
+            (1.0, 10, 20),
+        ],
+    );
+    pair
+}
+
+/// Runs the handshake through `phases`: a loss probability, a delay and a duration, in milliseconds.
+fn lose_finished(pair: &mut Pair, phases: [(f64, u64, u64); 4]) {
+    for (loss_probability, delay_ms, duration_ms) in phases {
+        pair.link.loss_probability = loss_probability;
+        pair.link.delay = Duration::from_millis(delay_ms);
+        pair.run_for(Duration::from_millis(duration_ms));
+    }
+    pair.link.loss_probability = 0.0;
+    assert!(!pair.client.is_handshaking() && !pair.server.connection().can_freeze());
+}
+
+#[test]
+fn lost_finished_is_retransmitted_before_a_deadline_that_precedes_the_clients_probe() {
+    let mut pair = create_pair_with_lost_finished();
+    let deadline = pair.server.node.create_context(pair.elapsed).now + Duration::from_secs(4);
+    pair.server.connection().limit_handshake_deadline(deadline);
+    pair.run_for(Duration::from_secs(4));
+    assert!(pair.server.connection().can_freeze());
+    pair.check_echo(b"hello");
+}
+
+#[test]
+fn client_with_a_full_congestion_window_survives_a_lost_finished() {
+    create_pair_with_lost_finished().check_echo(&create_test_data(50_000));
+}
+
+#[test]
+fn one_rtt_packet_that_precedes_the_finished_is_processed_with_it() {
+    let mut pair = create_pair_with_lost_finished();
+    let id = pair.client.streams().open(quinn_proto::Dir::Bi).unwrap();
+    pair.client.send_stream(id).write(b"early").unwrap();
+    pair.run_until(|pair| pair.server.connection().can_freeze());
+    // The echo takes one link delay, which leaves no time for a retransmission of the request.
+    pair.run_for(pair.link.delay * 3 / 2);
+    assert_eq!(pair.client.stats().frame_rx.stream, 1);
+}
+
+#[test]
+fn lost_finished_may_wait_for_a_probe_timeout_that_exceeds_the_handshake_timeout() {
+    let client_config = create_client_config(create_default_client_tls());
+    let mut pair = Pair::new(create_server_config(), client_config, 1);
+    // The third flight waits 950 ms, which makes the client's probe timeout 11.5 s.
+    lose_finished(
+        &mut pair,
+        [
+            (1.0, 10, 2_900),
+            (0.0, 950, 200),
+            (0.0, 10, 852),
+            (1.0, 10, 20),
+        ],
+    );
+    pair.check_echo(&create_test_data(50_000));
+}
+
+#[test]
+fn client_that_withholds_its_finished_gets_three_handshake_timeouts() {
+    let mut client = ScriptedClient::new_default();
+    client.send_tls_flight();
+    for _ in 0..6 {
+        assert_eq!(client.server.find_close_reason(), None);
+        client.send_payload(HANDSHAKE, &encode_frames(&[Frame::Ping]));
+        client.wait(Duration::from_secs(5));
+    }
+    assert_eq!(
+        client.server.find_close_reason(),
+        Some(&CloseReason::HandshakeTimeout)
+    );
+}
+
+#[test]
+fn handshake_completes_when_two_nodes_each_get_half_of_the_client_hello() {
+    for seed in 0..20 {
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519MLKEM768];
+        let client_config = create_client_config(create_client_tls(provider, None));
+        let mut pair = Pair::new(create_server_config(), client_config, seed);
+        let mut other_server = Server::new(create_server_config(), seed);
+        other_server.node.issuer.node_index = 9;
+        let acks = [&mut pair.server, &mut other_server].map(|server| {
+            let mut bytes = Vec::new();
+            assert!(
+                pair.client
+                    .poll_transmit(pair.origin, 1, &mut bytes)
+                    .is_some()
+            );
+            server.handle_datagram(Duration::ZERO, CLIENT_ADDRESS, Ecn::NotEct, &mut bytes);
+            server.poll_transmit(Duration::ZERO).unwrap().1
+        });
+        acks.into_iter().for_each(|ack| pair.send_to_client(ack));
+        pair.connect();
+        pair.check_echo(b"hello");
+    }
+}
+
+#[test]
+fn drain_repeats_a_lost_first_flight_before_the_clients_probe_timeout() {
+    let mut client = ScriptedClient::new_default();
+    client.send_tls_flight();
+    let deadline = client.server.node.create_context(client.elapsed).now + Duration::from_secs(4);
+    client
+        .server
+        .connection()
+        .limit_handshake_deadline(deadline);
+    assert!(client.wait(Duration::from_millis(200)).is_empty());
+    assert_eq!(client.wait(Duration::from_millis(100))[0].space, INITIAL);
+}
