@@ -48,6 +48,13 @@ impl<A: Application> Worker<A> {
         output: &mut impl Output,
     ) {
         let core = &mut self.core;
+        if let Some(slot) = core
+            .table
+            .resets
+            .find_slot(packet.origin.client_address, packet.bytes)
+        {
+            return core.deliver_packet(now, slot, packet);
+        }
         let Some(header) = DatagramHeader::parse(packet.bytes, &core.transport.issuer) else {
             core.counters.invalid_packets += 1;
             return;

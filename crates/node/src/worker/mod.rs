@@ -15,6 +15,7 @@ mod interface;
 mod issuer;
 mod prefetch;
 mod quota;
+mod reset_index;
 mod service;
 mod status;
 mod table;

@@ -250,6 +250,7 @@ impl<A: Application> Core<A> {
         }
         let deadline = connection.next_timeout().min(metadata.application_timer);
         self.timers.set(slot, deadline);
+        self.table.update_reset_tokens(slot);
         if datagram_count == max_datagram_count {
             self.schedule(slot);
         }

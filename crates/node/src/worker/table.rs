@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::held::HeldPackets;
 use super::quota::Quotas;
+use super::reset_index::ResetIndex;
 
 /// Half a second of handshakes for a worker that does nothing else.
 const COMPLETED_IDS_PER_GENERATION: usize = 1_792;
@@ -27,6 +28,7 @@ pub(crate) struct ConnectionTable<State> {
     completed_initial_ids: [HashSet<ConnectionId>; 2],
     counts: [usize; Category::COUNT],
     pub(crate) quotas: Quotas,
+    pub(crate) resets: ResetIndex,
 }
 
 /// The states that the table counts.
@@ -105,6 +107,7 @@ impl<State> ConnectionTable<State> {
             completed_initial_ids: Default::default(),
             counts: [0; Category::COUNT],
             quotas: Quotas::default(),
+            resets: ResetIndex::default(),
         }
     }
 
@@ -169,6 +172,16 @@ impl<State> ConnectionTable<State> {
         }
     }
 
+    #[inline]
+    pub(crate) fn update_reset_tokens(&mut self, slot: Slot) {
+        if let Some(entry) = &mut self.entries[slot as usize]
+            && let Phase::Running(connection, _) = &mut entry.phase
+            && let Some(tokens) = connection.poll_reset_tokens()
+        {
+            self.resets.replace_tokens(slot, tokens);
+        }
+    }
+
     pub(crate) fn get_by_key(&mut self, key: ConnectionKey) -> Option<&mut Entry<State>> {
         self.get_mut(self.find_by_key(key)?)
     }
@@ -205,6 +218,7 @@ impl<State> ConnectionTable<State> {
         self.counts[entry.phase.classify() as usize] -= 1;
         self.free_slots.push(slot);
         self.quotas.release_slot(slot);
+        self.resets.remove_slot(slot);
         self.slots_by_key.remove(&entry.metadata.key);
         if let Phase::Running(_, Session::Handshaking { initial_id }) = &entry.phase {
             self.slots_by_initial_id.remove(initial_id);

@@ -2,4 +2,5 @@
 
 mod admission;
 mod isolation;
+mod resets;
 mod support;

@@ -13,7 +13,9 @@ use quic_handoff_routing::{
 use quic_handoff_transport::{Identity, ServerConfig, TlsSettings};
 use quic_handoff_types::{Ecn, Instant, Random, ServerId, WorkerId};
 use quinn_proto::crypto::rustls::QuicClientConfig;
-use quinn_proto::{ClientConfig, ConnectionError, DatagramEvent, Endpoint, TransportErrorCode};
+use quinn_proto::{
+    ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, TransportErrorCode,
+};
 use rand::SeedableRng;
 
 const PROTOCOL: &[u8] = b"echo";
@@ -46,8 +48,8 @@ impl Application for Echo {
 }
 
 pub struct Client {
-    address: SocketAddr,
-    endpoint: Endpoint,
+    pub address: SocketAddr,
+    pub endpoint: Endpoint,
     pub connection: quinn_proto::Connection,
     /// A client with a spoofed address gets no replies.
     pub is_spoofed: bool,
@@ -58,7 +60,7 @@ pub struct Client {
 #[derive(Default)]
 pub struct Network {
     pub now: Instant,
-    replies: Vec<(SocketAddr, Vec<u8>)>,
+    pub replies: Vec<(SocketAddr, Vec<u8>)>,
 }
 
 impl Output for Network {
@@ -199,10 +201,16 @@ impl Fixture {
             for Client {
                 address,
                 connection,
+                endpoint,
                 ..
             } in &mut self.clients
             {
                 connection.handle_timeout(self.client_now);
+                while let Some(event) = connection.poll_endpoint_events() {
+                    if let Some(event) = endpoint.handle_event(ConnectionHandle(0), event) {
+                        connection.handle_event(event);
+                    }
+                }
                 let mut datagram = Vec::new();
                 while connection
                     .poll_transmit(self.client_now, 1, &mut datagram)

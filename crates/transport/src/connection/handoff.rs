@@ -77,6 +77,7 @@ impl Connection {
         now: Instant,
         frozen_for: Duration,
     ) -> Box<Self> {
+        self.are_reset_tokens_changed = true;
         self.recovery.resume(base, now, frozen_for);
         self.streams.set_send_budget(self.recovery.send_budget());
         self.idle.rebase_timers(base, now, frozen_for);
@@ -105,6 +106,7 @@ impl Frozen {
             phase: _,
             is_established_event_pending: _,
             has_control_work: _,
+            are_reset_tokens_changed: _,
             handshake: _,
             closing: _,
             key: _,
@@ -192,6 +194,7 @@ impl Prepared {
             phase: Phase::Established,
             is_established_event_pending: false,
             has_control_work: true,
+            are_reset_tokens_changed: true,
             handshake: None,
             closing: None,
             qlog: qlog

@@ -83,6 +83,7 @@ impl Connection {
         let previous = self.paths.active.address;
         update(&mut self.paths, &self.recovery);
         self.control.remote_ids.assign_to_paths(&mut self.paths);
+        self.are_reset_tokens_changed = true;
         self.has_control_work = true;
         // A change of the port alone is usually a NAT rebinding, which keeps the congestion state:
         // https://www.rfc-editor.org/rfc/rfc9000#section-9.4

@@ -15,6 +15,7 @@ mod paths;
 mod qlog;
 mod receive;
 mod remote_ids;
+mod reset_tokens;
 mod secret_collector;
 mod send_limits;
 mod session;
@@ -61,6 +62,7 @@ pub struct Connection {
     /// Set whenever `control` or `paths` may have a frame to send, so that other packets need not
     /// read them.
     has_control_work: bool,
+    are_reset_tokens_changed: bool,
     /// Present until the handshake is confirmed.
     handshake: Option<Box<Handshake>>,
     /// Present in every phase after [`Phase::Established`].
@@ -106,6 +108,7 @@ impl Connection {
             phase: Phase::Handshaking,
             is_established_event_pending: false,
             has_control_work: false,
+            are_reset_tokens_changed: false,
             closing: None,
             qlog: None,
             idle: IdleTimer::new(context.config.idle_timeout),

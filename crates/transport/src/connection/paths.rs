@@ -43,6 +43,10 @@ impl Paths {
         }
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Path> {
+        once(&self.active).chain(&self.standby)
+    }
+
     /// The active path, and then the others.
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Path> {
         once(&mut self.active).chain(&mut self.standby)

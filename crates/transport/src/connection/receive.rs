@@ -168,13 +168,7 @@ impl Connection {
             }
         }
         // A reset can have any header form: https://www.rfc-editor.org/rfc/rfc9000#section-10.3
-        if let Some(tail) = datagram_tail
-            && let Some(path) = self.paths.find_mut(arrival.address)
-            && self
-                .control
-                .remote_ids
-                .is_reset_token(path.remote_sequence, &tail)
-        {
+        if datagram_tail.is_some_and(|tail| self.is_reset_token(arrival.address, &tail)) {
             self.start_draining(context.now, CloseReason::StatelessReset, false);
         }
         Ok(())

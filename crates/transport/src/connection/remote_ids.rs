@@ -1,7 +1,6 @@
 //! The connection IDs that the client issues
 //! ([RFC 9000 §5.1](https://www.rfc-editor.org/rfc/rfc9000#section-5.1)).
 
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use quic_handoff_snapshot::{self as snapshot, InvalidField, require};
 use quic_handoff_types::{ConnectionId, ResetToken};
 
@@ -188,13 +187,12 @@ impl RemoteIds {
         }
     }
 
-    /// Whether `tail` is the reset token of the ID with the number `sequence`
-    /// ([RFC 9000 §10.3.1](https://www.rfc-editor.org/rfc/rfc9000#section-10.3.1)).
-    pub(super) fn is_reset_token(&self, sequence: u64, tail: &ResetToken) -> bool {
-        let entry = self.ids.iter().find(|entry| entry.sequence == sequence);
-        entry
-            .and_then(|entry| entry.reset_token)
-            .is_some_and(|token| verify_slices_are_equal(&token, tail).is_ok())
+    pub(super) fn find_reset_token(&self, sequence: u64) -> Option<&ResetToken> {
+        self.ids
+            .iter()
+            .find(|entry| entry.sequence == sequence)?
+            .reset_token
+            .as_ref()
     }
 
     pub(super) fn has_pending_frames(&self) -> bool {
