@@ -51,7 +51,6 @@ impl<A: Application> Core<A> {
             required_features: 0,
             connection_key: metadata.key.to_bits(),
             epoch: metadata.epoch,
-            cooldown_micros: (metadata.cooldown_end - now).as_micros() as u64,
             transport: Some(frozen.encode()),
             application: Some(snapshot::Application {
                 name: self.descriptor.name.clone(),
