@@ -69,3 +69,14 @@ The second hour, with those fixes and with table sizes added, passed.
 
 These runs showed a cost that remains. The node with the unused half of a split ClientHello keeps a handshake that never completes, and its drain waits up to 4 s for it.
 At 40 new connections a second, 33 of 2,316 back-to-back drains took over 2 s, and there were 33 failed handshakes.
+
+The second hour ran before commit 854847c. Three nodes with 1,000 connections were drained in turn: 16,884 drains and 11.2 million handoffs,
+with no connection lost and no wrong byte. These are the ranges of 24 samples:
+
+| | |
+|---|---|
+| memory | 48.0 to 51.5 MB for a node, 27.7 to 28.0 MB for the router |
+| descriptors | always 16 for a node and 13 for the router |
+| redirects in the site | 1,013 to 1,030 |
+| handoff outcomes | 5,742 to 6,773 |
+| link keys | 498 to 602 |

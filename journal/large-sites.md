@@ -34,3 +34,36 @@ other work, such as cheaper site certificates, so the gain is not theirs alone.
 ## Not done
 
 About 50 ms of each process start is the jitter entropy source of AWS-LC. A build variable turns it off, but it would remove an entropy source to speed up a test.
+
+## Figures
+
+They were measured before commit 854847c, on one virtual machine with 32 AMD EPYC cores, in `relay` mode.
+
+The site holds 4,000 connections at a quarter of the reference workload's rates, and
+`rollout --max-unavailable 20` restarts every node. These are the ranges of three runs:
+
+| | |
+|---|---|
+| time until every node knows every other | 2.7 to 3.0 s |
+| rollout | 13.8 to 14.7 s |
+| connections lost, wrong bytes | 0, 0 |
+| moves for each connection | 1.05 |
+| largest freeze time | 5.2 to 9.0 ms |
+| largest stall of an unimpaired connection | 129 to 173 ms |
+| the load generator's largest lag, which is part of the stall | 70 to 97 ms |
+
+One idle node, in a site with one router, has this cost. Bytes are UDP payload.
+
+| nodes | heartbeats sent a second | bytes a second | share of a core | memory |
+|---|---|---|---|---|
+| 4 | 41 | 3,800 | 0.22% | 21 MB |
+| 40 | 85 | 7,800 | 0.59% | 20 MB |
+| 400 | 89 | 8,300 | 0.69% | 22 MB |
+
+### A node that dies
+
+After SIGKILL, the router sends a node its last packet within 0.64 s in a site of 4, and 0.67 s in a
+site of 40. One second after the kill, its 300 clients all reconnect at the first attempt, within
+0.37 s. A client that reconnects sooner may be routed to the dead node, and gets in when it repeats
+its Initial packet.
+

@@ -1,5 +1,6 @@
 //! Nodes and routers that stop and start while clients are connected.
 
+use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -13,6 +14,35 @@ fn sigterm_drains_a_node_before_it_exits() {
     assert!(site.nodes[0].terminate(TIMEOUT).unwrap().success());
     assert_eq!(site.count_connections(1), 50);
     assert_eq!(verify_clients(clients).moved_count, 50);
+}
+
+#[test]
+fn node_asks_its_supervisor_to_wait_for_a_long_drain_timeout() {
+    let drain_timeout = Duration::from_secs(300);
+    let mut site = TestSite::prepare_with(
+        1,
+        |_| {},
+        |layout| layout.nodes[0].drain.timeout = drain_timeout,
+    );
+    let path = site.directory().join("notify");
+    let supervisor = UnixDatagram::bind(&path).unwrap();
+    supervisor.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let receive_value = |prefix: &str| loop {
+        let mut buffer = [0; 100];
+        let length = supervisor.recv(&mut buffer).unwrap();
+        if let Some(value) = str::from_utf8(&buffer[..length])
+            .unwrap()
+            .strip_prefix(prefix)
+        {
+            return value.parse::<u64>().unwrap();
+        }
+    };
+    let node = &mut site.nodes[0];
+    node.environment.push(("NOTIFY_SOCKET".into(), path.into()));
+    node.start().unwrap();
+    assert_eq!(receive_value("READY="), 1);
+    node.send_signal(Signal::TERM).unwrap();
+    assert!(Duration::from_micros(receive_value("EXTEND_TIMEOUT_USEC=")) > drain_timeout);
 }
 
 #[test]
