@@ -3,12 +3,14 @@
 import argparse
 import json
 import os
+import select
 import shlex
 import signal
 import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from events import EventLog, Record
@@ -22,7 +24,7 @@ DRAIN_FIELDS = {
     "max_freeze_ms",
 }
 INTERACTIVE_COUNT = 300
-DURATION_S = 45
+DURATION_S = 60
 
 
 def wait_until(description: str, condition: Callable[[], bool]) -> None:
@@ -60,9 +62,16 @@ class Site:
                 "site", f"{description} is {actual}, expected {expected}"
             )
 
-    def run_command(self, name: str, server_id: int, *options: str) -> Record:
+    def run_command(
+        self, name: str, server_id: int, *options: str, kind: str = ""
+    ) -> Record:
         return self.events.record_command(
-            f"node-{server_id}", self.binary, name, self.configs[server_id], *options
+            f"node-{server_id}",
+            self.binary,
+            name,
+            self.configs[server_id],
+            *options,
+            kind=kind,
         )
 
     def get_status(self, server_id: int) -> tuple[str, int]:
@@ -88,6 +97,49 @@ class Site:
             lambda: self.get_status(server_id)[0] == "serving",
         )
         return process
+
+    def check_drain_options(self, connection_count: int) -> None:
+        """Node 1 must have every connection, and is drained afterwards."""
+        event = self.run_command("drain", 1, "--dry-run", kind="dry-run")
+        self.expect_value(
+            "the result of --dry-run",
+            (event["exit_status"], *self.get_status(1)),
+            (0, "serving", connection_count),
+        )
+        event = self.run_command(
+            "drain", 1, "--limit=10", "--target=3", kind="partial-drain"
+        )
+        self.expect_value(
+            "the result of --limit and --target",
+            (event["exit_status"], *self.get_status(3)),
+            (0, "serving", 10),
+        )
+        event = self.run_command("drain", 1, "--timeout=100ms", kind="partial-drain")
+        self.expect_value(
+            "the result of --timeout",
+            (event["exit_status"], self.get_status(1)[0]),
+            (4, "cordoned"),
+        )
+        with subprocess.Popen(
+            [self.binary, "drain", "--config", self.configs[1]],
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        ) as command:
+            wait_until("the drain", lambda: self.get_status(1)[0] != "cordoned")
+            command.kill()
+        wait_until(
+            "the end of a drain whose command was killed",
+            lambda: self.get_status(1) == ("drained", 0),
+        )
+
+    def restart_node(self, server_id: int) -> None:
+        """Acts as `systemctl restart` does."""
+        descriptor = os.pidfd_open(int(Path(f"{server_id}.pid").read_text()))
+        with self.events.record_period("restart", f"node-{server_id}"):
+            signal.pidfd_send_signal(descriptor, signal.SIGTERM)
+            select.select([descriptor], [], [])
+        os.close(descriptor)
+        self.start_node(server_id)
 
     def run_rollout(self) -> None:
         cases = "".join(
@@ -168,6 +220,13 @@ def run_contract(binary: Path, connection_count: int) -> None:
     site.run_rollout()
     total = sum(site.get_status(server_id)[1] for server_id in site.configs)
     site.expect_value("the connection count after rollout", total, connection_count)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(site.restart_node, site.configs))
+    for name in ("drain", "undrain"):
+        for server_id in (2, 3, 4):
+            site.run_command(name, server_id)
+    site.check_drain_options(connection_count)
 
     site.expect_value("the exit status of the clients", clients.wait(), 0)
     site.process.terminate()

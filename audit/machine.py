@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
-from events import sleep_until
+from balancer import run_balancer
+from events import EventLog, sleep_until
 from member import Member
 from plan import NODES, ROUTERS, generate_plan
 from settings import (
@@ -39,6 +40,7 @@ class Machine:
         self.interface = interface
         self.start_time = start_time
         self.settings = load_settings(directory)
+        self.end_time = start_time + self.settings.duration_s + CLIENT_GRACE_S
 
     def capture_packets(self, name: str, selector: str) -> AbstractContextManager[None]:
         path = self.directory / f"{name}.pcap"
@@ -53,7 +55,7 @@ class Machine:
         Member(name, settings.binaries, self.directory, self.interface).run_plan(
             [step for step in plan if step.member == name],
             self.start_time,
-            self.start_time + settings.duration_s + CLIENT_GRACE_S,
+            self.end_time,
         )
 
     def run_node(self, name: str) -> None:
@@ -62,8 +64,9 @@ class Machine:
             self.run_member(name)
 
     def run_routers(self) -> None:
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(self.run_member, ROUTERS))
+        if self.settings.mode != "ecmp":
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(self.run_member, ROUTERS))
 
     def run_clients(self) -> None:
         settings = self.settings
@@ -75,7 +78,10 @@ class Machine:
             *LOADS[settings.load].split(),
         ]
         with ExitStack() as stack:
-            stack.enter_context(self.capture_packets("clients", f"port {SERVICE_PORT}"))
+            # Full-sized packets would double the size of this capture, which the judge does not read.
+            stack.enter_context(
+                self.capture_packets("clients", f"port {SERVICE_PORT} and len < 1400")
+            )
             if settings.has_gateway:
                 arguments.append(f"--backend={settings.client_ip}:{BACKEND_PORT}")
                 config = self.directory / "site/connector/connector.toml"
@@ -84,6 +90,12 @@ class Machine:
                         [settings.binaries[0], "connector", "--config", config],
                         self.directory / "connector.log",
                     )
+                )
+            if settings.mode == "ecmp":
+                events = EventLog(self.directory / "balancer-events.jsonl")
+                pool = stack.enter_context(ThreadPoolExecutor())
+                stack.callback(
+                    pool.submit(run_balancer, settings, events, self.end_time).result
                 )
             sleep_until(self.start_time + CLIENT_START_S)
             subprocess.run([TOOL, "client", *arguments], check=True)

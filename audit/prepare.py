@@ -11,6 +11,7 @@ from settings import (
     BACKEND_PORT,
     CONNECTOR_PORT,
     LOADS,
+    METRICS_PORT,
     SERVICE_PORT,
     Settings,
     save_settings,
@@ -25,9 +26,14 @@ def parse_options() -> argparse.Namespace:
         type=Path,
         action="append",
         required=True,
-        help="repeat it to mix releases: each member then alternates between them",
+        help="repeat it to mix releases, the oldest first: each member alternates between them",
     )
-    parser.add_argument("--mode", choices=["direct", "relay"], default="relay")
+    parser.add_argument(
+        "--mode",
+        choices=["direct", "relay", "ecmp"],
+        default="relay",
+        help="ecmp is direct mode without routers",
+    )
     parser.add_argument("--load", choices=LOADS, default="large")
     parser.add_argument("--plan", choices=PLANS, default="random")
     parser.add_argument("--seed", type=int, default=1)
@@ -49,11 +55,11 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
             check=True,
         )
 
-    arguments = (
-        f"init --site audit --workers 2 --mode {options.mode}"
-        f" --service-address {settings.service_ip}:{SERVICE_PORT}"
-        f" --router {options.router_ip}:7000 --router {options.router_ip}:7100"
-    )
+    arguments = f"init --site audit --workers 2 --service-address {settings.service_ip}:{SERVICE_PORT}"
+    if settings.mode == "ecmp":
+        arguments += f" --mode direct --metrics-port {METRICS_PORT}"
+    else:
+        arguments += f" --mode {settings.mode} --router {options.router_ip}:7000 --router {options.router_ip}:7100"
     arguments += "".join(f" --node {node_ip}:7000" for node_ip in options.node_ips)
     if settings.has_gateway:
         arguments += (
@@ -75,12 +81,14 @@ def main() -> None:
     options = parse_options()
     settings = Settings(
         binaries=[str(path.resolve()) for path in options.binary],
+        mode=options.mode,
         load=options.load,
         plan=options.plan,
         seed=options.seed,
         duration_s=options.duration_s,
         client_ip=options.client_ip,
         service_ip=options.service_ip or options.router_ip,
+        node_ips=options.node_ips,
     )
     options.directory.mkdir()
     save_settings(settings, options.directory)

@@ -12,7 +12,15 @@ Counts = Counter[str]
 
 OUTAGES = ("crash", "pause", "isolate")
 FAULTS = (*OUTAGES, "cut-link", "one-way-cut", "lossy-link")
-DRAINS = ("drain", "sigterm", "rollout", "rebalance", "canary")
+DRAINS = (
+    "drain",
+    "sigterm",
+    "rollout",
+    "rebalance",
+    "canary",
+    "partial-drain",
+    "restart",
+)
 TIMED_WORKLOADS = ("interactive", "shared-socket", "short-lived", "idle", "realtime")
 MAX_STALL_US = 300_000
 MAX_DRAIN_US = 10_000_000
@@ -141,7 +149,7 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
 
 def check_stall(history: History, counts: Counts) -> Iterator[str]:
     """Times small echoes until 5 s after each drain, except during an outage or overload."""
-    outages = extend_by_recovery(history.select_events(*OUTAGES))
+    outages = list_path_outages(history)
     drains = history.select_events(*DRAINS)
     timed = list_time_slots(
         [drain | {"end_us": drain["end_us"] + 5_000_000} for drain in drains]
@@ -171,7 +179,7 @@ def check_stall(history: History, counts: Counts) -> Iterator[str]:
 
 def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
     """Datagrams are never retransmitted, so each reply shows that its packet was not dropped."""
-    outages = extend_by_recovery(history.select_events(*OUTAGES))
+    outages = list_path_outages(history)
     lossy = list_time_slots(outages + history.select_events("overflow"))
     live_periods = defaultdict(list)
     lost_ports = set()
@@ -305,6 +313,12 @@ def check_evidence(history: History, _: Counts) -> Iterator[str]:
 
 def describe_connection(connection: Record) -> str:
     return f"{connection['workload']} connection {connection['id']}"
+
+
+def list_path_outages(history: History) -> list[Record]:
+    """Behind ECMP, peer links carry most client packets even without a handoff."""
+    kinds = FAULTS if history.select_events("ecmp-route") else OUTAGES
+    return extend_by_recovery(history.select_events(*kinds))
 
 
 def extend_by_recovery(faults: list[Record]) -> list[Record]:

@@ -8,6 +8,8 @@ TOOL = Path(__file__).resolve().parent / "target/release/quic-handoff-audit"
 SERVICE_PORT = 4433
 BACKEND_PORT = 9000
 CONNECTOR_PORT = 9001
+# Among the ports that a partition blocks.
+METRICS_PORT = 7199
 # The concurrent connections of each workload in `src/workloads.rs`.
 LOADS = {
     "small": "interactive=40 shared-socket=500 short-lived=20 upload=1 slow-reader=2 "
@@ -22,12 +24,14 @@ LOADS = {
 @dataclass(frozen=True)
 class Settings:
     binaries: list[str]
+    mode: str
     load: str
     plan: str
     seed: int
     duration_s: int
     client_ip: str
     service_ip: str
+    node_ips: list[str]
 
     @property
     def has_gateway(self) -> bool:
