@@ -2,11 +2,12 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
+use std::time::{Duration, SystemTime};
 
 use quic_handoff_types::Ecn;
 
 use crate::UdpSocket;
-use crate::system::{ControlMessage, MessageFields, RawAddress, check_result};
+use crate::system::{CONTROL_SLOT_COUNT, MessageFields, RawAddress, check_result};
 
 /// One received datagram.
 #[derive(Debug)]
@@ -15,6 +16,8 @@ pub struct Datagram<'a> {
     pub source: SocketAddr,
     /// The ECN codepoint of its IP packet.
     pub ecn: Ecn,
+    /// When the kernel received it, if the socket asks for timestamps.
+    pub receive_time: Option<SystemTime>,
     /// The UDP payload, which may be decrypted in place.
     pub payload: &'a mut [u8],
 }
@@ -52,7 +55,7 @@ impl ReceiveBatch {
             .collect();
         let headers = fields
             .iter_mut()
-            .map(|fields| fields.build_header(2))
+            .map(|fields| fields.build_header(CONTROL_SLOT_COUNT))
             .collect();
         Self {
             buffer,
@@ -72,7 +75,7 @@ impl ReceiveBatch {
             .zip(&mut self.fields)
             .take(self.message_count)
         {
-            *header = fields.build_header(2);
+            *header = fields.build_header(CONTROL_SLOT_COUNT);
         }
         self.message_count = 0;
         // SAFETY: each header points to its own element of `fields` and its own slot of `buffer`,
@@ -115,36 +118,45 @@ impl ReceiveBatch {
             .filter(|((header, _), _)| header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0)
             .flat_map(|((header, fields), slot)| {
                 let source = fields.address.decode();
-                let (ecn, segment_size) = parse_control_messages(header, fields);
+                let (ecn, segment_size, receive_time) = parse_control_messages(&header.msg_hdr);
                 slot[..header.msg_len as usize]
                     .chunks_mut(segment_size)
                     .map(move |payload| Datagram {
                         source,
                         ecn,
+                        receive_time,
                         payload,
                     })
             })
     }
 }
 
-/// Returns the ECN codepoint and the segment size.
+/// Returns the ECN codepoint, the segment size and the receive time.
 #[inline]
-fn parse_control_messages(header: &libc::mmsghdr, fields: &MessageFields) -> (Ecn, usize) {
-    let (mut ecn, mut segment_size) = (Ecn::NotEct, usize::MAX);
-    let length: usize = header.msg_hdr.msg_controllen as _;
-    for message in fields
-        .control
-        .iter()
-        .take(length.div_ceil(size_of::<ControlMessage>()))
-    {
-        match (message.header.cmsg_level, message.header.cmsg_type) {
-            (libc::IPPROTO_IP, libc::IP_TOS) => ecn = Ecn::from_bits(message.value[0]),
-            (libc::IPPROTO_IPV6, libc::IPV6_TCLASS) => {
-                ecn = Ecn::from_bits(message.read_integer() as u8)
+fn parse_control_messages(header: &libc::msghdr) -> (Ecn, usize, Option<SystemTime>) {
+    let (mut ecn, mut segment_size, mut receive_time) = (Ecn::NotEct, usize::MAX, None);
+    // SAFETY: `header` points to a live control buffer that the kernel has filled. The buffer has
+    // room for every enabled message, and a message's level and type determine its value's type.
+    unsafe {
+        let mut message = libc::CMSG_FIRSTHDR(header);
+        while !message.is_null() {
+            let value = libc::CMSG_DATA(message);
+            let read_integer = || value.cast::<libc::c_int>().read_unaligned();
+            match ((*message).cmsg_level, (*message).cmsg_type) {
+                (libc::IPPROTO_IP, libc::IP_TOS) => ecn = Ecn::from_bits(*value),
+                (libc::IPPROTO_IPV6, libc::IPV6_TCLASS) => {
+                    ecn = Ecn::from_bits(read_integer() as u8)
+                }
+                (libc::SOL_UDP, libc::UDP_GRO) => segment_size = read_integer().max(1) as usize,
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMP) => {
+                    let time = value.cast::<libc::timeval>().read_unaligned();
+                    let time = Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+                    receive_time = Some(SystemTime::UNIX_EPOCH + time);
+                }
+                _ => {}
             }
-            (libc::SOL_UDP, libc::UDP_GRO) => segment_size = message.read_integer().max(1) as usize,
-            _ => {}
+            message = libc::CMSG_NXTHDR(header, message);
         }
     }
-    (ecn, segment_size)
+    (ecn, segment_size, receive_time)
 }

@@ -270,7 +270,7 @@ impl Message {
 
     /// Returns the number of control messages written.
     #[inline]
-    fn write_control_messages(&self, control: &mut [ControlMessage; 2]) -> usize {
+    fn write_control_messages(&self, control: &mut [ControlMessage]) -> usize {
         let mut count = 0;
         if self.ecn != Ecn::NotEct {
             let (level, kind) = match self.destination {

@@ -21,6 +21,8 @@ pub struct SocketOptions {
     pub dont_fragment: bool,
     /// Leaves all incoming datagrams to the other sockets that share the address.
     pub is_send_only: bool,
+    /// Sets [`Datagram::receive_time`](crate::Datagram::receive_time) (`SO_TIMESTAMP`).
+    pub receive_timestamps: bool,
     /// The receive buffer size in bytes, or 0 for the system's default.
     pub receive_buffer_size: usize,
     /// The send buffer size in bytes, or 0 for the system's default.
@@ -34,6 +36,7 @@ impl Default for SocketOptions {
             receive_offload: true,
             dont_fragment: false,
             is_send_only: false,
+            receive_timestamps: false,
             receive_buffer_size: 16 << 20,
             send_buffer_size: 4 << 20,
         }
@@ -88,6 +91,9 @@ impl UdpSocket {
         if options.receive_offload {
             // A kernel without GRO delivers single datagrams, which is slower and as correct.
             let _ = set_option(libc::SOL_UDP, libc::UDP_GRO, 1);
+        }
+        if options.receive_timestamps {
+            set_option(libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1)?;
         }
         set_buffer_sizes(&socket, options)?;
         socket.bind(&address.into())?;

@@ -103,8 +103,8 @@ impl RawAddress {
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(crate) struct ControlMessage {
-    pub(crate) header: libc::cmsghdr,
-    pub(crate) value: [u8; 8],
+    header: libc::cmsghdr,
+    value: [u8; 8],
 }
 
 const _: () = assert!(
@@ -125,21 +125,17 @@ impl ControlMessage {
         message.value[..value.len()].copy_from_slice(value);
         message
     }
-
-    #[inline]
-    pub(crate) fn read_integer(&self) -> c_int {
-        let [a, b, c, d, ..] = self.value;
-        c_int::from_ne_bytes([a, b, c, d])
-    }
 }
+
+/// The ECN codepoint and the segment size take one slot each, and a receive timestamp under two.
+pub(crate) const CONTROL_SLOT_COUNT: usize = 4;
 
 /// Everything that one `mmsghdr` points to, except the payload.
 #[derive(Clone, Copy)]
 pub(crate) struct MessageFields {
     pub(crate) address: RawAddress,
     pub(crate) vector: libc::iovec,
-    /// The ECN codepoint and the segment size.
-    pub(crate) control: [ControlMessage; 2],
+    pub(crate) control: [ControlMessage; CONTROL_SLOT_COUNT],
 }
 
 impl MessageFields {
@@ -165,7 +161,7 @@ impl MessageFields {
                 iov_base: payload.cast(),
                 iov_len: length,
             },
-            control: [ControlMessage::ZERO; 2],
+            control: [ControlMessage::ZERO; CONTROL_SLOT_COUNT],
         }
     }
 }

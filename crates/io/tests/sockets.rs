@@ -1,7 +1,7 @@
 //! The public API on loopback sockets.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use quic_handoff_io::{Poller, ReceiveBatch, SendQueue, SocketOptions, UdpSocket};
 use quic_handoff_types::Ecn;
@@ -53,6 +53,33 @@ fn trains_keep_datagram_boundaries_order_and_ecn() {
         assert_eq!(queue.counters().sent_datagrams, 75);
         assert_eq!(sender.count_unsent_bytes().unwrap(), 0);
     }
+}
+
+#[test]
+fn timestamped_train_keeps_its_boundaries_and_ecn() {
+    let options = SocketOptions {
+        receive_timestamps: true,
+        ..SocketOptions::default()
+    };
+    let receiver = UdpSocket::bind("127.0.0.1:0".parse().unwrap(), &options).unwrap();
+    let mut queue = SendQueue::new(1000);
+    for payload in [b"one", b"two"] {
+        queue.push(receiver.local_address(), Ecn::Ect0, payload);
+    }
+    let earliest = SystemTime::now() - Duration::from_micros(1);
+    assert!(queue.flush(&bind_socket("127.0.0.1:0")));
+    let mut batch = ReceiveBatch::new(4, ReceiveBatch::MAX_SLOT_SIZE);
+    let mut payloads = Vec::new();
+    while payloads.len() < 2 {
+        Poller::new().unwrap().peek([&receiver], TIMEOUT).unwrap();
+        assert_ne!(batch.receive(&receiver).unwrap(), 0);
+        for datagram in batch.iter_mut() {
+            assert_eq!((datagram.ecn, datagram.payload.len()), (Ecn::Ect0, 3));
+            assert!((earliest..=SystemTime::now()).contains(&datagram.receive_time.unwrap()));
+            payloads.push(datagram.payload.to_vec());
+        }
+    }
+    assert_eq!(payloads, [b"one", b"two"]);
 }
 
 #[test]

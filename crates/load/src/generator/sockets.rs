@@ -2,14 +2,23 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
 
-use quic_handoff_io::{SocketOptions, UdpSocket};
+use quic_handoff_io::{Poller, SocketOptions, UdpSocket, read_clock};
+use quic_handoff_types::Instant;
 use socket2::{SockAddr, SockRef};
 
 use super::GeneratorOptions;
 
+/// Bounds what accumulates in a socket's buffer between two reads.
+const MAX_READ_INTERVAL: Duration = Duration::from_micros(2500);
+
 pub(super) struct SocketSet {
     pub sockets: Vec<UdpSocket>,
+    /// How long received packets may stay in the sockets. A packet's injected delay starts at its
+    /// kernel timestamp, so a later read changes nothing while that delay lasts.
+    read_interval: Duration,
+    next_read_at: Instant,
     /// Set if the sockets are not connected.
     destination: Option<SockAddr>,
     send_failure_count: u64,
@@ -17,8 +26,13 @@ pub(super) struct SocketSet {
 
 impl SocketSet {
     /// Opens `count` sockets. By default they are connected, so
-    /// the kernel discards replies from any address but the server's.
-    pub fn connect(settings: &GeneratorOptions, count: usize) -> io::Result<Self> {
+    /// the kernel discards replies from any address but the server's. `min_rtt` is the least delay
+    /// that their clients inject.
+    pub fn connect(
+        settings: &GeneratorOptions,
+        count: usize,
+        min_rtt: Duration,
+    ) -> io::Result<Self> {
         let server_address = settings.server_address;
         let local_ip: IpAddr = match server_address {
             _ if server_address.ip() == Ipv4Addr::LOCALHOST => Ipv4Addr::LOCALHOST.into(),
@@ -28,6 +42,7 @@ impl SocketSet {
         let options = SocketOptions {
             receive_buffer_size: 4 << 20,
             send_buffer_size: 0,
+            receive_timestamps: true,
             ..SocketOptions::default()
         };
         let connect_socket = |_| {
@@ -42,8 +57,27 @@ impl SocketSet {
             destination: settings
                 .accepts_any_reply_source
                 .then(|| server_address.into()),
+            read_interval: MAX_READ_INTERVAL.min(min_rtt / 2),
+            next_read_at: Instant::default(),
             send_failure_count: 0,
         })
+    }
+
+    /// Waits until `deadline` at the latest, and appends the sockets to read to `indices`.
+    pub fn wait_for_input(
+        &mut self,
+        poller: &mut Poller,
+        deadline: Instant,
+        indices: &mut Vec<usize>,
+    ) -> io::Result<()> {
+        let now = read_clock();
+        if now < self.next_read_at {
+            std::thread::sleep(deadline.min(self.next_read_at) - now);
+        } else {
+            self.next_read_at = now + self.read_interval;
+            indices.extend(poller.wait(&self.sockets, deadline - now)?);
+        }
+        Ok(())
     }
 
     /// The socket of the client in `slot` after `path` rebindings.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_types::Instant;
 
-/// The resolution of timers, and the period at which a busy thread polls its sockets.
+/// The resolution of timers, and the period at which a busy thread wakes.
 pub(super) const TICK: Duration = Duration::from_micros(TICK_US);
 const TICK_US: u64 = 200;
 const BUCKET_COUNT: u64 = 8192;

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use quic_handoff_history::{ClientRecord, HistoryWriter};
 use quic_handoff_io::{Poller, ReceiveBatch, read_clock};
@@ -104,11 +104,12 @@ impl Worker {
         let socket_count = (options.socket_count / options.thread_count)
             .min(slots.len())
             .max(2);
+        let min_rtt = slots.iter().map(|slot| slot.profile.rtt).min();
         let history_directory = options.history_directory.as_deref();
         let now = read_clock();
         Ok(Self {
             thread_index,
-            sockets: SocketSet::connect(options, socket_count)?,
+            sockets: SocketSet::connect(options, socket_count, min_rtt.unwrap_or_default())?,
             poller,
             wheel: TimerWheel::new(slots.len(), now),
             connect_queue: (0..slots.len()).collect(),
@@ -142,8 +143,8 @@ impl Worker {
                 Err(TryRecvError::Empty) => {}
                 Err(TryRecvError::Disconnected) => break,
             }
-            let timeout = self.wheel.find_next_deadline(MAX_WAIT_TICKS) - read_clock();
-            indices.extend(self.poller.wait(&self.sockets.sockets, timeout)?);
+            let deadline = self.wheel.find_next_deadline(MAX_WAIT_TICKS);
+            (self.sockets).wait_for_input(&mut self.poller, deadline, &mut indices)?;
             for socket_index in indices.drain(..) {
                 self.receive_datagrams(socket_index, &mut batch);
             }
@@ -238,10 +239,13 @@ impl Worker {
     fn receive_datagrams(&mut self, socket_index: usize, batch: &mut ReceiveBatch) {
         // An error reports an ICMP message, which QUIC clients treat as loss.
         while batch.receive(&self.sockets.sockets[socket_index]).is_ok() {
-            let now = read_clock();
+            // In this order, a preemption between the two calls cannot hide delay.
+            let (wall_time, read_time) = (SystemTime::now(), read_clock());
             for datagram in batch.iter_mut() {
+                let age = (datagram.receive_time).and_then(|it| wall_time.duration_since(it).ok());
+                let arrival_time = read_time - age.unwrap_or_default();
                 if let Some(slot) = self.find_slot(datagram.payload) {
-                    self.deliver_datagram(slot, socket_index, datagram.payload, now);
+                    self.deliver_datagram(slot, socket_index, datagram.payload, arrival_time);
                     continue;
                 }
                 // Any client of this socket may hold the token of a stateless reset.
@@ -249,7 +253,7 @@ impl Worker {
                 for slot in 0..self.slots.len() {
                     let path = self.slots[slot].client.as_ref().map(|client| client.path());
                     if path.is_some_and(|it| self.sockets.select_index(slot, it) == socket_index) {
-                        self.deliver_datagram(slot, socket_index, datagram.payload, now);
+                        self.deliver_datagram(slot, socket_index, datagram.payload, arrival_time);
                     }
                 }
             }
@@ -259,21 +263,21 @@ impl Worker {
         }
     }
 
-    fn deliver_datagram(&mut self, slot: usize, socket_index: usize, bytes: &[u8], now: Instant) {
+    fn deliver_datagram(
+        &mut self,
+        slot: usize,
+        socket_index: usize,
+        bytes: &[u8],
+        arrival_time: Instant,
+    ) {
         let Some(client) = &mut self.slots[slot].client else {
             return;
         };
         let is_current = self.sockets.select_index(slot, client.path()) == socket_index;
-        client.handle_datagram(now, client.path().wrapping_sub((!is_current).into()), bytes);
-        let deadline = client.next_timeout();
-        self.wheel.set_timer(
-            slot,
-            if deadline <= now {
-                Instant::default()
-            } else {
-                deadline
-            },
-        );
+        let path = client.path().wrapping_sub((!is_current).into());
+        client.handle_datagram(arrival_time, path, bytes);
+        let deadline = Some(client.next_timeout()).filter(|&deadline| deadline > arrival_time);
+        self.wheel.set_timer(slot, deadline.unwrap_or_default());
     }
 
     fn handle_timer(&mut self, slot: usize) {
