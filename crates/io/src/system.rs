@@ -23,6 +23,7 @@ pub(crate) fn explain_error(action: fmt::Arguments<'_>, error: io::Error) -> io:
         Some(libc::EADDRINUSE) => {
             "; stop the process that `ss -tulpn` shows there, or configure another port"
         }
+        Some(libc::EACCES) => "; a port below 1024 needs root or CAP_NET_BIND_SERVICE",
         Some(libc::EMFILE) => "; raise the limit with `ulimit -n`",
         _ => "",
     };

@@ -55,7 +55,8 @@ impl TcpServer {
                         _ if shared.is_stopping.load(Ordering::Acquire) => return,
                         Ok(()) => {}
                         Err(error) => {
-                            tracing::warn!(%address, %error, "cannot accept a TCP connection");
+                            let action = format_args!("accept a TCP connection");
+                            tracing::warn!(%address, "{}", explain_error(action, error));
                             thread::sleep(ACCEPT_RETRY_DELAY);
                         }
                     }
