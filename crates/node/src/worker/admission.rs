@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_ownership::{Route, generate_connection_key};
+use quic_handoff_routing::MemberState;
 use quic_handoff_transport::{
     Acceptance, Admission, DatagramHeader, ErrorCode, TransportError, accept_datagram,
 };
@@ -70,16 +71,21 @@ impl<A: Application> Worker<A> {
         }
 
         let admission = if !self.accepts_new_connections {
-            if packet.origin.is_hashed {
+            let members = core.egress.members();
+            let worker = if !packet.origin.is_hashed {
+                members.route_foreign_id(header.destination_id)
+            } else if members
+                .nodes()
+                .iter()
+                .any(|node| node.state == MemberState::Serving)
+            {
                 // It is never hashed twice, so it cannot loop. The client sends it again.
                 core.counters.dropped_packets += 1;
                 return;
-            }
-            let serving_worker = core
-                .egress
-                .members()
-                .route_foreign_id(header.destination_id);
-            match serving_worker.filter(|worker| worker.server_id != core.id.server_id) {
+            } else {
+                None
+            };
+            match worker.filter(|worker| worker.server_id != core.id.server_id) {
                 Some(worker) => {
                     packet.origin.is_hashed = true;
                     return core.forward_packet(now, worker, Route::Direct, packet);

@@ -3,8 +3,8 @@
 use quic_handoff_types::Instant;
 
 use super::transmit::Contents;
-use super::{Connection, Phase, Transmit};
-use crate::codec::{MAX_VARINT, Reader, Writer};
+use super::{Connection, DecryptedPacket, Phase, Transmit};
+use crate::codec::{MAX_VARINT, Writer};
 use crate::context::Context;
 use crate::error::{ErrorCode, TransportError};
 use crate::frame::Frame;
@@ -198,10 +198,8 @@ impl Connection {
     /// Repeats CONNECTION_CLOSE for exponentially fewer of the client's packets
     /// ([RFC 9000 §10.2.1](https://www.rfc-editor.org/rfc/rfc9000#section-10.2.1)).
     #[cold]
-    pub(super) fn handle_packet_while_closing(&mut self, payload: &[u8]) {
-        let mut reader = Reader::new(payload);
-        let mut frames = std::iter::from_fn(|| Frame::parse(&mut reader).ok());
-        if frames.any(|(_, frame)| {
+    pub(super) fn handle_packet_while_closing(&mut self, packet: &DecryptedPacket) {
+        if packet.iter_frames().any(|frame| {
             matches!(
                 frame,
                 Frame::TransportClose { .. } | Frame::ApplicationClose { .. }

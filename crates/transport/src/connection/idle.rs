@@ -75,12 +75,10 @@ impl IdleTimer {
         }
     }
 
-    /// Precedes [`Self::record_received`] after a long silence. If either side has lost packets, a
-    /// PING and its ACK let both detect that without waiting for their probe timeouts.
-    #[cold]
-    pub(super) fn record_end_of_silence(&mut self, is_ack_eliciting: bool, shows_loss: bool) {
-        self.is_testing_liveness &= !is_ack_eliciting && !shows_loss;
-        self.is_ping_due |= shows_loss;
+    /// Precedes [`Self::record_received`] for a packet that shows that the connection is not idle.
+    #[inline]
+    pub(super) fn end_liveness_test(&mut self) {
+        self.is_testing_liveness = false;
     }
 
     #[inline]
@@ -97,11 +95,6 @@ impl IdleTimer {
     }
 
     #[inline]
-    pub(super) fn is_testing_liveness(&self) -> bool {
-        self.is_testing_liveness
-    }
-
-    #[inline]
     fn schedule_liveness_test(&mut self, now: Instant) {
         if let Some(silence) = self.get_tested_silence_micros() {
             let start = Instant::from_micros(now.as_micros().saturating_add(silence));
@@ -111,7 +104,7 @@ impl IdleTimer {
 
     /// The silence that starts a liveness test. Many clients send a keep-alive at half of the timeout.
     #[inline]
-    fn get_tested_silence_micros(&self) -> Option<u64> {
+    pub(super) fn get_tested_silence_micros(&self) -> Option<u64> {
         let sixteenth = self.timeout_micros / 16;
         (MIN_TESTED_TIMEOUT_MICROS..u64::MAX)
             .contains(&self.timeout_micros)

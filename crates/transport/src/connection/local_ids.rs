@@ -14,7 +14,7 @@ use crate::streams::{Delivery, PacketOutput};
 
 /// The number of IDs that the client has at a time: one in use, and one for a migration. It is the
 /// smallest `active_connection_id_limit`, and keeps each client's retirement queue short.
-const ACTIVE_COUNT: usize = 2;
+pub(super) const ACTIVE_COUNT: usize = 2;
 
 /// A bound for restored sequence numbers that leaves room for every ID a connection can issue.
 const MAX_SEQUENCE: u64 = 1 << 61;
@@ -95,6 +95,14 @@ impl LocalIds {
             });
             self.next_sequence += 1;
         }
+    }
+
+    /// Whether the client may go on using the ID with `fingerprint`.
+    pub(super) fn is_active(&self, fingerprint: IdFingerprint) -> bool {
+        self.ids.iter().any(|id| {
+            id.sequence >= self.retire_prior_to
+                && compute_id_fingerprint(&id.id) == Some(fingerprint)
+        })
     }
 
     fn count_active(&self) -> usize {

@@ -5,47 +5,63 @@ use std::net::SocketAddr;
 
 use quic_handoff_types::Instant;
 
-use super::local_ids::IdFingerprint;
-use super::path::Path;
+use super::local_ids::{ACTIVE_COUNT, IdFingerprint};
+use super::path::{INITIAL_PTO, Path};
 use super::paths::Paths;
-use super::{Arrival, Connection};
+use super::{Arrival, Connection, DecryptedPacket};
+use crate::frame::Frame;
 use crate::recovery::Recovery;
 
 impl Connection {
-    /// Credits an authentic packet to the standby path of its source address, which it may create.
+    /// Credits `packet` to the standby path of its source address. It creates that path if the
+    /// packet migrates or needs a response.
     ///
-    /// A new path needs a spare ID of the client, unless the client has kept its destination ID
-    /// ([RFC 9000 §9.5](https://www.rfc-editor.org/rfc/rfc9000#section-9.5)). In that case it leaves
-    /// the last spare ID for a rebinding during a rotation, which changes the destination ID.
+    /// A new path takes a spare ID of the client only if the client has changed its destination ID
+    /// ([RFC 9000 §9.5](https://www.rfc-editor.org/rfc/rfc9000#section-9.5)).
     #[cold]
     pub(super) fn record_arrival_on_other_path(
         &mut self,
         now: Instant,
         arrival: &Arrival,
-        id_fingerprint: Option<IdFingerprint>,
+        packet: &DecryptedPacket,
     ) {
         if let Some(path) = self.paths.find_mut(arrival.address) {
             path.record_received(arrival.datagram_size);
             self.has_control_work = true;
             return;
         }
+        let migrates = self.paths.is_highest_number(packet.number)
+            && packet.iter_frames().any(|frame| !frame.is_probing());
+        if !migrates
+            && !packet
+                .iter_frames()
+                .any(|frame| matches!(frame, Frame::PathChallenge { .. }))
+        {
+            return;
+        }
         let (active, mut path) = (&self.paths.active, Path::new(arrival.address));
-        let may_share_id = active.remote_id.is_empty()
-            || self
-                .paths
-                .local_id_fingerprint
-                .is_none_or(|previous| Some(previous) == id_fingerprint);
-        match self.control.remote_ids.count_unused() {
-            0 | 1 if may_share_id => {
+        let replaced_id = self.paths.local_id_fingerprint.filter(|&previous| {
+            Some(previous) != packet.id_fingerprint && !active.remote_id.is_empty()
+        });
+        match replaced_id {
+            Some(_) if self.control.remote_ids.count_unused() > 0 => {}
+            Some(id) if !migrates || self.can_wait_for_spare_id(id) => return,
+            _ => {
                 (path.remote_sequence, path.remote_id) = (active.remote_sequence, active.remote_id)
             }
-            0 => return,
-            _ => {}
         }
         path.record_received(arrival.datagram_size);
         self.update_paths(now, |paths, recovery| {
             paths.add_standby(path, now, recovery.pto())
         });
+    }
+
+    /// Whether a client that migrates without a spare ID can be expected to supply one. It cannot if
+    /// the server made it replace `replaced_id`, or if it waits for retirements that go to its old
+    /// address. The server then reuses an ID, against RFC 9000 §9.5, or the connection would be lost.
+    fn can_wait_for_spare_id(&self, replaced_id: IdFingerprint) -> bool {
+        self.control.local_ids.is_active(replaced_id)
+            && !self.control.remote_ids.has_unreplaced_ids()
     }
 
     /// Follows the highest-numbered non-probing packet, which came from `address`.
@@ -70,7 +86,9 @@ impl Connection {
 
     /// Whether a rotation of the server's IDs must wait for a migration to finish.
     pub(super) fn is_migrating(&self) -> bool {
-        self.paths.is_validating() || self.control.remote_ids.is_spare_id_in_use()
+        let ids = &self.control.remote_ids;
+        // The client can use each new ID from a new address, which takes one of its own.
+        self.paths.is_validating() || ids.count_unused() < ACTIVE_COUNT && ids.has_unreplaced_ids()
     }
 
     /// Applies `update` to the paths, and restores what depends on them.
@@ -85,11 +103,14 @@ impl Connection {
         self.control.remote_ids.assign_to_paths(&mut self.paths);
         self.are_reset_tokens_changed = true;
         self.has_control_work = true;
-        // A change of the port alone is usually a NAT rebinding, which keeps the congestion state:
-        // https://www.rfc-editor.org/rfc/rfc9000#section-9.4
-        if self.paths.active.address.ip() != previous.ip() {
+        if self.paths.active.address == previous {
+            return;
+        }
+        // A change of the port alone is usually a NAT rebinding, which keeps the congestion state
+        // (https://www.rfc-editor.org/rfc/rfc9000#section-9.4), unless a pause has inflated the RTT.
+        if self.paths.active.address.ip() != previous.ip() || self.recovery.pto() > INITIAL_PTO {
             self.recovery.reset_path(now);
-        } else if self.paths.active.address != previous {
+        } else {
             self.recovery.detach_sent_packets();
         }
     }

@@ -238,6 +238,10 @@ impl Connection {
                 paths.handle_timeout(now, recovery.pto())
             });
         }
+        if let Some(silence_micros) = self.idle.get_tested_silence_micros() {
+            // The window then has room for PING frames when the liveness test starts.
+            self.recovery.limit_long_pto(silence_micros / 3);
+        }
         let is_blocked = self.is_amplification_blocked();
         let (recovery, mut senders) = self.split_senders(context.buffers);
         recovery.handle_timeout(now, is_blocked, &mut |space, frame, outcome| {

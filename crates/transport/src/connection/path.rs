@@ -77,9 +77,8 @@ impl Default for Probing {
 }
 
 impl Probing {
-    /// The time until the next retry. `pto` is from another path, and a pause can have inflated it.
     fn compute_interval(&self, pto: Duration) -> Duration {
-        pto.min(INITIAL_PTO) * (1 << self.retry_count)
+        pto * (1 << self.retry_count)
     }
 
     /// Makes a challenge due, and forgets old ones so that [`Path::repeat_challenge`] has room.

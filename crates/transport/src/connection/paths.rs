@@ -84,11 +84,16 @@ impl Paths {
         }
     }
 
+    #[inline]
+    pub(super) fn is_highest_number(&self, number: u64) -> bool {
+        number >= self.min_migration_packet_number
+    }
+
     /// Records a non-probing packet, and returns whether it has the highest number so far. Only
     /// such a packet migrates ([RFC 9000 §9.3](https://www.rfc-editor.org/rfc/rfc9000#section-9.3)).
     #[inline]
     pub(super) fn record_non_probing(&mut self, number: u64) -> bool {
-        let is_highest = number >= self.min_migration_packet_number;
+        let is_highest = self.is_highest_number(number);
         self.min_migration_packet_number = self.min_migration_packet_number.max(number + 1);
         is_highest
     }
@@ -147,7 +152,8 @@ impl Paths {
                 self.standby[index].set_expiry(now + FAILED_PATH_LIFETIME);
             }
             Some(index) => self.standby[index].set_expiry(deadline),
-            // The client has retired the fallback's connection ID, so no other path can be used.
+            // The client has retired the fallback's connection ID. With no other path to use, the
+            // validation is not abandoned before the idle timeout.
             None if deadline <= now => self.active.set_expiry(now + FAILED_PATH_LIFETIME),
             None => {}
         }

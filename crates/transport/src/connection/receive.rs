@@ -29,14 +29,20 @@ pub(crate) struct Arrival {
 /// An authenticated packet.
 pub(crate) struct DecryptedPacket<'a> {
     space: Space,
-    number: u64,
+    pub(super) number: u64,
     has_reserved_bits: bool,
     /// Present for a 1-RTT packet.
-    id_fingerprint: Option<IdFingerprint>,
+    pub(super) id_fingerprint: Option<IdFingerprint>,
     payload: &'a [u8],
 }
 
 impl<'a> DecryptedPacket<'a> {
+    /// The frames before the first malformed one.
+    pub(super) fn iter_frames(&self) -> impl Iterator<Item = Frame<'a>> {
+        let mut reader = Reader::new(self.payload);
+        std::iter::from_fn(move || Some(Frame::parse(&mut reader).ok()?.1))
+    }
+
     /// Decrypts an Initial or Handshake packet in place.
     pub(crate) fn open_long(
         space: Space,
@@ -236,7 +242,7 @@ impl Connection {
             qlog.record_packet(now, "packet_received", space, number, payload);
         }
         if self.is_closed() {
-            self.handle_packet_while_closing(payload);
+            self.handle_packet_while_closing(&packet);
             return Ok(());
         }
         // https://www.rfc-editor.org/rfc/rfc9000#section-17.2, and section 12.4
@@ -247,7 +253,7 @@ impl Connection {
             ));
         }
         if arrival.address != self.paths.active.address {
-            self.record_arrival_on_other_path(now, arrival, id_fingerprint);
+            self.record_arrival_on_other_path(now, arrival, &packet);
         }
 
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
@@ -268,13 +274,15 @@ impl Connection {
             }
         }
 
-        if self.idle.is_testing_liveness() || self.recovery.is_backed_off() {
-            let has_gap = self
-                .recovery
-                .largest_received(space)
-                .is_some_and(|largest| number > largest + 1);
-            self.idle
-                .record_end_of_silence(is_ack_eliciting, has_gap || self.recovery.is_backed_off());
+        // A client whose probe timeout is inflated or backed off learns of its losses only from an ACK.
+        let shows_client_loss = !is_ack_eliciting
+            && space == Space::Application
+            && self.recovery.is_gap_after_silence(number, now);
+        if shows_client_loss || self.recovery.is_backed_off() {
+            self.idle.request_ping();
+            self.idle.end_liveness_test();
+        } else if is_ack_eliciting {
+            self.idle.end_liveness_test();
         }
         self.recovery.on_packet_received(
             space,

@@ -62,9 +62,9 @@ impl RemoteIds {
             .count()
     }
 
-    /// Whether standby paths hold the client's last spare IDs, which it replaces when they expire.
-    pub(super) fn is_spare_id_in_use(&self) -> bool {
-        self.ids.len() > 1 && self.count_unused() == 0
+    /// Whether the client waits for the retirement of an ID that the active path does not use.
+    pub(super) fn has_unreplaced_ids(&self) -> bool {
+        self.ids.len() > 1 + self.count_unused() || !self.retirements.is_empty()
     }
 
     /// Handles a NEW_CONNECTION_ID frame

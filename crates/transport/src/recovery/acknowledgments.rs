@@ -21,6 +21,14 @@ impl Recovery {
             .is_none_or(|state| state.received.is_duplicate(number))
     }
 
+    /// Whether the 1-RTT packet `number` is the first for a second, and earlier ones are missing.
+    #[inline]
+    pub fn is_gap_after_silence(&self, number: u64, now: Instant) -> bool {
+        let received = &self.application.received;
+        (1..number).contains(&received.end_number())
+            && now - received.largest_received_at >= Duration::from_secs(1)
+    }
+
     /// Records a packet whose frames were processed.
     #[inline]
     pub fn on_packet_received(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quic_handoff_snapshot::{self as snapshot, InvalidField, require, require_present};
 use quic_handoff_types::Instant;
 
-use super::loss_detection::{MAX_PTO_COUNT, PERSISTENT_CONGESTION_THRESHOLD};
+use super::loss_detection::{LONG_PTO_MICROS, MAX_PTO_COUNT, PERSISTENT_CONGESTION_THRESHOLD};
 use super::{
     CONTROL_RESERVE, Cubic, EcnValidator, MAX_ACK_DELAY_EXPONENT, MAX_ACK_DELAY_MICROS, MTU_PROBE,
     MtuDiscovery, Pacer, PacketSpace, ReceivedPackets, Recovery, RecoveryConfig, RttEstimator,
@@ -28,6 +28,7 @@ impl Recovery {
             bytes_in_flight_after_send: _,
             rtt_sample_floor: _,
             pre_reduction_number: _,
+            long_pto_micros: _,
             peer_max_ack_delay_micros,
             peer_ack_delay_exponent,
             is_ack_delay_requested,
@@ -117,6 +118,7 @@ impl Recovery {
             bytes_in_flight_after_send: bytes_in_flight,
             rtt_sample_floor: sent.next_number,
             pre_reduction_number: u64::MAX,
+            long_pto_micros: LONG_PTO_MICROS,
             application: PacketSpace { sent, received },
             peer_max_ack_delay_micros,
             peer_ack_delay_exponent: peer_ack_delay_exponent as u8,

@@ -19,7 +19,7 @@ pub(super) const MAX_PTO_COUNT: u8 = 16;
 /// In probe timeouts ([RFC 9002 §7.6.1](https://www.rfc-editor.org/rfc/rfc9002#section-7.6.1)).
 pub(super) const PERSISTENT_CONGESTION_THRESHOLD: u32 = 3;
 /// From this probe timeout on, probes alone are too rare to find the end of an outage.
-const LONG_PTO_MICROS: u64 = 4_000_000;
+pub(super) const LONG_PTO_MICROS: u32 = 4_000_000;
 
 /// What one ACK frame newly acknowledged.
 #[derive(Default)]
@@ -208,12 +208,18 @@ impl Recovery {
         }
     }
 
+    /// Lowers the probe timeout from which [`Self::is_backed_off`] holds.
+    pub fn limit_long_pto(&mut self, micros: u64) {
+        self.long_pto_micros = micros.min(LONG_PTO_MICROS.into()) as u32;
+    }
+
     /// Whether probes are unanswered, and the next one is seconds away.
     #[inline]
     pub fn is_backed_off(&self) -> bool {
         self.pto_count > 0
             && self.handshake.is_none()
-            && self.get_pto_micros(Space::Application) << self.pto_count >= LONG_PTO_MICROS
+            && self.get_pto_micros(Space::Application) << self.pto_count
+                >= self.long_pto_micros.into()
     }
 
     /// The alternative to probes that would exceed the window

@@ -25,6 +25,7 @@ use rand::RngExt;
 use self::congestion::Cubic;
 pub use self::congestion::INITIAL_WINDOW;
 use self::ecn::EcnValidator;
+use self::loss_detection::LONG_PTO_MICROS;
 use self::mtu::{BASE_MTU, MtuDiscovery};
 use self::pacer::{Pacer, Rate};
 use self::received_packets::ReceivedPackets;
@@ -129,6 +130,7 @@ pub struct Recovery {
     /// The packet with this number precedes a reduction of the window, which therefore does not
     /// block it ([RFC 9002 §7.3.2](https://www.rfc-editor.org/rfc/rfc9002#section-7.3.2)).
     pre_reduction_number: u64,
+    long_pto_micros: u32,
     peer_max_ack_delay_micros: u32,
     peer_ack_delay_exponent: u8,
     is_ack_delay_requested: bool,
@@ -160,6 +162,7 @@ impl Recovery {
             bytes_in_flight_after_send: 0,
             rtt_sample_floor: 0,
             pre_reduction_number: u64::MAX,
+            long_pto_micros: LONG_PTO_MICROS,
             peer_max_ack_delay_micros: 25_000,
             peer_ack_delay_exponent: 3,
             is_ack_delay_requested: false,

@@ -26,7 +26,7 @@ pub(super) struct ReceivedPackets {
     floor: u64,
     /// The peer has received an ACK frame for the ranges that end at or below this number.
     report_floor: u64,
-    largest_received_at: Instant,
+    pub largest_received_at: Instant,
     /// The deadline of the delayed ACK, until it expires.
     ack_deadline: Instant,
     ecn_counts: EcnCounts,

@@ -11,7 +11,7 @@ use crate::scripted::*;
 const MESSAGE: Frame = Frame::Datagram { data: b"message" };
 
 /// The first connection ID that `packets` issue.
-fn find_new_id(packets: &[Packet]) -> Vec<u8> {
+pub fn find_new_id(packets: &[Packet]) -> Vec<u8> {
     let id = iter_frames(packets).find_map(|frame| match frame {
         Frame::NewConnectionId { id, .. } => Some(id.to_vec()),
         _ => None,
@@ -77,14 +77,35 @@ fn rebinding_during_a_rotation_gets_the_spare_id_that_earlier_rebindings_left() 
     assert_eq!(send_from(&mut client, "192.0.2.1:2").unwrap(), b"client-1");
 }
 
-/// RFC 9000 §9.5.
 #[test]
-fn rebinding_during_a_rotation_waits_for_a_spare_id_of_the_client() {
+fn rebinding_during_a_rotation_needs_no_spare_id() {
     let mut client = ScriptedClient::connect_default();
     client.destination_id = find_new_id(&client.hand_off());
-    assert_eq!(send_from(&mut client, "192.0.2.1:1"), None);
+    assert_eq!(send_from(&mut client, "192.0.2.1:1").unwrap(), CLIENT_ID);
+}
+
+#[test]
+fn client_whose_ids_await_retirement_on_dead_paths_is_followed() {
+    let mut client = ScriptedClient::new_default();
+    let spare_id = find_new_id(&client.connect());
     client.send(&[create_new_id(1, 0)]);
+    let first_id = std::mem::replace(&mut client.destination_id, spare_id);
     assert_eq!(send_from(&mut client, "192.0.2.1:1").unwrap(), b"client-1");
+    client.destination_id = first_id;
+    assert_eq!(send_from(&mut client, "192.0.2.1:2").unwrap(), b"client-1");
+}
+
+#[test]
+fn late_packet_from_another_address_takes_no_spare_id() {
+    let mut client = ScriptedClient::new_default();
+    let spare_id = find_new_id(&client.connect());
+    let late = client.seal(ONE_RTT, &encode_frames(&[MESSAGE]));
+    let first_id = std::mem::replace(&mut client.destination_id, spare_id);
+    client.send(&[create_new_id(1, 0), MESSAGE]);
+    client.address.set_port(1);
+    client.send_datagram(late);
+    client.destination_id = first_id;
+    assert_eq!(send_from(&mut client, "192.0.2.1:2").unwrap(), b"client-1");
 }
 
 /// RFC 9000 §9.5.

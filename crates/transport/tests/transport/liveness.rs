@@ -6,6 +6,7 @@ use quic_handoff_transport::CloseReason;
 use quic_handoff_transport::frame::Frame;
 
 use crate::scripted::*;
+use crate::server::create_server_config;
 
 /// The seconds within `second_count` in which the server sends a PING frame.
 fn list_ping_times(client: &mut ScriptedClient, second_count: u64, is_answered: bool) -> Vec<u64> {
@@ -54,9 +55,10 @@ fn unanswered_pings_do_not_back_off_before_the_clients_timeout() {
 }
 
 #[test]
-fn answer_with_a_gap_is_acknowledged_so_that_the_client_detects_its_loss() {
+fn bare_ack_after_silence_and_a_gap_is_acknowledged_so_that_the_client_detects_its_loss() {
     let mut client = connect_quietly();
-    let packets = client.wait(Duration::from_millis(33_760));
+    let packets = client.send(&[Frame::Datagram { data: b"x" }]);
+    client.wait(Duration::from_secs(1));
     client.next_number += 3;
     let number = client.next_number;
     let packets = client.acknowledge(&packets);
@@ -64,4 +66,28 @@ fn answer_with_a_gap_is_acknowledged_so_that_the_client_detects_its_loss() {
         iter_frames(&packets)
             .any(|frame| matches!(frame, Frame::Ack(ack) if ack.largest == number))
     );
+}
+
+#[test]
+fn full_window_does_not_block_the_pings_before_a_short_timeout() {
+    let parameters = [
+        encode_parameters(CLIENT_ID),
+        encode_integer_parameter(0x01, 5_000),
+    ]
+    .concat();
+    let mut client = ScriptedClient::new(create_server_config(), CLIENT_ID, parameters);
+    let packets = client.connect();
+    client.acknowledge(&packets);
+    for offset in (0..15_000).step_by(1000) {
+        client.send(&[Frame::Stream {
+            id: quic_handoff_types::StreamId(0),
+            offset,
+            data: &[0; 1000],
+            fin: false,
+        }]);
+    }
+    client.wait(Duration::from_millis(4_370));
+    for _ in 0..6 {
+        assert_eq!(client.wait(Duration::from_millis(100)).len(), 1);
+    }
 }

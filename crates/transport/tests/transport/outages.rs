@@ -146,3 +146,20 @@ fn connection_with_a_30_s_idle_timeout_survives_six_outages() {
         inject_three_outages(echo);
     });
 }
+
+#[test]
+fn connection_survives_active_migrations_and_handoffs_during_pauses() {
+    assert_no_connection_is_lost(Duration::from_secs(60), |echo| {
+        for port in 1..=12 {
+            if echo.random.random_bool(0.3) {
+                echo.pair.link.paused_until = echo.pair.elapsed + OUTAGE / 2;
+            }
+            if echo.random.random() {
+                echo.pair.hand_off();
+            }
+            echo.run_for_random_time(100);
+            echo.rebind_port(port);
+            echo.pair.client.local_address_changed();
+        }
+    });
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quic_handoff_transport::frame::Frame;
 use quic_handoff_types::Ecn;
 
+use crate::address_validation::find_new_id;
 use crate::pair::{Pair, create_client_config, create_test_data};
 use crate::scripted::*;
 use crate::server::*;
@@ -222,8 +223,11 @@ fn late_packet_from_the_old_address_does_not_migrate_back() {
 
 #[test]
 fn probe_is_answered_on_its_own_path_with_its_own_id_and_does_not_migrate() {
-    let mut client = ScriptedClient::connect_default();
-    client.send(&[create_new_id(1, 0), create_new_id(2, 0)]);
+    let mut client = ScriptedClient::new_default();
+    let packets = client.connect();
+    client.acknowledge(&packets);
+    client.send(&[create_new_id(1, 0)]);
+    client.destination_id = find_new_id(&packets);
     let old_address = std::mem::replace(&mut client.address, NEW_ADDRESS);
     let datagram = client.seal(
         ONE_RTT,
