@@ -48,9 +48,9 @@ def parse_options() -> argparse.Namespace:
 def create_site(settings: Settings, options: argparse.Namespace) -> None:
     site_directory = options.directory / "site"
 
-    def run_command(arguments: str) -> None:
+    def run_command(binary: str, arguments: str) -> None:
         subprocess.run(
-            [settings.binaries[0], *arguments.split(), "--dir", site_directory],
+            [binary, *arguments.split(), "--dir", site_directory],
             stdout=subprocess.DEVNULL,
             check=True,
         )
@@ -66,12 +66,13 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
             f" --application gateway --backend {settings.client_ip}:{BACKEND_PORT}"
             f" --connector {settings.client_ip}:{CONNECTOR_PORT}"
         )
-    run_command(arguments)
+    run_command(settings.binaries[0], arguments)
     for path in site_directory.glob("*/node.toml"):
         pattern = r"(?m)(?<=^max_connections_per_address = ).*"
         path.write_text(re.sub(pattern, "100000", path.read_text()))
-    for rotation_step in KEY_ROTATION:
-        run_command(f"keys {rotation_step}")
+    for rotation_step in KEY_ROTATION if settings.plan == "maintenance" else []:
+        # The site is not running yet. The plan loads each step everywhere before the next.
+        run_command(settings.binaries[-1], f"keys {rotation_step} --force")
         (site_directory / rotation_step).mkdir()
         for path in site_directory.glob("*keyring.toml"):
             shutil.copy(path, site_directory / rotation_step)
