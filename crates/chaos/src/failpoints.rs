@@ -1,7 +1,8 @@
 //! Stops a node's worker at an exact protocol step.
 //!
 //! A node built with the `failpoints` feature reports each step as a line `SERVER_ID STEP` on the
-//! socket that [`SOCKET_VARIABLE`] names, and waits for one byte before it goes on.
+//! socket that [`SOCKET_VARIABLE`] names, and waits for one byte before it goes on. Those round
+//! trips slow a drain, so the socket is closed once no script will wait for the node again.
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -20,22 +21,33 @@ pub(crate) struct BlockedWorker {
 }
 
 struct Trigger {
-    line: String,
+    server_id: u16,
+    step: Step,
     skip_count: u32,
     notify: mpsc::Sender<BlockedWorker>,
 }
 
+struct Triggers {
+    armed: Vec<Trigger>,
+    /// A node's ID for each of its triggers that has not fired, whether it is armed yet or not.
+    awaited_server_ids: Vec<u16>,
+}
+
 pub(crate) struct Failpoints {
-    triggers: Arc<Mutex<Vec<Trigger>>>,
+    triggers: Arc<Mutex<Triggers>>,
     /// Separate from the trial's directory, whose path may be too long for a socket address.
     directory: tempfile::TempDir,
 }
 
 impl Failpoints {
-    /// Serves workers on threads that end with the process.
-    pub fn listen() -> Result<Self> {
+    /// Serves workers on threads that end with the process. `awaited_server_ids` has an element for
+    /// each later call of [`Self::wait_for_step`].
+    pub fn listen(awaited_server_ids: Vec<u16>) -> Result<Self> {
         let failpoints = Self {
-            triggers: Arc::default(),
+            triggers: Arc::new(Mutex::new(Triggers {
+                armed: Vec::new(),
+                awaited_server_ids,
+            })),
             directory: tempfile::tempdir()?,
         };
         let path = failpoints.get_socket_path();
@@ -64,8 +76,9 @@ impl Failpoints {
         timeout: Duration,
     ) -> Result<BlockedWorker> {
         let (notify, notifications) = mpsc::channel();
-        lock_triggers(&self.triggers).push(Trigger {
-            line: format!("{server_id} {step:?}"),
+        lock_triggers(&self.triggers).armed.push(Trigger {
+            server_id,
+            step,
             skip_count,
             notify,
         });
@@ -75,16 +88,29 @@ impl Failpoints {
     }
 }
 
-fn lock_triggers(triggers: &Mutex<Vec<Trigger>>) -> std::sync::MutexGuard<'_, Vec<Trigger>> {
+fn lock_triggers(triggers: &Mutex<Triggers>) -> std::sync::MutexGuard<'_, Triggers> {
     triggers.lock().expect("no thread panics with the lock")
 }
 
-fn serve_worker(mut stream: &UnixStream, triggers: &Mutex<Vec<Trigger>>) -> io::Result<()> {
+fn serve_worker(mut stream: &UnixStream, triggers: &Mutex<Triggers>) -> io::Result<()> {
     for line in BufReader::new(stream).lines() {
-        let line = line?;
         let (release, released) = mpsc::channel();
-        lock_triggers(triggers).retain_mut(|trigger| {
-            if trigger.line != line {
+        let is_awaited = lock_triggers(triggers).handle_step(&line?, release);
+        released.recv().ok();
+        if !is_awaited {
+            break;
+        }
+        stream.write_all(&[0])?;
+    }
+    Ok(())
+}
+
+impl Triggers {
+    /// Fires the triggers that `line` completes. Returns whether its node has any left.
+    fn handle_step(&mut self, line: &str, release: mpsc::Sender<()>) -> bool {
+        let awaited_ids = &mut self.awaited_server_ids;
+        self.armed.retain_mut(|trigger| {
+            if line != format!("{} {:?}", trigger.server_id, trigger.step) {
                 return true;
             }
             if trigger.skip_count > 0 {
@@ -94,11 +120,11 @@ fn serve_worker(mut stream: &UnixStream, triggers: &Mutex<Vec<Trigger>>) -> io::
             let _release = release.clone();
             // If the script has stopped waiting, the worker is released at once.
             trigger.notify.send(BlockedWorker { _release }).ok();
+            if let Some(index) = awaited_ids.iter().position(|&id| id == trigger.server_id) {
+                awaited_ids.swap_remove(index);
+            }
             false
         });
-        drop(release);
-        released.recv().ok();
-        stream.write_all(&[0])?;
+        (awaited_ids.iter()).any(|id| line.starts_with(&format!("{id} ")))
     }
-    Ok(())
 }

@@ -173,8 +173,19 @@ impl Plan {
     }
 
     pub fn needs_failpoints(&self) -> bool {
-        let waits_for_step = |action: &NodeAction| matches!(action, NodeAction::WaitForStep { .. });
-        (self.scripts.iter())
-            .any(|script| matches!(script, Script::Node(_, actions) if actions.iter().any(waits_for_step)))
+        !self.list_awaited_server_ids().is_empty()
+    }
+
+    /// The node of each [`NodeAction::WaitForStep`].
+    pub fn list_awaited_server_ids(&self) -> Vec<u16> {
+        let mut server_ids = Vec::new();
+        for script in &self.scripts {
+            if let Script::Node(server_id, actions) = script {
+                let waits = (actions.iter())
+                    .filter(|action| matches!(action, NodeAction::WaitForStep { .. }));
+                server_ids.extend(waits.map(|_| server_id));
+            }
+        }
+        server_ids
     }
 }

@@ -114,7 +114,10 @@ pub(crate) fn record_trial(
     fs::write(directory.join("plan.txt"), format!("{plan:#?}\n"))?;
     let ring_size = (32 << 20) + plan.connection_count * (16 << 10);
     let capture = Capture::start(topology, &history_directory, ring_size)?;
-    let (network, failpoints) = (Network::new(topology.clone()), Failpoints::listen()?);
+    let (network, failpoints) = (
+        Network::new(topology.clone()),
+        Failpoints::listen(plan.list_awaited_server_ids())?,
+    );
     topology.wait_for_other_machines(Duration::ZERO);
     let site_directory = directory.join("site");
     let site = Site::start(

@@ -32,7 +32,7 @@ impl Failpoints {
         }
     }
 
-    /// Reports `step` and waits for the injector. After any error, it does nothing.
+    /// Reports `step` and waits for the injector. Once the socket is closed, it does nothing.
     pub(crate) fn reach_step(&mut self, step: Step) {
         if matches!(self.state, State::NotConnected) {
             let stream =
