@@ -69,5 +69,6 @@ pub fn check_histories(histories: &Histories<'_>, thread_count: usize) -> Report
     for shard_report in shard_reports {
         report.merge(shard_report);
     }
+    promises::check_in_doubt_count(&histories.run, &mut report);
     report
 }

@@ -103,6 +103,8 @@ declare_counts! {
     lost_with_owner: saturating_add,
     /// Connections that died with a target that may have been prepared to own them.
     lost_in_doubt: saturating_add,
+    /// Surviving connections whose stall over the limit only such a target explains.
+    stalled_in_doubt: saturating_add,
     /// Handshakes that a node refused, or that a fault interrupted.
     failed_handshakes: saturating_add,
     /// The largest delay of a timed reply.

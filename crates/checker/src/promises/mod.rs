@@ -8,6 +8,8 @@ mod single_sender;
 mod stall;
 mod survival;
 
+pub(crate) use survival::check_in_doubt_count;
+
 use crate::connection::Connection;
 use crate::wire::Wire;
 use crate::{Counts, Promise, Report, Run, Violation};

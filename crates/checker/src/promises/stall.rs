@@ -25,19 +25,37 @@ pub(super) fn check_stall(
     if connection.client.is_impaired {
         return Ok(());
     }
-    let recoveries: Vec<_> = (run.faults.iter())
-        .filter(|fault| can_delay(run, connection, fault))
-        .filter_map(|fault| find_recovery(connection, fault))
-        .collect();
-    let mut result = Ok(());
+    let list_recoveries = |allows_in_doubt: bool| -> Vec<_> {
+        (run.faults.iter())
+            .filter(|&fault| {
+                let is_before_ready = fault.is_before_ready || !allows_in_doubt;
+                can_delay(
+                    run,
+                    connection,
+                    &Fault {
+                        is_before_ready,
+                        ..*fault
+                    },
+                )
+            })
+            .filter_map(|fault| find_recovery(connection, fault))
+            .collect()
+    };
+    let (recoveries, recoveries_on_path) = (list_recoveries(true), list_recoveries(false));
+    let (mut result, mut is_stalled_in_doubt) = (Ok(()), false);
     for reply in &connection.client.replies {
         let due_us = reply.get_due_time();
         let observed_from_us = due_us.saturating_sub(OBSERVATION_US);
         let mut drains = run.drains.iter();
-        if !drains.any(|drain| drain.overlaps(observed_from_us, reply.time_us))
-            || (recoveries.iter())
-                .any(|period| *period.start() <= reply.time_us && due_us <= *period.end())
-        {
+        if !drains.any(|drain| drain.overlaps(observed_from_us, reply.time_us)) {
+            continue;
+        }
+        let overlaps_reply = |period: &RangeInclusive<u64>| {
+            *period.start() <= reply.time_us && due_us <= *period.end()
+        };
+        if recoveries.iter().any(overlaps_reply) {
+            is_stalled_in_doubt |=
+                reply.delay_us > MAX_STALL_US && !recoveries_on_path.iter().any(overlaps_reply);
             continue;
         }
         counts.timed_replies += 1;
@@ -50,6 +68,9 @@ pub(super) fn check_stall(
             );
             result = fail(due_us, description);
         }
+    }
+    if is_stalled_in_doubt && survival::explain_loss(run, connection).is_none() {
+        counts.stalled_in_doubt += 1;
     }
     result
 }

@@ -1,14 +1,22 @@
 //! P4: a failed handoff leaves the connection on the source. A connection is lost only with its
 //! owner, and its client then sees a close or a timeout.
 
+use std::collections::BTreeSet;
+
 use quic_handoff_history::Outcome;
 
 use super::fail;
 use crate::connection::Connection;
-use crate::{Counts, Fault, FaultKind, Run, Violation};
+use crate::{Counts, Fault, FaultKind, Promise, Report, Run, Violation};
 
-/// A shorter outage ends well within the clients' idle timeout, and must lose no connection.
+/// A shorter outage must lose no connection, whatever the state of its idle timers.
 const MIN_FATAL_OUTAGE_US: u64 = 2_000_000;
+
+/// After an outage, members exchange heartbeats and routers apply the change within this time.
+const RECOVERY_US: u64 = 500_000;
+
+/// The most connections that one source may have in doubt with one target.
+const MAX_IN_DOUBT_COUNT: u64 = 512;
 
 /// How long after a fault's recorded start it may take effect, and its victim's queued packets leave.
 pub(super) const FAULT_ONSET_US: u64 = 200_000;
@@ -40,10 +48,6 @@ pub(super) fn check_outcome(
         Some(LossCause::OwnerFault) => counts.lost_with_owner += 1,
         Some(LossCause::TargetFault) => counts.lost_in_doubt += 1,
         Some(LossCause::IncompleteHandshake) => counts.failed_handshakes += 1,
-        // A lossy client path can time out by itself, and no handoff precedes the first drain.
-        None if end.outcome == Outcome::TimedOut
-            && connection.client.is_impaired
-            && Some(end.time_us) < run.drains.iter().map(|drain| drain.start_us).min() => {}
         None => {
             let last_sender = match connection.trace.periods.last() {
                 Some(last) => format!("node {} sent last, at {} us", last.server_id, last.last_us),
@@ -86,8 +90,11 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         // Even a short outage of the answering node inflates the client's first RTT sample, and so
         // can delay a retransmission beyond the handshake timeout.
         let answering_node = connection.trace.sent.last().map(|packet| packet.server_id);
+        // Packets that reach no node leave no record of their route.
+        let path = &connection.trace.handshake_server_ids;
+        let is_on_path = |server_id| path.is_empty() || path.contains(&server_id);
         let has_node_fault = faults.any(|fault| {
-            find_failed_node(fault).is_some()
+            find_failed_node(fault).is_some_and(is_on_path)
                 || Some(fault.kind) == answering_node.map(FaultKind::Outage)
         });
         let is_ended_by_drain = connection.client.is_impaired
@@ -99,7 +106,7 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
             });
         // A draining node refuses a handshake that it cannot pass on.
         let has_unreachable_node = run.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::Outage(_))
+            matches!(fault.kind, FaultKind::Outage(_) | FaultKind::Crash(_))
                 && fault.affects_period(end.time_us, end.time_us)
         });
         let is_refusal_allowed = end.outcome == Outcome::ClosedByServer
@@ -108,8 +115,65 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
             .then_some(LossCause::IncompleteHandshake);
     }
     faults
+        .filter(|fault| {
+            matches!(fault.kind, FaultKind::Crash(_))
+                || outlasts_idle_timeout(run, connection, fault)
+        })
         .filter_map(|fault| explain_loss_by_fault(run, connection, fault))
         .min_by_key(|&cause| cause as u8)
+}
+
+/// Whether an idle timer of the connection could expire before the site had recovered from `outage`
+/// and from the outages that adjoin it.
+fn outlasts_idle_timeout(run: &Run, connection: &Connection, outage: &Fault) -> bool {
+    let (mut start_us, mut end_us) = (outage.start_us, outage.end_us + RECOVERY_US);
+    let outages = (run.faults.iter())
+        .filter(|fault| matches!(fault.kind, FaultKind::Outage(_) | FaultKind::Router));
+    for fault in outages.cycle().take(run.faults.len().pow(2)) {
+        if fault.start_us <= end_us && start_us <= fault.end_us + RECOVERY_US {
+            start_us = start_us.min(fault.start_us);
+            end_us = end_us.max(fault.end_us + RECOVERY_US);
+        }
+    }
+    let trace = connection.trace;
+    let last_sent =
+        (trace.sent.iter().map(|packet| packet.time_us)).rfind(|&time| time <= start_us);
+    let last_received =
+        (trace.received.iter().map(|packet| packet.time_us)).rfind(|&time| time <= start_us);
+    let idle_since_us = last_sent
+        .min(last_received)
+        .unwrap_or(connection.client.opened_us);
+    // The wire does not show whether the last packet reached the client.
+    let has_timed_out =
+        connection.end.outcome == Outcome::TimedOut && connection.end.time_us <= end_us;
+    has_timed_out
+        || (trace.idle_timeout_us)
+            .is_some_and(|timeout_us| end_us.saturating_sub(idle_since_us) >= timeout_us)
+}
+
+/// A target's fault may stall or destroy only a bounded number of a source's connections.
+pub(crate) fn check_in_doubt_count(run: &Run, report: &mut Report) {
+    let count_sources = |fault: &Fault| {
+        let (FaultKind::Crash(target) | FaultKind::Outage(target) | FaultKind::Degradation(target)) =
+            fault.kind
+        else {
+            return 0;
+        };
+        let sources = run.drains.iter().map(|drain| drain.server_id);
+        sources
+            .filter(|&source| source != target)
+            .collect::<BTreeSet<_>>()
+            .len() as u64
+    };
+    let faults = run.faults.iter().filter(|fault| !fault.is_before_ready);
+    let max_count = MAX_IN_DOUBT_COUNT * faults.map(count_sources).sum::<u64>();
+    let (lost_count, stalled_count) = (report.counts.lost_in_doubt, report.counts.stalled_in_doubt);
+    if lost_count + stalled_count > max_count {
+        let description = format!(
+            "{lost_count} connections were lost and {stalled_count} stalled with a failed target, but at most {max_count} may be in doubt"
+        );
+        report.add_violation(Promise::P4, u64::MAX, description);
+    }
 }
 
 /// The node whose connections `fault` may destroy.
@@ -213,4 +277,33 @@ pub(super) fn depends_on_node(
             .any(|sent| is_involved(sent.time_us, sent.server_id))
         || (trace.received.iter()).any(|received| is_involved(received.time_us, received.server_id))
         || !fault.is_before_ready && owner.is_some_and(|owner| may_be_in_doubt(owner.server_id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Drain;
+
+    #[test]
+    fn more_than_512_connections_in_doubt_with_one_target_violate_p4() {
+        let run = Run {
+            drains: vec![Drain {
+                server_id: 1,
+                ..Drain::default()
+            }],
+            faults: vec![Fault {
+                kind: FaultKind::Outage(2),
+                start_us: 0,
+                end_us: 7_000_000,
+                is_before_ready: false,
+            }],
+            ..Run::default()
+        };
+        for (stalled_count, expected) in [(12, &[][..]), (13, &[Promise::P4])] {
+            let mut report = Report::default();
+            (report.counts.lost_in_doubt, report.counts.stalled_in_doubt) = (500, stalled_count);
+            check_in_doubt_count(&run, &mut report);
+            assert_eq!(report.list_violated(), expected);
+        }
+    }
 }

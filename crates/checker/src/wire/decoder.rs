@@ -41,6 +41,14 @@ impl Decoder {
     pub fn finish(mut self) -> Trace {
         let token = self.encrypted_extensions.read_reset_token();
         self.trace.reset_tokens.extend(token);
+        let messages = [
+            &self.hellos[Direction::FromClient as usize],
+            &self.encrypted_extensions,
+        ];
+        self.trace.idle_timeout_us = messages
+            .into_iter()
+            .filter_map(CryptoPrefix::read_idle_timeout)
+            .min();
         self.trace.finish();
         self.trace
     }
@@ -73,6 +81,9 @@ impl Decoder {
         packet: &LongPacket,
         context: &mut Context,
     ) -> bool {
+        if !self.trace.handshake_server_ids.contains(&record.server_id) {
+            self.trace.handshake_server_ids.push(record.server_id);
+        }
         match (packet.packet_type, record.direction) {
             (LongType::Initial, _) => self.decode_initial(record, packet, context),
             (LongType::Handshake, _) => self.decode_handshake(record, packet, context),

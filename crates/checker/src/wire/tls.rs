@@ -36,6 +36,7 @@ pub(super) struct CryptoPrefix {
 
 impl CryptoPrefix {
     const MAX_LENGTH: u64 = 1024;
+    const CLIENT_HELLO: u8 = 1;
     /// The message header and the legacy version, before the random of either hello.
     const RANDOM_OFFSET: u64 = 6;
 
@@ -69,11 +70,28 @@ impl CryptoPrefix {
         Suite::from_code(reader.read_integer(2)?)
     }
 
-    /// The `stateless_reset_token` transport parameter in EncryptedExtensions
-    /// ([RFC 9001 §8.2](https://www.rfc-editor.org/rfc/rfc9001#section-8.2)).
+    /// The `stateless_reset_token` transport parameter.
     pub fn read_reset_token(&self) -> Option<[u8; 16]> {
+        self.find_transport_parameter(0x02)?.try_into().ok()
+    }
+
+    /// The `max_idle_timeout` transport parameter in microseconds, if it sets a limit.
+    pub fn read_idle_timeout(&self) -> Option<u64> {
+        let milliseconds = Reader(self.find_transport_parameter(0x01)?).read_varint()?;
+        (milliseconds > 0).then(|| milliseconds.saturating_mul(1000))
+    }
+
+    /// Searches a ClientHello or EncryptedExtensions message
+    /// ([RFC 9001 §8.2](https://www.rfc-editor.org/rfc/rfc9001#section-8.2)).
+    fn find_transport_parameter(&self, id: u64) -> Option<&[u8]> {
         let mut message = Reader(&self.bytes);
-        message.read_bytes(4)?;
+        if message.read_bytes(4)?[0] == Self::CLIENT_HELLO {
+            // The version, the random, the session ID, the cipher suites and the compression methods.
+            message.read_bytes(2 + 32)?;
+            for prefix_length in [1, 2, 1] {
+                message.read_prefixed(prefix_length)?;
+            }
+        }
         let mut extensions = Reader(message.read_prefixed(2)?);
         let mut parameters = loop {
             if let (0x39, body) = (extensions.read_integer(2)?, extensions.read_prefixed(2)?) {
@@ -81,11 +99,12 @@ impl CryptoPrefix {
             }
         };
         loop {
-            if let (0x02, token) = (
+            let (found_id, value) = (
                 parameters.read_varint()?,
                 parameters.read_varint_prefixed()?,
-            ) {
-                return token.try_into().ok();
+            );
+            if found_id == id {
+                return Some(value);
             }
         }
     }

@@ -65,6 +65,10 @@ pub(crate) struct Trace {
     pub aborted_streams: Vec<u64>,
     /// The client's 1-RTT packet numbers that any node acknowledged.
     pub acknowledged: RangeSet<u64>,
+    /// The nodes that got or sent a long header packet.
+    pub handshake_server_ids: Vec<u16>,
+    /// The negotiated idle timeout, if there is one.
+    pub idle_timeout_us: Option<u64>,
     pub reset_tokens: Vec<[u8; 16]>,
     /// When HANDSHAKE_DONE first left a node.
     pub confirmed_us: Option<u64>,

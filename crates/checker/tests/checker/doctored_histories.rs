@@ -195,6 +195,29 @@ fn loss_with_owner_or_prepared_target_is_allowed() {
 }
 
 #[test]
+fn outage_excuses_loss_only_if_it_outlasts_the_idle_timeout() {
+    // The recorded connection negotiates 30 s.
+    for (duration_us, expected) in [(30_000_000, &[][..]), (28_000_000, &[P4])] {
+        assert_violates(expected, "safe failure", |histories| {
+            lose_connection_in_handoff(histories);
+            set_outcome(histories, HANDOFF_US + 31_000_000, Outcome::Reset);
+            add_fault(histories, FaultKind::Outage(1), HANDOFF_US, true);
+            histories.run.faults[0].end_us = HANDOFF_US + duration_us;
+        });
+    }
+}
+
+#[test]
+fn crash_excuses_only_a_handshake_that_reached_the_node() {
+    for (server_id, expected) in [(1, &[Evidence][..]), (3, &[P4, Evidence])] {
+        assert_violates(expected, "no completed handshake", |histories| {
+            fail_handshake(histories, Outcome::TimedOut);
+            add_fault(histories, FaultKind::Crash(server_id), 0, true);
+        });
+    }
+}
+
+#[test]
 fn drain_may_end_only_an_impaired_handshake_and_only_after_4_seconds() {
     for (has_impairment, duration_us, expected) in [
         (true, 4_000_000, &[Evidence][..]),
