@@ -7,6 +7,9 @@ use quic_handoff_ownership::Step;
 /// The node that holds the connections at the start.
 pub(crate) const SOURCE: u16 = 1;
 
+/// With more, a router's thread has no CPU time left for a drain's packets.
+pub(crate) const MAX_CONNECTIONS_PER_WORKER: usize = 10_000;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
     pub seed: u64,

@@ -13,7 +13,7 @@ use quic_handoff_gateway_tools::ProbeBackend;
 
 use crate::failpoints::{Failpoints, SOCKET_VARIABLE};
 use crate::network::MTU;
-use crate::plan::{Plan, SOURCE};
+use crate::plan::{MAX_CONNECTIONS_PER_WORKER, Plan, SOURCE};
 use crate::topology::{SITE_SIZE, Topology};
 
 /// Scripts on several threads act on the members, so each member has its own lock.
@@ -33,7 +33,8 @@ pub(crate) fn generate_layout(
     SiteLayout::generate(&ClusterOptions {
         router_count: plan.router_count,
         workers: plan.worker_count,
-        router_workers: plan.worker_count,
+        router_workers: (plan.worker_count)
+            .max(plan.connection_count.div_ceil(MAX_CONNECTIONS_PER_WORKER)),
         routing_lag: plan.routing_lag,
         node_addresses: topology.list_node_addresses(),
         router_addresses: topology.list_router_addresses(plan.router_count),

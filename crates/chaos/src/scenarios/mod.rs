@@ -10,7 +10,9 @@ use quic_handoff_types::Random;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::plan::{DrainOutcome, NodeAction, Plan, SOURCE, Script, Traffic};
+use crate::plan::{
+    DrainOutcome, MAX_CONNECTIONS_PER_WORKER, NodeAction, Plan, SOURCE, Script, Traffic,
+};
 
 /// The target that faults hit. The other two peers stay healthy.
 const TARGET: u16 = 2;
@@ -140,7 +142,7 @@ impl Scenario {
             },
             worker_count: random
                 .random_range(1..=2)
-                .max(connection_count.div_ceil(10_000)),
+                .max(connection_count.div_ceil(MAX_CONNECTIONS_PER_WORKER)),
             router_count: random.random_range(1..=2),
             routing_lag: milliseconds(random.random_range(0..=500)),
             peer_capacity: None,
