@@ -123,18 +123,32 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         .min_by_key(|&cause| cause as u8)
 }
 
-/// Whether an idle timer of the connection could expire before the site had recovered from `outage`
-/// and from the outages that adjoin it.
-fn outlasts_idle_timeout(run: &Run, connection: &Connection, outage: &Fault) -> bool {
-    let (mut start_us, mut end_us) = (outage.start_us, outage.end_us + RECOVERY_US);
+/// The period of `outage` and the outages that adjoin it. It lasts at least the sum of their
+/// durations, because a clock jump, which is recorded as an outage, adds to one that it overlaps.
+fn merge_adjoining_outages(run: &Run, outage: &Fault) -> (u64, u64) {
+    let (mut start_us, mut end_us) = (outage.start_us, outage.end_us);
+    let mut periods = BTreeSet::new();
     let outages = (run.faults.iter())
         .filter(|fault| matches!(fault.kind, FaultKind::Outage(_) | FaultKind::Router));
     for fault in outages.cycle().take(run.faults.len().pow(2)) {
-        if fault.start_us <= end_us && start_us <= fault.end_us + RECOVERY_US {
-            start_us = start_us.min(fault.start_us);
-            end_us = end_us.max(fault.end_us + RECOVERY_US);
+        if fault.start_us <= end_us + RECOVERY_US && start_us <= fault.end_us + RECOVERY_US {
+            (start_us, end_us) = (start_us.min(fault.start_us), end_us.max(fault.end_us));
+            periods.insert((fault.start_us, fault.duration_us()));
         }
     }
+    let total_us: u64 = periods.iter().map(|(_, duration_us)| duration_us).sum();
+    (start_us, end_us.max(start_us + total_us))
+}
+
+/// Whether an idle timer of the connection could expire before the site had recovered from `outage`.
+fn outlasts_idle_timeout(run: &Run, connection: &Connection, outage: &Fault) -> bool {
+    let (start_us, mut end_us) = merge_adjoining_outages(run, outage);
+    if connection.client.is_impaired {
+        // No node can reach a client whose address changed meanwhile. Only the client's next probe
+        // restores contact, and its exponential backoff can double the outage.
+        end_us += end_us - start_us;
+    }
+    end_us += RECOVERY_US;
     let trace = connection.trace;
     let last_sent =
         (trace.sent.iter().map(|packet| packet.time_us)).rfind(|&time| time <= start_us);
