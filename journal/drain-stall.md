@@ -62,6 +62,27 @@ drain, the load generator's own threads are up to 14 ms late.
 The pace is capped at 12,000 connections for a worker in each `drain_duration`, so that a larger drain takes longer
 instead of taking more of the CPU. That change was not measured by itself.
 
+## What a late batch waits for
+
+A temporary trace recorded, between any two protocol steps, a worker's wall time, CPU time, page faults and
+run queue time (`/proc/thread-self/schedstat`).
+In four drains on an idle machine, there were 876 gaps of over 1.2 ms. In 800 of them the
+worker was runnable and waited for a core, for up to 5.9 ms. The run has 43 busy threads on 32 vCPUs, and a woken worker
+lands behind a load generator's thread. Page faults, the first guess, explained almost none.
+
+A script then called `sched_setattr` and `sched_setaffinity` on the threads, in three rotating runs each:
+
+| setting | gaps | freeze p99.9, ms | stall p99.9, ms | generator's lag p99.9, ms |
+|---|---|---|---|---|
+| the defaults | 294, 317, 262 | 7.4, 8.4, 6.6 | 21, 10, 16 | 6.8, 2.8, 3.5 |
+| slices of 300 µs for workers and 700 µs for the router | 181, 339, 207 | 6.4, 8.7, 6.8 | 9, 16, 12 | 2.0, 3.5, 2.9 |
+| 10 cores for the 16 workers, and 22 for the rest | 159, 165, 218 | 10.1, 7.5, 8.5 | 52, 291, 11 | 3.9, 7.0, 3.2 |
+| the generator at `SCHED_IDLE` | 31, 107, 16 | 3.6, 6.0, 3.1 | 115, 179, 50 | 45, 59, 18 |
+| 8 workers on each node, in four other runs | 303 to 545 | 6.0 to 9.0 | 16 to 68 | 5.3 to 17.9 |
+
+When the clients yield their cores, the freeze meets its target, except in the run in which the host took 34 s of CPU time
+away. But the clients are then late themselves, so the benchmark does not do that. No setting was kept.
+
 ## A share of time for handshakes: no gain
 
 Under a flood, Initial packets get a time slice after every 16 kB of input, which is 13 flood packets.
@@ -79,9 +100,3 @@ It is 135 µs on a busy machine, against a target of 50. The transport's own sha
 ([transport-speed.md](transport-speed.md)). The figure also covers the exchange of new connection IDs with the client,
 and the wake-ups of 16 otherwise idle workers. The profile is flat: 52 µs in the kernel, of which 19 are context
 switches and wake-ups, 8 in the allocator, 5 in Protocol Buffers varints and merging, and no other function over 4.
-
-## Loss on the peer link
-
-A forwarded packet that the peer link loses is a lost packet to its client, which retransmits it a round trip or more
-later. Handoff messages are repeated within milliseconds, but forwarded packets are not acknowledged. Doing so is the
-next thing to try.

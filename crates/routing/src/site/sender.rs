@@ -124,12 +124,6 @@ impl SiteSender {
         self.records_capacity() - MAX_PEER_HEADER_LENGTH
     }
 
-    /// Whether any record waits for [`flush`](Self::flush).
-    #[inline]
-    pub fn has_queued_records(&self) -> bool {
-        !self.queues.is_empty()
-    }
-
     /// Queues a record. Returns false, and queues nothing, if `payload` is longer than
     /// [`Self::MAX_PAYLOAD_LENGTH`].
     #[inline]

@@ -157,7 +157,7 @@ fn longest_peer_message_fills_one_datagram_and_longest_payload_is_the_limit() {
     );
     let (header, payload) = create_record(0, SiteSender::MAX_PAYLOAD_LENGTH + 1);
     assert!(!sender.push(&create_destination(), header, &payload));
-    assert!(!sender.has_queued_records());
+    assert!(send_records(&mut sender, &[]).is_empty());
 }
 
 #[test]
