@@ -15,7 +15,7 @@ fn reset_with_a_random_connection_id_ends_the_connection_of_its_address() {
     // After a migration, the server uses an ID that has a reset token.
     let (address, other_address) = ("192.0.2.2:0".parse().unwrap(), fixture.clients[1].address);
     fixture.clients[0].address = address;
-    fixture.clients[0].connection.ping();
+    fixture.clients[0].connection.local_address_changed();
     fixture.run_for(Duration::from_secs(4));
     let Fixture {
         worker,

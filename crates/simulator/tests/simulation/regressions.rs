@@ -253,6 +253,11 @@ fn handshake_survives_an_answer_from_a_second_node() {
 }
 
 #[test]
+fn site_whose_nodes_all_drain_refuses_a_forwarded_initial_packet() {
+    run_seeds(&[27640]);
+}
+
+#[test]
 fn checker_and_simulator_raise_no_false_alarm() {
     run_seeds(&[
         4150, 4198, 4701, 4999, 21913, 23400, 24303, 24797, 25183, 26047, 39058, 46464, 47983,

@@ -141,6 +141,12 @@ impl IdleTimer {
                         let interval = (self.timeout_micros - silence) / PING_COUNT;
                         now + Duration::from_micros(interval.max(MIN_PING_INTERVAL_MICROS))
                     });
+            // The PING restarts the timer of a client that gets it. If that client's window is full,
+            // it answers only at its probe timeout, which can double the silence.
+            if !self.is_testing_liveness && self.keep_alive_at != Instant::NEVER {
+                self.expires_at += self.timeout();
+                self.restarts_on_send = false;
+            }
             self.is_testing_liveness = true;
             self.is_ping_due = true;
         }

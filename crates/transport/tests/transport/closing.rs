@@ -124,7 +124,8 @@ fn clients_shorter_idle_timeout_runs_through_a_freeze() {
     client
         .server
         .activate(client.elapsed, &snapshot, Duration::from_secs(3));
-    client.wait(Duration::from_millis(4990));
+    // An unanswered liveness test doubles the timeout.
+    client.wait(Duration::from_millis(14_990));
     assert_eq!(client.server.find_close_reason(), None);
     assert_eq!(
         find_close_code(&client.wait(Duration::from_millis(20))),

@@ -91,3 +91,20 @@ fn full_window_does_not_block_the_pings_before_a_short_timeout() {
         assert_eq!(client.wait(Duration::from_millis(100)).len(), 1);
     }
 }
+
+#[test]
+fn client_that_cannot_answer_pings_has_until_twice_the_timeout() {
+    let mut client = connect_quietly();
+    client.send(&[Frame::Datagram {
+        data: b"unacknowledged",
+    }]);
+    client.wait(Duration::from_secs(50));
+    client.hand_off();
+    client.wait(Duration::from_secs(69));
+    assert_eq!(client.server.find_close_reason(), None);
+    client.wait(Duration::from_secs(2));
+    assert_eq!(
+        client.server.find_close_reason(),
+        Some(&CloseReason::IdleTimeout)
+    );
+}
