@@ -108,7 +108,7 @@ fn unknown_name_lists_the_builtin_workloads() {
 fn endless_file_is_refused() {
     let error = Workload::resolve("/dev/zero").unwrap_err();
     assert!(
-        format!("{error:#}").contains("larger than 1048576 bytes"),
+        format!("{error:#}").contains("larger than the limit of 4194304 bytes"),
         "{error:#}"
     );
 }

@@ -3,12 +3,12 @@
 mod schema;
 mod validation;
 
-use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use quic_handoff_config::{ConfigFile, load_config};
 use quic_handoff_types::Random;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -20,7 +20,6 @@ pub use schema::{
 };
 pub(crate) use validation::check_range;
 
-const MAX_FILE_BYTES: u64 = 1 << 20;
 /// The highest rate of one kind of message on one connection.
 const MAX_RATE_HZ: f64 = 1000.0;
 /// The lowest message rate whose stall counts towards the headline figure.
@@ -110,18 +109,7 @@ impl Workload {
 
     /// Reads and validates a workload file.
     pub fn read(path: &Path) -> Result<Self> {
-        let read_file = || {
-            let mut text = String::new();
-            std::fs::File::open(path)?
-                .take(MAX_FILE_BYTES + 1)
-                .read_to_string(&mut text)?;
-            ensure!(
-                text.len() as u64 <= MAX_FILE_BYTES,
-                "the file is larger than {MAX_FILE_BYTES} bytes"
-            );
-            Self::parse(&text)
-        };
-        read_file().with_context(|| format!("cannot load workload {}", path.display()))
+        load_config(path).context("cannot load the workload")
     }
 
     /// Parses and validates the text of a workload file.
@@ -181,5 +169,15 @@ impl ClientProfile {
     pub(crate) fn compute_period(&self, rate_hz: f64) -> Duration {
         let rate_hz = rate_hz * self.weight * self.rate_scale;
         Duration::from_secs_f64(1.0 / rate_hz.clamp(1e-6, MAX_RATE_HZ))
+    }
+}
+
+impl ConfigFile for Workload {
+    fn collect_paths(&mut self) -> Vec<&mut PathBuf> {
+        Vec::new()
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        validation::validate_workload(self).map_err(|error| format!("{error:#}"))
     }
 }
