@@ -1,6 +1,7 @@
 //! The router process: a control thread, and worker threads that share the service addresses.
 
 mod control;
+mod fair_queue;
 mod shared;
 mod worker;
 

@@ -13,6 +13,7 @@ use quic_handoff_io::{
 use quic_handoff_routing::{Channel, Incarnation};
 use quic_handoff_types::{Ecn, Instant, Random};
 
+use super::fair_queue::FairQueue;
 use super::shared::{Shared, WorkerReport};
 use crate::{Counter, Forwarder};
 
@@ -51,6 +52,7 @@ pub(super) struct WorkerThread {
     poller: Poller,
     client_batch: ReceiveBatch,
     site_batch: ReceiveBatch,
+    tunnel_queue: FairQueue,
 }
 
 impl WorkerThread {
@@ -112,6 +114,7 @@ impl WorkerThread {
             poller,
             client_batch: ReceiveBatch::new(CLIENT_BATCH_SIZE, MAX_CLIENT_DATAGRAM_LENGTH),
             site_batch: ReceiveBatch::new(SITE_BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
+            tunnel_queue: FairQueue::default(),
         })
     }
 
@@ -147,12 +150,15 @@ impl WorkerThread {
                 (HANDOFF_INDEX, Channel::Handoff),
                 (TUNNEL_INDEX, Channel::Tunnel),
             ] {
-                if ready_mask & 1 << port_index != 0 {
-                    has_backlog |= self.receive_site_datagrams(now, port_index, channel)?;
+                let has_queued = channel == Channel::Tunnel && !self.tunnel_queue.is_empty();
+                if has_queued || ready_mask & 1 << port_index != 0 {
+                    has_backlog |= self.serve_site_socket(now, port_index, channel)?;
                 }
             }
             let is_flushed = self.flush_output(now);
-            timeout = if is_flushed {
+            timeout = if !self.tunnel_queue.is_empty() {
+                Duration::ZERO
+            } else if is_flushed {
                 REPORT_INTERVAL
             } else {
                 SEND_RETRY_DELAY
@@ -203,28 +209,46 @@ impl WorkerThread {
         Ok(true)
     }
 
-    /// Returns whether more datagrams may be waiting.
-    fn receive_site_datagrams(
+    /// Handles the datagrams of `channel`: those of [`Channel::Tunnel`] in fair turns. Returns whether
+    /// more may be waiting.
+    fn serve_site_socket(
         &mut self,
         now: Instant,
         port_index: usize,
         channel: Channel,
     ) -> io::Result<bool> {
-        self.site_batch.receive(&self.ports[port_index].socket)?;
-        let service_ports = &mut self.ports[FIRST_SERVICE_INDEX..];
-        let mut send_reply = |client_address: SocketAddr, ecn: Ecn, payload: &[u8]| {
-            let has_family = |port: &&mut Port| {
-                port.socket.local_address().is_ipv4() == client_address.is_ipv4()
+        let (site_ports, service_ports) = self.ports.split_at_mut(FIRST_SERVICE_INDEX);
+        let mut handle_datagram = |datagram: &mut [u8]| {
+            let mut reply_count = 0;
+            let send_reply = |client_address: SocketAddr, ecn: Ecn, payload: &[u8]| {
+                let has_family = |port: &&mut Port| {
+                    port.socket.local_address().is_ipv4() == client_address.is_ipv4()
+                };
+                if let Some(port) = service_ports.iter_mut().find(has_family) {
+                    port.queue.push(client_address, ecn, payload);
+                    reply_count += 1;
+                }
             };
-            if let Some(port) = service_ports.iter_mut().find(has_family) {
-                port.queue.push(client_address, ecn, payload);
-            }
+            (self.forwarder).handle_site_datagram(now, channel, datagram, send_reply);
+            reply_count
         };
-        for datagram in self.site_batch.iter_mut() {
-            self.forwarder
-                .handle_site_datagram(now, channel, datagram.payload, &mut send_reply);
+        let is_tunnel = channel == Channel::Tunnel;
+        let mut has_backlog = true;
+        if !is_tunnel || !self.tunnel_queue.is_full() {
+            self.site_batch.receive(&site_ports[port_index].socket)?;
+            has_backlog = self.site_batch.is_full();
+            for datagram in self.site_batch.iter_mut() {
+                if is_tunnel {
+                    self.tunnel_queue.push(datagram.source, datagram.payload);
+                } else {
+                    handle_datagram(datagram.payload);
+                }
+            }
         }
-        Ok(self.site_batch.is_full())
+        if is_tunnel {
+            self.tunnel_queue.serve_sources(handle_datagram);
+        }
+        Ok(has_backlog || !self.tunnel_queue.is_empty())
     }
 
     /// Returns false if a socket's buffer is full.
