@@ -10,7 +10,7 @@ use crate::topology::SITE_SIZE;
 
 pub(super) fn inject_random_faults(builder: &mut Builder) {
     builder.add_drain(SOURCE, DRAIN_DELAY, &[], DrainOutcome::Any);
-    // Each victim has one fault, and the last node has none.
+    // Each faulty node has one fault, and the last node has none.
     let mut faulty_nodes: Vec<u16> = (1..SITE_SIZE).collect();
     faulty_nodes.shuffle(&mut builder.random);
     faulty_nodes.truncate(builder.random.random_range(1..=faulty_nodes.len()));

@@ -18,7 +18,7 @@ const RECOVERY_US: u64 = 500_000;
 /// The most connections that one source may have in doubt with one target.
 const MAX_IN_DOUBT_COUNT: u64 = 512;
 
-/// How long after a fault's recorded start it may take effect, and its victim's queued packets leave.
+/// How long after a fault's recorded start it may take effect, and its faulty node's queued packets leave.
 pub(super) const FAULT_ONSET_US: u64 = 200_000;
 
 /// A new owner may have nothing to send until the client's next keep-alive packet.
@@ -212,7 +212,7 @@ fn explain_loss_by_fault(run: &Run, connection: &Connection, fault: &Fault) -> O
         return Some(LossCause::OwnerFault);
     }
     if let FaultKind::Outage(_) = fault.kind {
-        // The victim may wake and move a connection whose client has already timed out.
+        // The faulty node may wake and move a connection whose client has already timed out.
         let mut owners = [fault.start_us, onset_us]
             .into_iter()
             .filter_map(|time_us| trace.find_period(time_us));
@@ -245,7 +245,7 @@ fn explain_loss_by_fault(run: &Run, connection: &Connection, fault: &Fault) -> O
         .then_some(LossCause::TargetFault)
 }
 
-/// Whether the client's packets reached only `victim` for a fatal part of `fault`, which cuts the
+/// Whether the client's packets reached only `faulty_node` for a fatal part of `fault`, which cuts the
 /// owner off from the client. An address hash or an old connection ID can lead there.
 fn is_only_ingress(connection: &Connection, fault: &Fault, faulty_node: u16) -> bool {
     let received = &connection.trace.received;
