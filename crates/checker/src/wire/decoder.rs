@@ -117,7 +117,11 @@ impl Decoder {
             if record.direction == Direction::ToClient {
                 self.answers.push((record.server_id, id.clone()));
             }
-            self.id_lengths[1 - side] = id.len();
+            // Another node's late refusal can have an ID of another length.
+            if record.direction == Direction::FromClient || self.trace.accepted_source_id.is_none()
+            {
+                self.id_lengths[1 - side] = id.len();
+            }
             context.new_ids.push((reverse(record.direction), id));
             return true;
         }
@@ -137,6 +141,7 @@ impl Decoder {
             Some(decrypted) => {
                 if record.direction == Direction::ToClient {
                     self.trace.accepted_source_id = Some(packet.source_id.to_vec());
+                    self.id_lengths[Direction::FromClient as usize] = packet.source_id.len();
                 }
                 self.add_packet(record, KeyId::Handshake, &decrypted, &mut context.new_ids);
                 true

@@ -19,6 +19,8 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// While the oldest handshake has waited longer, the newest is served first. The wait becomes the
 /// client's first RTT sample, and its probe timeout is three times that.
 const MAX_ORDERED_TIME: Duration = Duration::from_millis(100);
+/// A packet that took longer to forward would inflate that sample too. The client sends it again.
+const MAX_FORWARDING_TIME: Duration = Duration::from_millis(200);
 
 /// A queue in which the packets with one destination connection ID share one position.
 ///
@@ -49,7 +51,10 @@ impl InitialQueue {
         destination_id: &[u8],
         packet: &Packet<'_>,
     ) -> bool {
-        if self.packet_count == MAX_PACKET_COUNT || packet.bytes.len() > MAX_PACKET_SIZE {
+        if self.packet_count == MAX_PACKET_COUNT
+            || packet.bytes.len() > MAX_PACKET_SIZE
+            || packet.origin.held_for > MAX_FORWARDING_TIME
+        {
             return false;
         }
         let id = ConnectionId::new(destination_id);

@@ -264,3 +264,20 @@ fn checker_and_simulator_raise_no_false_alarm() {
         73754, 81309, 81379, 89361, 89514, 96846,
     ]);
 }
+
+/// The restarted node answered an Initial packet that had been retransmitted to it for 730 ms, and
+/// the client then took 4.8 s to repeat its lost Finished.
+#[test]
+fn stale_forwarded_initial_does_not_inflate_the_probe_timeout() {
+    run_seeds(&[49_222]);
+}
+
+#[test]
+fn checker_decodes_a_connection_that_another_node_refused_late() {
+    run_seeds(&[85_897]);
+}
+
+#[test]
+fn handshake_is_refused_when_every_node_is_draining() {
+    run_seeds(&[27_640]);
+}
