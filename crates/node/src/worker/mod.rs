@@ -223,12 +223,32 @@ impl<A: Application> Worker<A> {
         bytes: &mut [u8],
         output: &mut impl Output,
     ) {
-        self.last_service_packet = Some(now);
-        let origin = Origin::new(client_address, ecn);
-        let id = self.core.decode_id(bytes);
-        let slot = id.and_then(|id| self.core.table.find_by_key(id.key));
-        self.core.prefetch_connections(slot.as_slice());
-        self.handle_client_packet(now, Packet { origin, bytes }, id, false, output);
+        self.handle_service_datagrams(now, [(client_address, ecn, bytes)], output);
+    }
+
+    /// Like [`handle_service_datagram`](Self::handle_service_datagram) for each client address,
+    /// ECN codepoint and payload, but their connections load into the cache in parallel.
+    pub fn handle_service_datagrams<'a>(
+        &mut self,
+        now: Instant,
+        datagrams: impl IntoIterator<Item = (SocketAddr, Ecn, &'a mut [u8])>,
+        output: &mut impl Output,
+    ) {
+        let mut datagrams = datagrams.into_iter().peekable();
+        while datagrams.peek().is_some() {
+            self.last_service_packet = Some(now);
+            let (mut group, mut slots) = (PrefetchGroup::new(), PrefetchGroup::new());
+            for (client_address, ecn, bytes) in datagrams.by_ref().take(PREFETCH_GROUP_SIZE) {
+                let origin = Origin::new(client_address, ecn);
+                let id = self.core.decode_id(bytes);
+                slots.extend(id.and_then(|id| self.core.table.find_by_key(id.key)));
+                group.push((Packet { origin, bytes }, id));
+            }
+            self.core.prefetch_connections(&slots);
+            for (packet, id) in group.drain(..) {
+                self.handle_client_packet(now, packet, id, false, output);
+            }
+        }
     }
 
     /// Advances handoffs only. Calling it straight after the datagrams of [`Channel::Handoff`], and

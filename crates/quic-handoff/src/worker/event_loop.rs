@@ -182,29 +182,28 @@ impl<A: Application> EventLoop<A> {
         } = self;
         self.client_batch.receive(sockets.get_socket(index))?;
         self.has_backlog |= self.client_batch.is_full();
-        let mut now = read_clock();
-        let mut slice_length = 0;
-        for datagram in self.client_batch.iter_mut() {
-            if slice_length >= SLICE_LENGTH {
-                receive_peer_messages(worker, sockets, &mut self.handoff_batch)?;
-                worker.poll(read_clock(), false, sockets);
-                sockets.flush();
-                (now, slice_length) = (read_clock(), 0);
-            }
-            slice_length += datagram.payload.len();
+        let mut datagrams = self.client_batch.iter_mut().peekable();
+        loop {
+            let (now, mut slice_length) = (read_clock(), 0);
+            let slice = std::iter::from_fn(|| {
+                let datagram = datagrams.next_if(|_| slice_length < SLICE_LENGTH)?;
+                slice_length += datagram.payload.len();
+                Some((datagram.source, datagram.ecn, datagram.payload))
+            });
             if index == TUNNEL {
-                worker.handle_site_datagram(now, Channel::Tunnel, datagram.payload, sockets);
+                for (_, _, payload) in slice {
+                    worker.handle_site_datagram(now, Channel::Tunnel, payload, sockets);
+                }
             } else {
-                worker.handle_service_datagram(
-                    now,
-                    datagram.source,
-                    datagram.ecn,
-                    datagram.payload,
-                    sockets,
-                );
+                worker.handle_service_datagrams(now, slice, sockets);
             }
+            if datagrams.peek().is_none() {
+                return Ok(());
+            }
+            receive_peer_messages(worker, sockets, &mut self.handoff_batch)?;
+            worker.poll(read_clock(), false, sockets);
+            sockets.flush();
         }
-        Ok(())
     }
 
     fn report_status(&self, sample_time: Instant, is_flushed: bool) {
