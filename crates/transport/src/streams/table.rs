@@ -44,12 +44,14 @@ impl Stream {
 pub(super) struct StreamTable {
     /// Stream IDs in ascending order, with their slots.
     index: SmallVec<[(StreamId, usize); 2]>,
-    slots: Vec<Stream>,
+    /// The slots, in chunks that are full except for the last. One growing array would leave its
+    /// earlier sizes behind in the allocator.
+    chunks: SmallVec<[Vec<Stream>; 1]>,
 }
 
 impl StreamTable {
-    /// Slots grow one at a time up to this count, and are never freed below it.
-    const SMALL_CAPACITY: usize = 4;
+    /// The first chunk grows one slot at a time up to this count, and is never freed.
+    const CHUNK_LENGTH: usize = 4;
 
     #[inline]
     pub fn prefetch(&self) {
@@ -58,8 +60,9 @@ impl StreamTable {
         if self.index.len() <= MAX_INDEX_LENGTH {
             prefetch_value(self.index.as_slice());
         }
-        if self.slots.len() <= Self::SMALL_CAPACITY {
-            prefetch_value(self.slots.as_slice());
+        match self.chunks.as_slice() {
+            [chunk] => prefetch_value(chunk.as_slice()),
+            chunks => prefetch_value(chunks),
         }
     }
 
@@ -72,40 +75,43 @@ impl StreamTable {
 
     /// Adds a stream whose ID is not in the table, and returns its slot.
     pub fn insert(&mut self, stream: Stream) -> usize {
-        let slot = self.slots.len();
+        let slot = self.index.len();
         let (Ok(position) | Err(position)) = self.search_index(stream.id);
         self.index.insert(position, (stream.id, slot));
-        if slot < Self::SMALL_CAPACITY {
-            self.slots.reserve_exact(1);
+        let chunk_index = slot / Self::CHUNK_LENGTH;
+        if chunk_index == self.chunks.len() {
+            (self.chunks).push(Vec::with_capacity(slot.min(Self::CHUNK_LENGTH)));
         }
-        self.slots.push(stream);
+        self.chunks[chunk_index].reserve_exact(1);
+        self.chunks[chunk_index].push(stream);
         slot
     }
 
     pub fn remove(&mut self, slot: usize) {
-        let removed = self.slots.swap_remove(slot);
-        if let Ok(position) = self.search_index(removed.id) {
+        if let Ok(position) = self.search_index(self[slot].id) {
             self.index.remove(position);
         }
-        if let Some(moved) = self.slots.get(slot)
+        let last_slot = self.index.len();
+        if let Some(moved) = self.chunks[last_slot / Self::CHUNK_LENGTH].pop()
             && let Ok(position) = self.search_index(moved.id)
         {
             self.index[position].1 = slot;
+            self[slot] = moved;
         }
-        if self.slots.capacity() > 8 * self.slots.len().max(Self::SMALL_CAPACITY / 2) {
-            self.slots
-                .shrink_to(Self::SMALL_CAPACITY.max(2 * self.slots.len()));
+        (self.chunks).truncate(last_slot.div_ceil(Self::CHUNK_LENGTH).max(1));
+        if self.index.capacity() > 8 * last_slot.max(2) {
             self.index.shrink_to_fit();
+            self.chunks.shrink_to_fit();
         }
     }
 
     /// The streams in ascending order of ID.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Stream> {
-        self.index.iter().map(|&(_, slot)| &self.slots[slot])
+        self.index.iter().map(|&(_, slot)| &self[slot])
     }
 
-    pub fn into_streams(self) -> Vec<Stream> {
-        self.slots
+    pub fn into_streams(self) -> impl Iterator<Item = Stream> {
+        self.chunks.into_iter().flatten()
     }
 
     #[inline]
@@ -119,13 +125,13 @@ impl Index<usize> for StreamTable {
 
     #[inline]
     fn index(&self, slot: usize) -> &Stream {
-        &self.slots[slot]
+        &self.chunks[slot / Self::CHUNK_LENGTH][slot % Self::CHUNK_LENGTH]
     }
 }
 
 impl IndexMut<usize> for StreamTable {
     #[inline]
     fn index_mut(&mut self, slot: usize) -> &mut Stream {
-        &mut self.slots[slot]
+        &mut self.chunks[slot / Self::CHUNK_LENGTH][slot % Self::CHUNK_LENGTH]
     }
 }
