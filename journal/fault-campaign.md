@@ -96,7 +96,24 @@ A second model reviewed both changes that allow more than before.
 
 ## What the second campaign found
 
-`docs/guarantees.md` has its counts and its eight failures.
+It ran on commit `d2a702c`, at a load average of 13 to 28 in the large trials and 42 to 53 in the others.
+
+| application | connections on the source | trials | failed | handoffs | packets decrypted | longest timed stall |
+|---|---|---|---|---|---|---|
+| Probe | 400 | 592 | 0 | 208,094 | 44.7 million | 192 ms |
+| Gateway | 400 | 46 | 0 | 17,415 | 2.7 million | 221 ms |
+| Probe | 15,000 | 20 | 8 | 283,491 | 20.8 million | 4,079 ms |
+
+| scenario and seed | failure | what the records show for the first counterexample |
+|---|---|---|
+| `slow-peer-link` 3 | P4, P6: 6 connections lost | Before the drain, handshakes saturated the source, and its receive buffer overflowed as a keep-alive arrived |
+| `lossy-peer-link` 3 | P4, P6: 3 connections lost | Before the drain, two packets of a client that injects loss never arrived. The scenario's keep-alives leave only 800 ms of the idle timeout |
+| `backed-up-queue` 3 | P4: 1 connection lost | No reply left the rate-limited source for 3.6 s, and the target's first packet came 21 ms after the client's idle timeout |
+| `backed-up-queue` 4 | P4: 1 connection lost. P5: 306 ms | No reply left for 3.8 s, and the client, which injects loss, answered neither of the next two. Router threads later waited 50% of the time for a core |
+| `router-killed` 3 | P5: 386 ms | The source's workers waited 41% to 53% of the time for a core |
+| `source-paused` 4 | P5: 794 ms | The router's threads ran 70% of the time and waited the rest for a core, and a receive buffer overflowed |
+| `target-fails-before-ready` 3 | P5: 377 ms | The scenario gives each member one worker, and the source's used up to 98% of a core before the drain |
+| `target-fails-before-ready` 4 | P5: 4,079 ms. P6: unacknowledged packets | The same at 100%, with the only router's thread near 95%. Receive buffers dropped about 16,000 datagrams |
 
 10. **Handshakes overflowed the receive buffer** (`slow-peer-link --seed 3`, 15,000 connections). Handshakes got 500 µs
     after each 16 KiB of client packets, however far behind the worker was. Keep-alives of established connections went
@@ -113,7 +130,7 @@ A second model reviewed both changes that allow more than before.
     loss never arrived, and its probe came 157 ms after the node's idle timeout. Its handshake had waited about 200 ms,
     which probably inflated its probe timeout.
 
-Not fixed:
+Left for the third round:
 
 - **Bug 9 is only reduced.** A single worker that is saturated before the drain has no time even for the slower pace. Both
   such drains took about 4.7 s, and stalled 377 ms and 4,079 ms. The worker was also neither running nor runnable for up to
@@ -121,6 +138,59 @@ Not fixed:
 - **`backed-up-queue` can outlast a client's idle timeout.** It limits the source to about half of its traffic for 4 s, and
   the idle timeout is 5 s. In each large trial, one connection got no reply for the last 3.6 s or more of the fault, and
   moved too late.
+
+## The third round
+
+### Bugs in the system
+
+11. **A backed-up transmit queue** starved connections and stopped the drain: [transmit-queue.md](transmit-queue.md).
+12. **One lost keep-alive ended a connection** with 800 ms of margin (`slow-peer-link` and `lossy-peer-link`, seed 3). Nodes now
+    send PING frames to a silent client before its idle timeout, and the checker's exemption for that case is gone.
+13. **One node's burst delayed every node's clients in the router** (`source-paused --seed 4`). The woken source answers
+    400 ms of packets at once, and the router sent replies in the order of its socket. It now serves sources in turn.
+
+    | machine | stall without the fair queue | with it |
+    |---|---|---|
+    | Idle, alternating runs | 41, 40 and 29 ms | 26, 31 and 29 ms |
+    | Load average about 30, alternating runs | 94, 140 and 143 ms | 144, 546 and 104 ms, with 512 replies in an iteration |
+    | Busy, earlier | 1,149, 205 and 109 ms | not run |
+
+    So the gain is small, and the main cause of this trial's failures was the machine's other load. In the 546 ms run a
+    client packet never reached its node, probably because the router's service socket overflowed, so an iteration now
+    sends 192 replies. `starved-target --seed 3` depends on the machine in the same way: 342 ms while threads waited up to
+    150 ms of 250 ms for a core, and 64 to 90 ms in six runs on the idle machine.
+14. **A stale Initial packet inflated the client's RTT** (simulation seed 49222). It had been retransmitted to a restarting
+    node for 730 ms, and the client then took 4.8 s to repeat a lost Finished. A node now drops an Initial packet that took
+    over 200 ms to forward.
+
+### Bugs in the trials
+
+A model that wrote none of these changes reviewed the first two.
+
+- **Failpoints slowed every drain.** Each step of each batch was a blocking round trip to the injector. Now a node's socket
+  closes once no fault waits for it. `target-fails-before-ready --seed 3` then stalled 37 ms.
+- **`target-fails-before-ready` gave the router one thread**, as a side effect of giving the target one worker. With seed 4,
+  which has one router, three more runs all failed P5, with 2,171, 1,048 and 1,218 ms. In the last, `schedstat` showed that
+  thread running 89% to 92% of the time before the drain and 98% to 99% during it, without waiting for a core. Routers now
+  have two threads at 15,000 connections, as in every other scenario, and the trial stalled 19 ms. Nodes still have one worker.
+- **On separate machines, we downloaded and checked each trial's records during the next trial**, on the routers' machine.
+  With the check after the last trial, and 4 cores for routers and for clients, a rehearsal passed all 158 trials that ran.
+  The code had changed too, so this is the probable cause of the 7 earlier failures and not a proven one. One more trial
+  missed its start time, because a client of the previous trial was still running.
+- **The checker lost a connection's ID length** when another node refused its handshake late (simulation seed 85897).
+
+### A stricter checker
+
+| exemption | before | now | what that found |
+|---|---|---|---|
+| An outage | Any of 2 s | It must also outlast an idle timer, whose timeout is read from the handshake | The congestion window blocked the PING frames before an idle timeout (seeds 5956 and 12684). A node expired a client that still received from it (seed 51285) |
+| A failed handshake | A crash of any node | Of a node that got its packets | With every node draining, an Initial packet was dropped instead of refused (seed 27640) |
+| Connections in doubt | Any number | 512, lost or stalled | Nothing |
+| A lossy client's timeout before the drain | Allowed | A violation | Nothing after fix 12 |
+
+Our first outage rule was too strict. It failed 45 of 30,000 seeds on a client that changes its port every 1.5 s, in outages
+of about 3 to 4.5 s with a 5 s idle timeout. No node can know such a client's address, and the client's own probes back off.
+The rule now counts the outage twice for clients with an impaired path.
 
 ## The first full campaign
 
