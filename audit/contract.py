@@ -7,13 +7,11 @@ import select
 import shlex
 import signal
 import subprocess
-import sys
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from events import EventLog, Record
+from events import EventLog, Record, wait_until
 from settings import TOOL
 
 DRAIN_FIELDS = {
@@ -25,14 +23,6 @@ DRAIN_FIELDS = {
 }
 INTERACTIVE_COUNT = 300
 DURATION_S = 60
-
-
-def wait_until(description: str, condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 30
-    while not condition():
-        if time.monotonic() > deadline:
-            sys.exit(f"timed out after 30 s, waiting for {description}")
-        time.sleep(0.1)
 
 
 class Site:

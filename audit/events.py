@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +22,14 @@ def read_clock_us() -> int:
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0.0, unix_time - time.time()))
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 30
+    while not condition():
+        if time.monotonic() > deadline:
+            sys.exit(f"timed out after 30 s, waiting for {description}")
+        time.sleep(0.1)
 
 
 class EventLog:
@@ -73,6 +82,7 @@ class EventLog:
         """Records each interval in which a thread waited for a core or a UDP buffer overflowed."""
         previous_waits: dict[Path, int] = {}
         previous_drop_count = read_udp_drop_count()
+        previous_interface_drop_count = read_interface_drop_count()
         while True:
             start_us = read_clock_us()
             time.sleep(SAMPLE_INTERVAL_US / 1e6)
@@ -86,6 +96,10 @@ class EventLog:
                 self.append_event({"kind": "overload", **period})
             if drop_count > previous_drop_count:
                 self.append_event({"kind": "overflow", **period})
+            interface_drop_count = read_interface_drop_count()
+            if interface_drop_count > previous_interface_drop_count:
+                self.append_event({"kind": "interface-drop", **period})
+            previous_interface_drop_count = interface_drop_count
             previous_waits, previous_drop_count = waits, drop_count
 
 
@@ -96,6 +110,12 @@ def read_cpu_waits_us(pids: list[int]) -> dict[Path, int]:
             for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
                 waits[path] = int(path.read_text().split()[1]) // 1000
     return waits
+
+
+def read_interface_drop_count() -> int:
+    """Counts the packets that the drivers of the network interfaces have dropped on transmit."""
+    lines = Path("/proc/net/dev").read_text().splitlines()[2:]
+    return sum(int(line.split()[12]) for line in lines)
 
 
 def read_udp_drop_count() -> int:

@@ -5,11 +5,11 @@ import resource
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from balancer import run_balancer
-from events import EventLog, sleep_until
+from events import EventLog, sleep_until, wait_until
 from member import Member
 from plan import NODES, ROUTERS, generate_plan
 from settings import (
@@ -42,12 +42,14 @@ class Machine:
         self.settings = load_settings(directory)
         self.end_time = start_time + self.settings.duration_s + CLIENT_GRACE_S
 
-    def capture_packets(self, name: str, selector: str) -> AbstractContextManager[None]:
+    @contextmanager
+    def capture_packets(self, name: str, selector: str) -> Iterator[None]:
         path = self.directory / f"{name}.pcap"
         arguments = f"tcpdump -i {self.interface} -Z root -B 131072 -w".split()
-        return run_in_background(
-            [*arguments, path, selector], path.with_suffix(".tcpdump")
-        )
+        log_path = path.with_suffix(".tcpdump")
+        with run_in_background([*arguments, path, selector], log_path):
+            wait_until("tcpdump", lambda: "listening on" in log_path.read_text())
+            yield
 
     def run_member(self, name: str) -> None:
         settings = self.settings

@@ -45,16 +45,16 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def run_command(binary: str, arguments: str, directory: Path) -> None:
+    subprocess.run(
+        [binary, *arguments.split(), "--dir", directory],
+        stdout=subprocess.DEVNULL,
+        check=True,
+    )
+
+
 def create_site(settings: Settings, options: argparse.Namespace) -> None:
     site_directory = options.directory / "site"
-
-    def run_command(binary: str, arguments: str) -> None:
-        subprocess.run(
-            [binary, *arguments.split(), "--dir", site_directory],
-            stdout=subprocess.DEVNULL,
-            check=True,
-        )
-
     arguments = f"init --site audit --workers 2 --service-address {settings.service_ip}:{SERVICE_PORT}"
     if settings.mode == "ecmp":
         arguments += f" --mode direct --metrics-port {METRICS_PORT}"
@@ -66,16 +66,23 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
             f" --application gateway --backend {settings.client_ip}:{BACKEND_PORT}"
             f" --connector {settings.client_ip}:{CONNECTOR_PORT}"
         )
-    run_command(settings.binaries[0], arguments)
+    run_command(settings.binaries[0], arguments, site_directory)
     for path in site_directory.glob("*/node.toml"):
         pattern = r"(?m)(?<=^max_connections_per_address = ).*"
         path.write_text(re.sub(pattern, "100000", path.read_text()))
-    for rotation_step in KEY_ROTATION if settings.plan == "maintenance" else []:
+
+
+def create_keyrings(binary: str, site_directory: Path) -> None:
+    """Saves the keyrings after each step of the rotation, in a directory named after the step."""
+    previous_directory = site_directory
+    for rotation_step in KEY_ROTATION:
+        directory = site_directory / rotation_step
+        directory.mkdir()
+        for path in previous_directory.glob("*keyring.toml"):
+            shutil.copy(path, directory)
         # The site is not running yet. The plan loads each step everywhere before the next.
-        run_command(settings.binaries[-1], f"keys {rotation_step} --force")
-        (site_directory / rotation_step).mkdir()
-        for path in site_directory.glob("*keyring.toml"):
-            shutil.copy(path, site_directory / rotation_step)
+        run_command(binary, f"keys {rotation_step} --force", directory)
+        previous_directory = directory
 
 
 def main() -> None:
@@ -94,6 +101,8 @@ def main() -> None:
     options.directory.mkdir()
     save_settings(settings, options.directory)
     create_site(settings, options)
+    if settings.plan == "maintenance":
+        create_keyrings(settings.binaries[-1], options.directory / "site")
 
 
 if __name__ == "__main__":
