@@ -89,7 +89,9 @@ impl Host for PermissiveHost {
         Duration::from_secs(4)
     }
     fn finish(&mut self, _: ConnectionKey, _: Outcome<'_>) {}
-    fn discard(&mut self, _: ConnectionKey, _: WorkerId) {}
+    fn discard(&mut self, _: ConnectionKey, _: WorkerId) -> Duration {
+        Duration::from_secs(1)
+    }
     fn forward_packet(&mut self, _: ConnectionKey, _: WorkerId, (): ()) {}
 }
 

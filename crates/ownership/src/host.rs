@@ -64,8 +64,9 @@ pub trait Host {
     /// [cooldown](crate::compute_cooldown).
     fn activate(&mut self, key: ConnectionKey, epoch: u64, frozen_for: Duration);
 
-    /// Drops a prepared connection, and forwards its held packets to `source`.
-    fn discard(&mut self, key: ConnectionKey, source: WorkerId);
+    /// Drops a prepared connection, and forwards its held packets to `source`. Returns its idle
+    /// timeout.
+    fn discard(&mut self, key: ConnectionKey, source: WorkerId) -> Duration;
 
     /// The epoch of the connection if it is running, frozen or prepared on this worker.
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64>;

@@ -25,8 +25,8 @@ const MAX_INPUT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RESERVATION_COUNT: usize = 1_024;
 /// The longest time between two copies of READY or RELEASE.
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(30);
-/// How long RELEASE is repeated. After that, only a COMMIT triggers it.
-const RELEASE_DURATION: Duration = Duration::from_secs(1);
+/// The least time for which RELEASE is repeated. Afterwards, only a COMMIT triggers it.
+const MIN_RELEASE_DURATION: Duration = Duration::from_secs(1);
 /// How long an outcome is remembered. It must exceed the source's `max_in_doubt_timeout`.
 const OUTCOME_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -268,6 +268,7 @@ impl Target {
             .batches
             .get_mut(&handoff_id)
             .expect("a prepared batch has an entry");
+        let mut idle_timeout = MIN_RELEASE_DURATION;
         for entry in batch.entries.drain(..) {
             let redirect = Redirect {
                 owner: batch.source.worker,
@@ -275,11 +276,13 @@ impl Target {
                 route: Route::Direct,
             };
             context.shared.redirects.insert(now, entry.key, redirect);
-            context.host.discard(entry.key, batch.source.worker);
+            idle_timeout = idle_timeout.max(context.host.discard(entry.key, batch.source.worker));
             context.shared.statistics.discarded_count += 1;
         }
         batch.is_released = true;
-        batch.deadline = now + RELEASE_DURATION;
+        // A source that has committed waits this long, and only this node can let it resume. Until
+        // the source answers, the batch therefore keeps the node from being safe to stop.
+        batch.deadline = now + idle_timeout.min(context.shared.config.max_in_doubt_timeout);
         batch.repeat.due_at = now;
         self.outcomes
             .push_back((now + OUTCOME_LIFETIME, handoff_id));

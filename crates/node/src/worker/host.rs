@@ -167,16 +167,18 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         (self.core).activate_restored(self.now, metadata, restored, held, frozen_for);
     }
 
-    fn discard(&mut self, key: ConnectionKey, source: WorkerId) {
+    fn discard(&mut self, key: ConnectionKey, source: WorkerId) -> Duration {
         let (_, Suspended { stage, held }) = self.core.take_suspended(key);
         let Stage::Prepared(restored) = stage else {
             panic!("connection {key} is discarded but not prepared");
         };
+        let idle_timeout = restored.transport.idle_timeout();
         restored.transport.release(&mut self.core.transport.buffers);
         for mut packet in self.core.hold_budget.release(held) {
             let packet = packet.as_packet(self.now);
             (self.core).forward_packet(self.now, source, Route::Direct, packet);
         }
+        idle_timeout
     }
 
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {

@@ -185,8 +185,9 @@ impl Host for Worker {
         self.start(key, Role::Prepared, epoch, frozen_for);
     }
 
-    fn discard(&mut self, key: ConnectionKey, _source: WorkerId) {
+    fn discard(&mut self, key: ConnectionKey, _source: WorkerId) -> Duration {
         self.remove(key, Role::Prepared);
+        Duration::from_secs(5)
     }
 
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {

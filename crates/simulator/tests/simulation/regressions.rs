@@ -281,3 +281,30 @@ fn checker_decodes_a_connection_that_another_node_refused_late() {
 fn handshake_is_refused_when_every_node_is_draining() {
     run_seeds(&[27_640]);
 }
+
+/// The target stopped repeating RELEASE after 1 s, finished its own drain and was powered off.
+#[test]
+fn target_is_not_safe_to_stop_until_an_isolated_source_has_its_release() {
+    run_seeds(&[115_727, 202_719, 218_292]);
+    let mut scenario = create_drain(0, create_echo_workload(), 4);
+    (scenario.node_count, scenario.routing_lag) = (3, millis(0));
+    scenario.actions[0].1 = Action::Drain {
+        node: 1,
+        targets: vec![2],
+    };
+    let isolation = Action::Partition {
+        members: vec![Member::Node(1)],
+        direction: Direction::Both,
+        duration: millis(1800),
+    };
+    scenario
+        .add_action(at_step(Step::Committed), isolation)
+        .add_action(at_step(Step::Committed), Action::drain(2))
+        .add_action(Trigger::SafeToStop(2), Action::kill(2));
+    run_lossless(&scenario);
+}
+
+#[test]
+fn client_survives_an_outage_that_ends_shortly_before_its_idle_timeout() {
+    run_seeds(&[5_956, 12_684, 51_285]);
+}

@@ -168,6 +168,11 @@ impl Frozen {
 }
 
 impl Prepared {
+    /// The negotiated idle timeout.
+    pub fn idle_timeout(&self) -> Duration {
+        self.connection.idle.timeout()
+    }
+
     /// Validates `saved` and derives its keys. It issues no connection ID, and never panics.
     pub fn restore(
         saved: &snapshot::Transport,
