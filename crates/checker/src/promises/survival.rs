@@ -90,10 +90,13 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         // Even a short outage of the answering node inflates the client's first RTT sample, and so
         // can delay a retransmission beyond the handshake timeout.
         let answering_node = connection.trace.sent.last().map(|packet| packet.server_id);
-        // Packets that reach no node leave no record of their route.
+        // Packets that a cut link keeps from a node leave no record of their route.
         let path = &connection.trace.handshake_server_ids;
-        let is_on_path = |server_id| path.is_empty() || path.contains(&server_id);
         let has_node_fault = faults.any(|fault| {
+            let may_hide_packets =
+                answering_node.is_none() && matches!(fault.kind, FaultKind::Outage(_));
+            let is_on_path =
+                |server_id| path.is_empty() || may_hide_packets || path.contains(&server_id);
             find_failed_node(fault).is_some_and(is_on_path)
                 || Some(fault.kind) == answering_node.map(FaultKind::Outage)
         });
