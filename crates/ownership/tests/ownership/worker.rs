@@ -187,7 +187,7 @@ impl Host for Worker {
 
     fn discard(&mut self, key: ConnectionKey, _source: WorkerId) -> Duration {
         self.remove(key, Role::Prepared);
-        Duration::from_secs(5)
+        IDLE_TIMEOUT
     }
 
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {

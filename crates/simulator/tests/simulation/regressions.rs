@@ -8,6 +8,7 @@ use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, generate_scenario,
 };
 
+use crate::gateway::generate_gateway_scenario;
 use crate::{
     START, at_step, create_drain, create_echo_workload, millis, run_lossless, run_passing,
 };
@@ -301,10 +302,16 @@ fn target_is_not_safe_to_stop_until_an_isolated_source_has_its_release() {
         .add_action(at_step(Step::Committed), isolation)
         .add_action(at_step(Step::Committed), Action::drain(2))
         .add_action(Trigger::SafeToStop(2), Action::kill(2));
-    run_lossless(&scenario);
+    assert_eq!(run_passing(&scenario).count_lost_connections(), 0);
 }
 
 #[test]
 fn client_survives_an_outage_that_ends_shortly_before_its_idle_timeout() {
     run_seeds(&[5_956, 12_684, 51_285]);
+}
+
+/// The node still got packets for 700 ms, so its PING frames began after the clients' idle timeout.
+#[test]
+fn client_survives_a_long_outage_of_only_its_replies() {
+    run_passing(&generate_gateway_scenario(7_959));
 }

@@ -60,18 +60,25 @@ impl IdleTimer {
         }
     }
 
+    /// With `is_ack_missing`, the packet does not show that the client hears the server. The
+    /// client's idle timer may be running out, so the packet postpones no PING.
     #[inline]
     pub(super) fn record_received(
         &mut self,
         now: Instant,
         pto: Duration,
         keep_alive_interval: Option<Duration>,
+        is_ack_missing: bool,
     ) {
+        let previous_keep_alive_at = self.keep_alive_at;
         self.restart(now, pto);
         self.restarts_on_send = true;
         self.keep_alive_at = keep_alive_interval.map_or(Instant::NEVER, |interval| now + interval);
         if !self.is_testing_liveness {
             self.schedule_liveness_test(now);
+        }
+        if is_ack_missing {
+            self.keep_alive_at = self.keep_alive_at.min(previous_keep_alive_at);
         }
     }
 

@@ -257,6 +257,7 @@ impl Connection {
         }
 
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
+        let previous_largest_acked = self.recovery.largest_acked(Space::Application);
         let mut reader = Reader::new(payload);
         while !reader.is_empty() {
             let unread_length = reader.remaining().len();
@@ -292,8 +293,14 @@ impl Connection {
             arrival.received_at,
         );
         let keep_alive_interval = self.select_keep_alive_interval(context, space);
-        self.idle
-            .record_received(now, self.recovery.pto(), keep_alive_interval);
+        let is_ack_missing = self.recovery.is_awaiting_ack()
+            && self.recovery.largest_acked(Space::Application) == previous_largest_acked;
+        self.idle.record_received(
+            now,
+            self.recovery.pto(),
+            keep_alive_interval,
+            is_ack_missing,
+        );
         match space {
             Space::Initial if is_ack_eliciting => self.repeat_server_hello(context),
             Space::Initial => {}

@@ -284,6 +284,12 @@ impl Recovery {
         self.find_space(space)?.sent.largest_acked
     }
 
+    /// Whether the handshake is confirmed and a packet is in flight.
+    #[inline]
+    pub fn is_awaiting_ack(&self) -> bool {
+        self.bytes_in_flight > 0 && self.handshake.is_none()
+    }
+
     /// The log for the frames of the packet that is being built.
     #[inline]
     pub fn frames(&mut self, space: Space) -> &mut FrameLog {
