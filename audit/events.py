@@ -1,6 +1,7 @@
 """The driver's record: what it did to which member, and when the machine was overloaded."""
 
 import json
+import os
 import subprocess
 import sys
 import threading
@@ -79,14 +80,13 @@ class EventLog:
         ).start()
 
     def monitor_overload(self, list_pids: Callable[[], list[int]]) -> None:
-        """Records each interval in which a thread waited for a core or a UDP buffer overflowed."""
+        """Records each interval in which a thread waited for a core, or a counter of the machine rose."""
         previous_waits: dict[Path, int] = {}
-        previous_drop_count = read_udp_drop_count()
-        previous_interface_drop_count = read_interface_drop_count()
+        previous_counters = read_machine_counters()
         while True:
             start_us = read_clock_us()
             time.sleep(SAMPLE_INTERVAL_US / 1e6)
-            waits, drop_count = read_cpu_waits_us(list_pids()), read_udp_drop_count()
+            waits, counters = read_cpu_waits_us(list_pids()), read_machine_counters()
             end_us = read_clock_us()
             delays = [
                 wait - previous_waits.get(path, wait) for path, wait in waits.items()
@@ -94,13 +94,11 @@ class EventLog:
             period = {"start_us": start_us, "end_us": end_us}
             if max([end_us - start_us - SAMPLE_INTERVAL_US, *delays]) > MAX_CPU_WAIT_US:
                 self.append_event({"kind": "overload", **period})
-            if drop_count > previous_drop_count:
-                self.append_event({"kind": "overflow", **period})
-            interface_drop_count = read_interface_drop_count()
-            if interface_drop_count > previous_interface_drop_count:
-                self.append_event({"kind": "interface-drop", **period})
-            previous_interface_drop_count = interface_drop_count
-            previous_waits, previous_drop_count = waits, drop_count
+            for kind, value in counters.items():
+                increase = value - previous_counters[kind]
+                if increase > (MAX_CPU_WAIT_US if kind == "steal" else 0):
+                    self.append_event({"kind": kind, "increase": increase, **period})
+            previous_waits, previous_counters = waits, counters
 
 
 def read_cpu_waits_us(pids: list[int]) -> dict[Path, int]:
@@ -110,6 +108,21 @@ def read_cpu_waits_us(pids: list[int]) -> dict[Path, int]:
             for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
                 waits[path] = int(path.read_text().split()[1]) // 1000
     return waits
+
+
+def read_machine_counters() -> dict[str, int]:
+    """Returns a counter for each event kind. All but `overflow` serve only for diagnosis."""
+    return {
+        "overflow": read_udp_drop_count(),
+        "interface-drop": read_interface_drop_count(),
+        "steal": read_steal_time_us(),
+    }
+
+
+def read_steal_time_us() -> int:
+    """Returns the total time for which the machine's virtual CPUs have waited for the hypervisor."""
+    tick_count = int(Path("/proc/stat").read_text().split()[8])
+    return tick_count * 1_000_000 // os.sysconf("SC_CLK_TCK")
 
 
 def read_interface_drop_count() -> int:
