@@ -22,6 +22,23 @@ set of exemptions. A bug that those hide is hidden from all three. A model that 
 
 All three appeared only on separate machines, where a 2 ms round trip keeps batches in doubt for longer.
 
+## Repeated outages
+
+An edited plan, with a 4.8 s pause or partition every 7 s, lost 4 connections in one of 3 runs on separate machines. It
+became the plan `repeated-outages`, and the clients' packets are now captured. Commit `854847c` then lost 32 connections in
+4 of 8 runs on separate machines (seeds 10, 11, 13 and 21), and none in one run on one machine. These are the causes in the
+traces that were read:
+
+| Build | Lost | Cause | Fix |
+|---|---|---|---|
+| `854847c` | 32, by this cause and the next two | Each backed-off probe of the client fell into one of its owner's two or three outages, and the owner was silent in between | The node sends PING frames before the idle timeout |
+| `854847c` | | The ACK after a pause gave the client an RTT sample of seconds. Its probe timeout was then 7 to 10 s, so two outages sufficed | The same |
+| `854847c` | | With such an RTT, the node saw a gap in a packet that was not ack-eliciting, and did not report it. quinn's probes carry no data, so only an ACK makes it retransmit | A gap after a silence gets a PING and an ACK |
+| `bfa2033` | 9 in one run | A regression: without a spare connection ID of the client, the node did not follow it to a new port, and sent the retirements that would have brought one to the old port | `b017029`: the new path shares an ID as a last resort |
+| `00a9736` | 1 in 6 runs | The client got the PING frames, but quinn sends no ACK while its window is full and it has other frames to send. Its next probe came 0.16 s after the node's idle timeout | `f6adb59`: the node keeps such a connection for twice the timeout |
+
+With all of them, 7 runs on separate machines and 2 on one machine lost nothing.
+
 ## The checker's exemptions
 
 | Exemption | Finding |
@@ -31,7 +48,7 @@ All three appeared only on separate machines, where a 2 ms round trip keeps batc
 | A connection in doubt that was silent until an outage ended | Now silent for 2 s, as documented, because a late RELEASE resumes it (seeds 23400 and 24303) |
 | Packets that a fail-open balancer sends to a stopped node | New, in the simulator (seeds 89361 and 89514), and stated as a limit |
 | Slow readers, links slower than 200 ms, timeouts before the first drain, a router that wakes, a connection's last 400 ms | Sound, but undocumented. They are now in `docs/guarantees.md` |
-| An outage of 2 s; any node's crash, for a handshake; no bound on connections in doubt | Wider than the promise, and unchanged. `audit/` checks the first and the last strictly |
+| An outage of 2 s; any node's crash, for a handshake; no bound on connections in doubt | Wider than the promise, and [narrowed later](#reviews-of-changed-fault-tests) |
 
 ## False alarms of the new tool
 
@@ -41,6 +58,15 @@ All three appeared only on separate machines, where a 2 ms round trip keeps batc
   socket was late; other clients stayed under 100 ms. The record now shows when a client thread is saturated, and the first
   drain starts after those handshakes.
 - **382 handshakes failed at a load average of 76.** The client took 6 s for each, and a drain allows 4 s.
+- **Four runs had packets missing from their captures.** On cold machines, tcpdump started 0.7 s after the nodes. Members
+  now wait for it.
+- **A key rotation lost 20 connections.** `keys` had begun to update the members' copies too, so the generated site started
+  with the last keyring, and the first step took its active keys away. The steps are now generated in other directories.
+  That run also lost one DATAGRAM frame during a lossy link, for a reason that its records do not show.
+- **Echoes took up to 411 ms, and 17 DATAGRAM frames were lost**, in a `maintenance` run (seed 41). One node's virtual machine
+  had 232 s of steal time, against 12 to 62 s on the site's others. The connections that were examined stayed on that node,
+  and their packets were delayed or lost after they had left it. The record now shows steal time and interface drops. The
+  judge excuses neither.
 
 ## Sensitivity
 
@@ -48,11 +74,19 @@ With the mutation `DeriveHeaderKeysAgain` in a real binary, the judge reported 4
 `DropHeldPacket` in two runs on one machine, where few packets are held, and reported 4 and 23 dropped datagrams in two
 runs on separate machines.
 
-## Open
+## Reviews of changed fault tests
 
-- **A migration can end on a dead port.** A router's 4.8 s pause delayed a client's ACKs, which probably inflated the RTT.
-  The node sent one PATH_CHALLENGE to the client's new port, and then bare ACKs, after which the client had nothing in
-  flight. The node fell back to the previous port, and probed it until the idle timeout. Repeating the challenge with every
-  ACK on an unvalidated active path should fix it, and has not been tried.
-- **Outages in close succession add up.** Replies on one node clustered just after each of its three outages, and two
-  connections got none. The clients' packets were not captured, so the cause is inferred.
+The model that maintains `audit/`, which wrote none of these changes, judged whether each is as strict as before.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `1cfca24` | A node stops reporting steps once no fault waits for it | As strict. The faults, steps and limits are the same, and no deployed node has that cost |
+| `f3f529a` | `target-fails-before-ready` gets two router threads at 15,000 connections | Accepted, although it gives a failing trial more resources: one thread was 90% busy before the drain, which P5 excludes. The guarantees state the sizing |
+| `356bc8f` | Narrower exemptions for outages, handshakes and connections in doubt | Stricter on every branch. Any crash still excuses a handshake that reached no node, and the bound of 512 is summed over faults. Both are documented |
+| `c772b55` | Adjoining outages add up, and count twice for an impaired client | Wider than `356bc8f`, but within the exemption of `854847c`. It also covers impaired clients that kept their address, as documented |
+| `cb19078` | Forwarded packets leave from the handoff socket, which the simulator's rate limit does not cover | Weaker in the simulator. Accepted on the condition that `backed-up-queue` still limits the whole interface |
+| `7bffc37` | Removes the unit test of relayed copies | As strict. That mechanism is gone, the simulations of cut links are unchanged, and a new one allows no lost DATAGRAM frame |
+| `287fef6` | The decoder keeps the ID length of the accepted handshake | As strict. It decrypts more packets, and excuses nothing |
+
+Reading the changes to `ownership`, `routing` and `node` found one defect: each acknowledgment of a forwarded packet scanned
+all earlier ones, which is quadratic after a burst loss. `381b948` fixed it.
