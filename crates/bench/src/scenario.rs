@@ -19,12 +19,12 @@ use crate::site::{SiteOptions, load_tls_options};
 
 /// The connections on the source in the full-size benchmark.
 pub const FULL_CONNECTION_COUNT: usize = 15_000;
-/// Clients, router and nodes together keep about 60% of a core busy for this many connections.
+/// Clients, router and nodes together keep about 75% of a core busy for this many connections.
 const CONNECTIONS_PER_CORE: usize = 470;
 pub(crate) const SOURCE: usize = 0;
-/// Handshakes a second. They take about a fifth of a worker's time, which leaves enough for the
+/// Handshakes a second. They take about a seventh of a worker's time, which leaves enough for the
 /// clients that have already connected.
-const SOURCE_HANDSHAKES_PER_WORKER: u32 = 1000;
+const SOURCE_HANDSHAKES_PER_WORKER: u32 = 700;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// Lets handshake traffic end before the window starts.
@@ -138,8 +138,10 @@ impl Scenario {
             site: SiteOptions {
                 binary: binary.into(),
                 mode: ReplyMode::Relay,
-                workers: count_threads(3750, 4),
-                router_workers: count_threads(1875, 4),
+                // A node or router thread that falls behind queues packets for hundreds of
+                // milliseconds, so each is about half busy.
+                workers: count_threads(2500, 4),
+                router_workers: count_threads(1500, 3),
                 routing_lag: Duration::from_millis(500),
             },
             peer_count: 3,

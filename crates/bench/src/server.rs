@@ -95,14 +95,14 @@ impl ServerOptions {
     /// The thread counts that suit the size of `scenario`.
     pub fn new(kind: ServerKind, scenario: &Scenario) -> Self {
         let site = &scenario.site;
-        // In direct mode the node pays for the sends, which are most of the cost.
-        let direct_workers = site.workers * 3 / 2;
+        // In relay mode the router pays for the sends, which are most of the cost.
+        let relay_workers = (site.workers * 2).div_ceil(3);
         let (threads, router_threads) = match kind {
             ServerKind::Quinn => (scenario.generator_threads * 5 / 4, 0),
             ServerKind::QuinnAckFrequency => (scenario.generator_threads, 0),
-            ServerKind::Relay => (site.workers, (site.router_workers * 5).div_ceil(8)),
-            ServerKind::Direct => (direct_workers, site.router_workers.div_ceil(3)),
-            ServerKind::Standalone => (direct_workers, 0),
+            ServerKind::Relay => (relay_workers, site.router_workers.div_ceil(2)),
+            ServerKind::Direct => (site.workers, site.router_workers.div_ceil(4)),
+            ServerKind::Standalone => (site.workers * 4 / 3, 0),
         };
         Self {
             kind,
@@ -260,7 +260,7 @@ mod tests {
     #[test]
     fn server_argument_overrides_only_the_thread_counts_that_it_names() {
         let mut scenario = Scenario::size_for_connections("unused", 1);
-        (scenario.site.workers, scenario.site.router_workers) = (4, 5);
+        (scenario.site.workers, scenario.site.router_workers) = (6, 8);
         for (text, expected) in [
             ("relay", "relay:4:4"),
             ("relay:2", "relay:2:4"),
