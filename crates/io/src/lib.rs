@@ -21,7 +21,9 @@ pub use batching::WakeupLimiter;
 pub use clock::read_clock;
 pub use monitoring::{Monitored, start_monitoring_server};
 pub use poller::{Poller, Waker};
-pub use process::{disable_core_dumps, disable_transparent_huge_pages, notify_supervisor};
+pub use process::{
+    SmallPageGuard, disable_core_dumps, disable_transparent_huge_pages, notify_supervisor,
+};
 pub use receive::{Datagram, ReceiveBatch};
 pub use send::{SendCounters, SendQueue};
 pub use socket::{SocketOptions, UdpSocket};

@@ -28,9 +28,34 @@ pub fn disable_core_dumps() -> io::Result<()> {
 /// The first touch of a huge page stops a thread for about 10 ms in a virtual machine whose host
 /// allocates memory lazily (`journal/drain-stall.md`).
 pub fn disable_transparent_huge_pages() -> io::Result<()> {
+    set_huge_pages_disabled(true)
+}
+
+fn set_huge_pages_disabled(is_disabled: bool) -> io::Result<()> {
+    let value = usize::from(is_disabled);
     // SAFETY: the call takes only integers.
-    check_result(unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize) })
+    check_result(unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, value, 0usize, 0usize, 0usize) })
         .map(drop)
+}
+
+/// Applies [`disable_transparent_huge_pages`] until it is dropped. Existing huge pages stay.
+pub struct SmallPageGuard(());
+
+impl SmallPageGuard {
+    /// Returns `None` if huge pages are already disabled, or the kernel refuses.
+    pub fn acquire() -> Option<Self> {
+        // SAFETY: the call takes only integers.
+        let state =
+            unsafe { libc::prctl(libc::PR_GET_THP_DISABLE, 0usize, 0usize, 0usize, 0usize) };
+        (state == 0 && set_huge_pages_disabled(true).is_ok()).then(|| Self(()))
+    }
+}
+
+impl Drop for SmallPageGuard {
+    fn drop(&mut self) {
+        // The same call succeeded in `acquire`.
+        let _ = set_huge_pages_disabled(false);
+    }
 }
 
 /// Sends `state`, such as `READY=1`, to the socket that `NOTIFY_SOCKET` names, if it is set

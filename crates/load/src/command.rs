@@ -178,11 +178,12 @@ fn generate_load(arguments: &Arguments) -> Result<Report> {
         "connecting to {} with seed {}",
         options.server_address, options.seed
     );
-    let generator = Generator::start(options)?;
+    let mut generator = Generator::start(options)?;
     if let Some(start) = scheduled_start {
         generator.schedule_window(start, duration);
     }
     show_progress_until(&generator, || generator.is_settled());
+    generator.prevent_huge_page_faults();
     let start = scheduled_start.unwrap_or_else(|| {
         let now = SystemTime::now();
         generator.schedule_window(now, duration);

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quic_handoff_history::{KEY_LOG_FILE_NAME, read_wall_clock};
-use quic_handoff_io::{Poller, Waker, read_clock};
+use quic_handoff_io::{Poller, SmallPageGuard, Waker, read_clock};
 use quic_handoff_types::Instant;
 
 use crate::workload::check_range;
@@ -119,6 +119,7 @@ pub struct Generator {
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
     window_start: Instant,
+    small_page_guard: Option<SmallPageGuard>,
 }
 
 impl Generator {
@@ -171,6 +172,7 @@ impl Generator {
             })?,
             shared,
             window_start: Instant::NEVER,
+            small_page_guard: None,
         })
     }
 
@@ -220,8 +222,17 @@ impl Generator {
         Ok(())
     }
 
+    /// A huge page fault can stall a thread's clients for 10 ms or more. Call it once they are
+    /// connected, so that their existing state keeps its huge pages.
+    pub(crate) fn prevent_huge_page_faults(&mut self) {
+        if self.small_page_guard.is_none() {
+            self.small_page_guard = SmallPageGuard::acquire();
+        }
+    }
+
     /// Starts the period whose messages count towards the stall.
     pub fn open_window(&mut self) {
+        self.prevent_huge_page_faults();
         self.window_start = read_clock();
         self.broadcast_command(&Command::SetWindow(self.window_start, Instant::NEVER));
     }

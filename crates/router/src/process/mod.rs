@@ -11,7 +11,9 @@ use std::thread;
 
 use anyhow::{Context, anyhow};
 use quic_handoff_config::{RouterConfig, RoutingKeyrings};
-use quic_handoff_io::{Waker, disable_core_dumps, start_monitoring_server};
+use quic_handoff_io::{
+    Waker, disable_core_dumps, disable_transparent_huge_pages, start_monitoring_server,
+};
 use quic_handoff_routing::{Endpoint, Incarnation};
 use quic_handoff_types::Random;
 
@@ -22,6 +24,7 @@ use worker::WorkerThread;
 /// Runs a router until SIGTERM or SIGINT. SIGHUP reloads the keyring.
 pub fn run_router(config: &RouterConfig) -> anyhow::Result<()> {
     disable_core_dumps().context("cannot disable core dumps")?;
+    disable_transparent_huge_pages().context("cannot disable transparent huge pages")?;
     let keyrings = RoutingKeyrings::load(&config.keyring)?;
     let mut random: Random = rand::make_rng();
     let endpoint = Endpoint {
