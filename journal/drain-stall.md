@@ -100,3 +100,29 @@ It is 135 µs on a busy machine, against a target of 50. The transport's own sha
 ([transport-speed.md](transport-speed.md)). The figure also covers the exchange of new connection IDs with the client,
 and the wake-ups of 16 otherwise idle workers. The profile is flat: 52 µs in the kernel, of which 19 are context
 switches and wake-ups, 8 in the allocator, 5 in Protocol Buffers varints and merging, and no other function over 4.
+
+Two thirds are on the targets, where each client's answer to its new IDs wakes an idle worker with a cold cache.
+`experiments/handoff-cpu.patch` tried five changes, each by itself, in three rotating runs. The host took CPU time away in
+the first and third, which raises every figure.
+
+| change | CPU for a handoff, µs | cost elsewhere |
+|---|---|---|
+| none | 171, 128, 159 | |
+| prefetch a batch's connections on the source | 163, 125, 161 | none, and no gain |
+| acknowledge RETIRE_CONNECTION_ID at once, which saves a timer | 153, 138, 159 | one more packet for a busy client, and no gain |
+| batches of 64 instead of 16 | 134, 121, 137 | four times the work inside a freeze |
+| wake a worker at most every 2 ms instead of 0.4 ms | 143, 101, 141 | up to 1.6 ms more delay for every message |
+| drain in 200 ms instead of 600 ms | 129, 101, 115 | three times the extra load during the drain |
+| all five | 85, 74, 90 | under load, a freeze of 3.2 ms at p50 and 11 to 14 ms at p99.9, against 1.2 and 6.0 ms |
+
+Even all five miss the target, and each gain is paid for in stall, which matters more. None was kept. A drain of 15,000
+connections costs 2 s of CPU time in all.
+
+## A slower pace: no gain
+
+On separate machines, spreading the drain over 850 ms instead of 600 ms gave largest freezes of 10 to 17 ms against 9 to
+21 ms, in four drains each. Halving the pace while the source is 1.5 ms behind gave stalls of 20 and 27 ms at p99.9 in the
+two quiet runs on one machine, where the runs at the default pace had 17 to 30 ms.
+
+That series also showed that `load --seed` could run only once against a site: the seed determined the first connection
+IDs, and a node ignores the ID of a completed handshake. They are now random outside the simulator.

@@ -154,7 +154,6 @@ fn build_options(arguments: &Arguments) -> Result<GeneratorOptions> {
         thread_count: arguments.threads.unwrap_or(defaults.thread_count),
         socket_count: arguments.sockets.unwrap_or(defaults.socket_count),
         handshake_rate: arguments.handshake_rate.unwrap_or(defaults.handshake_rate),
-        // Generators with one seed would send the same Initial connection IDs.
         seed: arguments.seed.unwrap_or_else(rand::random),
         history_directory: arguments.history_dir.clone(),
         ..defaults

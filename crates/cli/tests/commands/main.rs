@@ -5,6 +5,7 @@ mod direct_mode;
 mod drain_controls;
 mod flood;
 mod keys;
+mod load_generator;
 mod mistakes;
 mod mixed_releases;
 mod node_lifecycle;

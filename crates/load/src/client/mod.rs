@@ -42,6 +42,9 @@ pub struct ClientOptions {
     pub generation: u32,
     /// With `client_id` and `generation`, determines every random choice outside TLS.
     pub seed: u64,
+    /// Varies the first destination connection ID. A node ignores one that an earlier handshake
+    /// used, so only a simulation may derive it from `seed` alone.
+    pub initial_id_salt: u128,
     /// Whether [`Client::drain_history`] returns records.
     pub records_history: bool,
     /// What to add to the client's clock to get the time of a history record.
@@ -91,7 +94,8 @@ impl Client {
         let connection_number = u64::from(options.generation) << 32 | u64::from(options.client_id);
         let base_seed: u64 = FastRandom::seed_from_u64(options.seed).random();
         let mut random = FastRandom::seed_from_u64(base_seed ^ connection_number);
-        let initial_destination_id = ConnectionId::new(&random.random::<[u8; 16]>());
+        let id_bits = u128::from_le_bytes(random.random()) ^ options.initial_id_salt;
+        let initial_destination_id = ConnectionId::new(&id_bits.to_le_bytes());
         let mut recorder = Recorder::default();
         recorder.now = now;
         let is_impaired = profile.is_impaired || profile.class.read_interval.is_some();

@@ -51,8 +51,8 @@ pub struct GeneratorOptions {
     pub handshake_rate: u32,
     /// Determines the schedule, the sizes and the injected faults.
     pub seed: u64,
-    /// The `client_id` of the first client. Generators that share a server and a seed, or a
-    /// history directory, need disjoint ranges.
+    /// The `client_id` of the first client. Generators that share a history directory need disjoint
+    /// ranges.
     pub first_client_id: u32,
     /// Whether a new connection replaces one that failed.
     pub replaces_failed_connections: bool,

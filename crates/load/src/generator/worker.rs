@@ -395,6 +395,7 @@ impl Worker {
                 .wrapping_add(self.compute_client_index(index) as u32),
             generation: self.slots[index].generation,
             seed: shared.seed,
+            initial_id_salt: rand::random(),
             records_history: self.history_writer.is_some(),
             history_clock_offset_us: self.shared.wall_clock_offset_us,
             records_samples: self.slots[index].is_frequent,
