@@ -54,10 +54,49 @@ At full size the wake-up limits lower the tail, because they leave cores idle. A
 and its p99.9 is then up to 0.8 ms below ours. Removing the router's limit cost 6 µs for a message above, and removing the worker's up
 to 70% more CPU time. We kept both: the added delay is a tenth of a 128 Hz tick.
 
+Other designs were then timed on an idle machine, with `chacha20` at 200,000 messages a second, in three alternating runs.
+[A patch](../experiments/data-path/batching.patch) selects them.
+
+| Server | Node, µs | Router, µs | Delay p50, ms | Delay p99.9, ms |
+|---|---|---|---|---|
+| quinn, 11 threads | 37.8-40.0 | | 0.62 | 2.67, 1.84, 4.64 |
+| **`direct`, both limits** | 11.4-12.6 | 3.0-3.2 | 1.14 | 1.89, 1.96, 7.39 |
+| `direct`: the router's workers wake together, and their datagrams end the node's wait | 13.1-13.9 | 5.1-5.2 | 0.82 | 2.14, 1.46, 1.85 |
+| `direct`, no limits | 15.8-16.1 | 4.7-7.8 | 0.63 | 2.22, 1.38, 1.18 |
+| No router, a limit of 150 µs | 12.7-15.1 | | 0.67 | 2.02, 1.16, 1.14 |
+| No router, no limit | 16.0-17.1 | | 0.54 | 1.17, 1.01, 1.05 |
+
+So batching is the whole difference, and the router's hop costs 0.1 ms. Matching quinn's median behind a router leaves 2.4 times
+less CPU time, under the target. A limit that shrinks with the load was not built: light load is where a wake-up costs most for each
+message, so it would widen the miss on `lobby` below.
+
+## The remaining gaps
+
+Variants of one row ran at the same time on a busy machine. Figures are µs for a message, unless stated.
+
+| Change | Setup | Without | With | |
+|---|---|---|---|---|
+| Prefetch in groups for the service socket too | no router, 3,750 connections | 17.1, 16.8, 17.5 | 16.1, 16.3, 15.2 | Kept |
+| Transparent huge pages | the same | 16.1, 16.3, 15.2; 8.7 kB | 15.0, 16.0, 14.9; 10.9 kB | Dropped |
+| Grow the stream table by a quarter ([patch](../experiments/data-path/stream-table-growth.patch)) | `many-streams`, 10,000, one run each, in turn | 27.0 kB | 31.1 kB | Dropped |
+| Keep streams in chunks of four | `many-streams`, 4,000, one run | 27.9 kB | 23.9 kB | Kept |
+| A worker wakes at most every 800 µs | `lobby`, 10,000, 1 worker | 63.1, 64.9, 59.9 | 55.5, 57.5, 52.1 | Dropped: 0.3 ms more median delay |
+| Acknowledge a PING at once, which saves a timer | the same | the same | 60.9, 62.9, 57.9 | Dropped: 3% does not justify another ACK rule |
+| Transparent huge pages | the same | the same | 59.1, 59.9, 54.5 | Dropped |
+
+Smaller growth steps were meant to save the 8 unused slots of 64. They cost memory instead, probably because the allocator keeps
+the pages of each size that the array has passed through. Chunks have one size.
+
+On `lobby`, quinn took 117-122 µs with one thread and 148-171 µs with two, so the earlier comparison with two threads flattered us.
+A message there comes with 3.0 packets in and 2.6 out, mostly keep-alives and their ACKs. Half of the node's time is in the kernel,
+which both servers pay: context switches have 9% of the samples, prefetches 9%, and no other function over 4%. The three changes
+together would give about 2.4 times less than quinn (calculated).
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
 | A connected socket for each client, to skip the route lookup | Route lookups have about 7% of the samples, and it needs 15,000 descriptors and a system call for each send |
 | io_uring | `sendmmsg` already spreads the system call over a batch. The cost is below it |
+| Huge pages that are touched at startup | They can gain no more than huge pages do, 2 to 9%. The pool is resident at any load, and only the application's allocator could use it |
 | Busy polling | It uses a whole core for each worker at any load |

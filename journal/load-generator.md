@@ -30,6 +30,51 @@ follow pointers out of quinn's `Connection` (keys, stream maps, sent packets), w
 The profile is flat: 36% kernel, 5% our loop, and no quinn or AWS-LC function above 2.5%. So about 40 µs for a message is what this
 client stack costs here, and only fewer packets reduce it.
 
+## Which thread saturates
+
+Two `demo` runs had stalled for 489 and 625 ms. We sampled each thread's `schedstat` and each socket's receive queue every 50 ms,
+in full-size runs on a machine that also ran compilers. The first guess was the generator, whose threads are the busiest, at 70 to 80%.
+
+| Node and router workers | Largest stall | Generator's largest lag | Largest queue at the source | At the router |
+|---|---|---|---|---|
+| 4 and 8 | 418 ms | 42 ms | 7.8 MB | 1.6 MB |
+| 4 and 8 | 237 ms | 54 ms | 1.9 MB | 5.6 MB |
+| 4 and 8 | 157 ms | 57 ms | 0.9 MB | 2.2 MB |
+| 4 and 8 | 61 ms | 29 ms | 0.5 MB | 0.5 MB |
+| 4 and 12 | 422 ms | 85 ms | 8.5 MB | 0.7 MB |
+| 6 and 8 | 594 ms | 100 ms | 2.5 MB | 14.0 MB |
+| 6 and 8 | 58 ms | 27 ms | 0.2 MB | 0.6 MB |
+| 6 and 12 | 237 ms | 70 ms | 2.8 MB | 0.3 MB |
+
+The peers' and the clients' queues stayed at 0.2 MB or less. So the stall is a queue at the source or the router, whichever loses
+its cores. A late generator thread puts several messages into one packet and catches up. The others pay for each packet.
+The benchmark now has 6 and 10 workers, which takes about 1.4 more cores in all. That adds room for each thread, and none for the
+machine: where other processes take a third of the cores, the run still fails. On 14 cores the generator does saturate first, with
+stalls of seconds.
+
+A huge page fault took 0.16 ms at the median, but 9.9 ms at p90 and up to 26 ms (1,000 first touches). The generator took three
+during the window of a run with 4,000 connections. It now keeps the huge pages that it has and takes no more once the window
+starts, and the router uses none. The gain in stall was not measured by itself.
+
+## Less CPU time
+
+Variants of one row ran at the same time, except in the first. Figures are cores.
+
+| Change | Connections | Without | With | |
+|---|---|---|---|---|
+| Start the injected delay at the kernel's receive timestamp, and read sockets every 2.5 ms | 15,000, idle machine; 4 node workers without, 6 with | 13.5, 13.7, 13.7 | 12.6, 12.9, 12.6 | Kept |
+| | 6,000 | 6.26, 5.69 | 5.73, 5.35 | |
+| | 2,200 | 2.26, 2.35, 2.33 | 1.92, 1.93, 1.94 | |
+| Prefetch the link, the streams and the queues | 2,200 | 1.92, 1.93, 1.94 | 1.93, 1.92, 1.90 | Dropped |
+| Also prefetch each word of a client that looks like a pointer | 2,200 | 1.93, 1.92, 1.90 | 1.94, 1.97, 2.02 | Dropped |
+| Timer ticks of 500 µs | 6,000 | 5.48, 5.31 | 5.22, 5.12 | Dropped: 0.3 ms more median lag |
+| The router reads 64 tunnel datagrams at once instead of 16 (its cores) | 6,000 | 2.23, 1.93 | 2.18, 1.93 | Dropped |
+
+The prefetching is [a patch](../experiments/load-generator/prefetch.patch). The profile's top entries are two or three pointers
+deep in quinn, rustls and AWS-LC, out of its reach. The router's larger batch first looked like a cure, because its socket's queue
+fell from 20 MB to 0.5 MB. The stall stayed (637 and 737 ms), so the queue had only moved into the process. The router is 94%
+kernel time, with no function above 5%.
+
 ## What failed
 
 - Offering only ChaCha20 makes rustls panic in quinn-proto, even with `QuicClientConfig::with_initial`. The client now lists its preferred
