@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use quic_handoff_fuzz::scripted::{ONE_RTT, Packet, iter_frames};
+use quic_handoff_fuzz::scripted::{ONE_RTT, Packet, create_new_id, iter_frames};
 use quic_handoff_fuzz::with_frozen_connection;
 use quic_handoff_transport::frame::Frame;
+use quic_handoff_types::StreamId;
 
 #[derive(Arbitrary, Debug)]
 enum Action {
@@ -23,6 +24,9 @@ enum Action {
     OpenServerStream { is_bidirectional: bool, length: u16 },
     HandOff,
     Wait { millis: u16 },
+    StopStream { id: u8 },
+    ResetStream { id: u8 },
+    IssueId { sequence: u8, retire_prior_to: u8 },
 }
 
 libfuzzer_sys::fuzz_target!(|actions: Vec<Action>| {
@@ -80,6 +84,19 @@ libfuzzer_sys::fuzz_target!(|actions: Vec<Action>| {
                             .unwrap();
                         connection.finish(id);
                     }
+                }
+                Action::StopStream { id } => {
+                    connection.stop(StreamId(id.into()), 1, &mut client.server.node.buffers)
+                }
+                Action::ResetStream { id } => {
+                    connection.reset(StreamId(id.into()), 1, &mut client.server.node.buffers)
+                }
+                Action::IssueId {
+                    sequence,
+                    retire_prior_to,
+                } => {
+                    let frame = create_new_id((sequence % 64).into(), retire_prior_to.into());
+                    unacknowledged.extend(client.send(&[frame]))
                 }
                 Action::HandOff => client.server.hand_off(client.elapsed),
                 Action::Wait { millis } => {

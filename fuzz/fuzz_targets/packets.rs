@@ -38,13 +38,25 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<u8>, Vec<Input>)| {
     .get(usize::from(admission))
     .copied();
     let has_handshake_keys = admission.is_none();
+    let mut byte_balance = 0;
     match admission {
         Some(admission) => client.server.admission = admission,
-        None => drop(client.send_tls_flight()),
+        // The server's first flight is one datagram.
+        None => byte_balance = 3 * 1200 - client.send_tls_flight()[0].datagram_size,
     }
     let (flight_space, flight) = client.create_tls_flight();
-    let mut byte_balance = 0;
+    let mut may_be_validated = false;
     for input in inputs.into_iter().take(16) {
+        // Only a Handshake packet validates the address.
+        may_be_validated |= has_handshake_keys
+            && matches!(
+                input,
+                Input::Flight(_)
+                    | Input::Payload {
+                        is_initial: false,
+                        ..
+                    }
+            );
         let datagram = match input {
             Input::Datagram(bytes) => bytes,
             Input::PaddedDatagram(bytes) => [bytes, vec![0; 1200]].concat(),
@@ -72,8 +84,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<u8>, Vec<Input>)| {
         byte_balance += 3 * datagram.len();
         client.deliver(datagram);
         while let Some((transmit, _)) = client.server.poll_transmit(client.elapsed) {
-            // Only a Handshake packet validates the address.
-            if !has_handshake_keys {
+            if !may_be_validated {
                 byte_balance = byte_balance
                     .checked_sub(transmit.length)
                     .expect("the anti-amplification limit holds");
