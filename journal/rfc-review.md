@@ -79,7 +79,7 @@ rows 25 to 30, and the reviewer read the changes.
 | 26 | 9000 §9.4 | A probe on a standby path gave an RTT sample and counted in ECN validation | It does neither | `paths.rs` |
 | 27 | 9002 §7 | Standby probes and the handshake's keep-alive obeyed no window | Both do | `window_limit.rs` |
 | 28 | 9000 §9.5 | After Retire Prior To, two paths could share the one new ID | The standby path is removed | `address_validation.rs` |
-| 29 | 9000 §10.3.1 | A reset token was accepted from any address | Only from its path's | `paths.rs` |
+| 29 | 9000 §10.3.1 | A reset token was accepted from any address | Only from its path's | the worker's `resets.rs` |
 | 30 | 9000 §8.2.3 | A migration could cancel the validation of the path's MTU, and its failure was ignored | It continues, and falls back | `paths.rs` |
 
 For row 15, a close in an Initial packet was rejected. During a drain, it would refuse a client whose next Initial packet
