@@ -78,3 +78,21 @@ We made §9.5 strict first. 10,000 simulation seeds passed, but `audit/` lost 9 
 four of a client's IDs, and the retirements that would have brought new ones went to the dead port. A path now takes a spare ID only
 if the destination ID changed, a late packet takes none, and a rotation waits while spare IDs are held. As the last resort the
 server still reuses an ID. A limit of 8 IDs would make that rarer, but the previous release refuses a snapshot with more than 4.
+
+## The stall under a flood
+
+The guess was that a worker's 1,024 half-open handshakes expire together after 10 s, and restart in one burst. We ran
+`quic-handoff bench --parts flood --flood-rate 160000` on an otherwise idle 32-core virtual machine, with a window that ends before
+that instant (`--duration 2s`) or after it (`5s`). Each cell has three alternating runs, in milliseconds.
+
+| Build | Window | Peers' clients, median | Their maximum | Source's clients, maximum |
+|---|---|---|---|---|
+| No pacing | before | 8, 7, 9 | 14, 14, 17 | 42, 59, 58 |
+| No pacing | after | 46, 25, 29 | 126, 131, 128 | 87, 128, 95 |
+| One handshake without a token in 4 ms, from 512 half-open ones | before | 11, 18, 8 | 54, 79, 20 | 106, 127, 34 |
+| The same | after | 8, 15, 8 | 129, 129, 71 | 95, 106, 29 |
+
+The later window has the stall, which supports the guess, and pacing removes it from the median. It does not clearly lower the
+maximum, whose cause we did not find. Two paced runs were also worse in the earlier window; in the second, the host took CPU time
+from the machine. The 225 ms of older builds did not recur. Those predate the rule that a worker 50 ms behind starts no handshake.
+With one worker for each node and the same rate for each worker, the maximum was 24 to 37 ms in either window.

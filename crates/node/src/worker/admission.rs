@@ -25,6 +25,9 @@ const TIME_SLICE: Duration = Duration::from_micros(500);
 /// A worker that is further behind its client packets starts no handshake. Otherwise its receive
 /// buffer overflows, which also drops the packets of established connections.
 const MAX_INPUT_DELAY: Duration = Duration::from_millis(50);
+/// From half of the Retry threshold on, a client without a token gets a Retry within this time of
+/// the latest handshake. Otherwise a flood's handshakes expire together and restart in one burst.
+const PACED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(4);
 /// It allows two retransmissions at the initial probe timeout, after 1 s and 3 s.
 const DRAIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -128,6 +131,8 @@ impl<A: Application> Core<A> {
             None
         } else if half_open_count + queued_count >= limits.retry_threshold
             || half_open_count >= free_count
+            || half_open_count >= limits.retry_threshold / 2
+                && now < self.handshake_budget.latest_start + PACED_HANDSHAKE_INTERVAL
             || utilization >= 0.5
         {
             Some(Admission::RequireRetry)

@@ -84,6 +84,7 @@ fn get_prefix(address: SocketAddr) -> IpAddr {
 pub(crate) struct HandshakeBudget {
     /// The time at which the bucket is full again, in seconds.
     full_at: f64,
+    pub(crate) latest_start: Instant,
 }
 
 impl HandshakeBudget {
@@ -93,6 +94,7 @@ impl HandshakeBudget {
     }
 
     pub(crate) fn record_handshake(&mut self, now: Instant, handshakes_per_second: usize) {
+        self.latest_start = now;
         self.full_at =
             self.full_at.max(convert_to_seconds(now)) + 1.0 / handshakes_per_second as f64;
     }

@@ -31,6 +31,15 @@ fn spoofed_handshakes_stop_at_the_retry_threshold_even_if_they_fail() {
 }
 
 #[test]
+fn handshakes_without_a_token_are_paced_from_half_of_the_retry_threshold() {
+    let mut fixture = Fixture::new(|limits| limits.retry_threshold = 40);
+    fixture.send_spoofed_initials(ADDRESS, 20);
+    fixture.send_spoofed_initials(ADDRESS, 10);
+    assert_eq!(count_entries(&fixture), 21);
+    assert_eq!(fixture.connect(ADDRESS, 5), 5);
+}
+
+#[test]
 fn initial_repeated_after_the_handshake_starts_no_second_one() {
     let mut fixture = Fixture::new(|_| {});
     assert_eq!(fixture.connect(ADDRESS, 1), 1);
