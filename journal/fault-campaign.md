@@ -162,10 +162,22 @@ Left for the third round:
 14. **A stale Initial packet inflated the client's RTT** (simulation seed 49222). It had been retransmitted to a restarting
     node for 730 ms, and the client then took 4.8 s to repeat a lost Finished. A node now drops an Initial packet that took
     over 200 ms to forward.
+15. **A target was powered off before the source had its RELEASE** (seeds 115727, 202719 and 218292). One of the two was
+    isolated for 1.2 to 2 s, just as COMMIT left. The target gave up on RELEASE after 1 s and finished its own drain, so the
+    source lost the batch without any crash. The first 100,000 seeds do not contain this case. The target now repeats
+    RELEASE for as long as the source waits. The cost: after a source's crash, its target's drain can take 20 s longer.
+16. **PING frames started too late after a cut of only the replies** (gateway seed 7959), because client packets kept
+    postponing them. Now only a packet that acknowledges something does, while anything is in flight.
+
+Not fixed, and stated as limits:
+
+- Seed 187722 fails P6. A clock jump ends a node's wait for the external balancer early, and one packet reaches it after
+  its power-off.
+- Seed 316237 fails P5 with 305 ms, for one packet that reaches a restarted node whose link to the owner is cut.
 
 ### Bugs in the trials
 
-A model that wrote none of these changes reviewed the first two.
+A model that wrote none of these changes reviewed those to the trials and the checker.
 
 - **Failpoints slowed every drain.** Each step of each batch was a blocking round trip to the injector. Now a node's socket
   closes once no fault waits for it. `target-fails-before-ready --seed 3` then stalled 37 ms.
@@ -178,6 +190,7 @@ A model that wrote none of these changes reviewed the first two.
   The code had changed too, so this is the probable cause of the 7 earlier failures and not a proven one. One more trial
   missed its start time, because a client of the previous trial was still running.
 - **The checker lost a connection's ID length** when another node refused its handshake late (simulation seed 85897).
+  It also took a second handshake's Initial packet as proof that a connection was not in doubt (seed 238774).
 
 ### A stricter checker
 
@@ -190,7 +203,8 @@ A model that wrote none of these changes reviewed the first two.
 
 Our first outage rule was too strict. It failed 45 of 30,000 seeds on a client that changes its port every 1.5 s, in outages
 of about 3 to 4.5 s with a 5 s idle timeout. No node can know such a client's address, and the client's own probes back off.
-The rule now counts the outage twice for clients with an impaired path.
+The rule now counts the outage twice for clients with an impaired path. The handshake rule was too strict where a cut link
+leaves no record of the route (seeds 109459 and 167477).
 
 ## The first full campaign
 

@@ -7,6 +7,7 @@ use quic_handoff_history::Outcome;
 
 use super::fail;
 use crate::connection::Connection;
+use crate::wire::KeyId;
 use crate::{Counts, Fault, FaultKind, Promise, Report, Run, Violation};
 
 /// A shorter outage must lose no connection, whatever the state of its idle timers.
@@ -230,7 +231,9 @@ fn explain_loss_by_fault(run: &Run, connection: &Connection, fault: &Fault) -> O
         return is_same_process.then_some(LossCause::OwnerFault);
     }
     let source = trace.find_period(onset_us)?;
-    let next_packet = trace.sent.iter().find(|packet| packet.time_us >= onset_us);
+    // An Initial packet can belong to a second handshake that a duplicate started.
+    let next_packet = (trace.sent.iter())
+        .find(|packet| packet.time_us >= onset_us && packet.key >= KeyId::Handshake);
     // A RELEASE after the outage resumes the connection, but can be too late for its client.
     let is_silent_during_fault = next_packet.is_none_or(|packet| {
         fault.kind == FaultKind::Outage(faulty_node)

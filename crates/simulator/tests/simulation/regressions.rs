@@ -279,8 +279,13 @@ fn checker_decodes_a_connection_that_another_node_refused_late() {
 }
 
 #[test]
-fn handshake_is_refused_when_every_node_is_draining() {
-    run_seeds(&[27_640]);
+fn checker_ignores_a_second_handshake_of_a_connection_in_doubt() {
+    run_seeds(&[238_774]);
+}
+
+#[test]
+fn checker_allows_a_handshake_that_a_cut_link_keeps_from_the_only_serving_node() {
+    run_seeds(&[109_459, 167_477]);
 }
 
 /// The target stopped repeating RELEASE after 1 s, finished its own drain and was powered off.
