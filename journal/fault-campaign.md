@@ -165,7 +165,8 @@ Left for the third round:
 15. **A target was powered off before the source had its RELEASE** (seeds 115727, 202719 and 218292). One of the two was
     isolated for 1.2 to 2 s, just as COMMIT left. The target gave up on RELEASE after 1 s and finished its own drain, so the
     source lost the batch without any crash. The first 100,000 seeds do not contain this case. The target now repeats
-    RELEASE for as long as the source waits. The cost: after a source's crash, its target's drain can take 20 s longer.
+    RELEASE for as long as the source waits. That can delay the target's own drain by 20 s, so it stops when the source
+    has drained or restarted.
 16. **PING frames started too late after a cut of only the replies** (gateway seed 7959), because client packets kept
     postponing them. Now only a packet that acknowledges something does, while anything is in flight.
 

@@ -208,6 +208,11 @@ impl<P> HandoffEndpoint<P> {
         self.next_timeout
     }
 
+    /// Notes that a node has drained or restarted, so that it waits for no RELEASE from this worker.
+    pub fn handle_source_departure(&mut self, now: Instant, server_id: ServerId) {
+        self.target.handle_source_departure(now, server_id);
+    }
+
     /// Whether no batch is frozen, in doubt or prepared, and no packet waits for a lookup.
     pub fn is_idle(&self) -> bool {
         self.source.is_idle() && self.target.is_idle() && self.lookups.is_empty()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, ServerId};
 use rand::RngExt;
 
 use crate::backoff::{Backoff, MIN_REPEAT_INTERVAL};
@@ -50,6 +50,8 @@ struct Batch {
     verdicts: Vec<u8>,
     ready_sent_at: Instant,
     is_released: bool,
+    /// Whether the source has drained or restarted, and so waits for no outcome.
+    has_source_left: bool,
     repeat: Backoff,
     deadline: Instant,
 }
@@ -74,6 +76,15 @@ impl Target {
 
     pub fn is_idle(&self) -> bool {
         self.batches.is_empty() && self.complete_offers.is_empty()
+    }
+
+    pub fn handle_source_departure(&mut self, now: Instant, server_id: ServerId) {
+        for batch in self.batches.values_mut() {
+            if batch.source.worker.server_id == server_id {
+                batch.has_source_left = true;
+                batch.deadline = batch.deadline.min(now + MIN_RELEASE_DURATION);
+            }
+        }
     }
 
     pub fn next_timeout(&self) -> Instant {
@@ -282,7 +293,12 @@ impl Target {
         batch.is_released = true;
         // A source that has committed waits this long, and only this node can let it resume. Until
         // the source answers, the batch therefore keeps the node from being safe to stop.
-        batch.deadline = now + idle_timeout.min(context.shared.config.max_in_doubt_timeout);
+        let max_duration = if batch.has_source_left {
+            MIN_RELEASE_DURATION
+        } else {
+            context.shared.config.max_in_doubt_timeout
+        };
+        batch.deadline = now + idle_timeout.min(max_duration);
         batch.repeat.due_at = now;
         self.outcomes
             .push_back((now + OUTCOME_LIFETIME, handoff_id));
@@ -388,6 +404,7 @@ impl Target {
             verdicts,
             ready_sent_at: now,
             is_released: false,
+            has_source_left: false,
             repeat: Backoff::start(now, reservation.repeat_interval, MAX_REPEAT_INTERVAL),
             deadline: now + context.shared.config.commit_timeout,
         };

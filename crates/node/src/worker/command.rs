@@ -26,6 +26,11 @@ impl<A: Application> Worker<A> {
         self.command_count += 1;
         match command {
             Command::SetMembers(table) => {
+                for node in table.nodes() {
+                    if node.state == MemberState::Drained || self.core.egress.has_restarted(node) {
+                        self.handoff.handle_source_departure(now, node.server_id);
+                    }
+                }
                 // A drained node can be stopped at any moment, so no redirect may name it.
                 let members: Vec<_> = (table.nodes().iter())
                     .filter(|node| node.state != MemberState::Drained)

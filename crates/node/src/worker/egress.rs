@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use quic_handoff_ownership::Route;
 use quic_handoff_routing::{
-    Channel, Destination, Endpoint, MemberState, MemberTable, RecordHeader, RecordKind, SiteSender,
+    Channel, Destination, Endpoint, MemberState, MemberTable, NodeEntry, RecordHeader, RecordKind,
+    SiteSender,
 };
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, ServerId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -52,6 +53,12 @@ impl Egress {
 
     pub(crate) fn members(&self) -> &MemberTable {
         &self.members
+    }
+
+    /// Whether `node` was last seen with another incarnation.
+    pub(crate) fn has_restarted(&self, node: &NodeEntry) -> bool {
+        (self.last_endpoints.get(&node.server_id))
+            .is_some_and(|last| last.incarnation != node.endpoint.incarnation)
     }
 
     pub(crate) fn set_members(&mut self, members: Arc<MemberTable>) {

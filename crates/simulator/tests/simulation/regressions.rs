@@ -311,6 +311,26 @@ fn target_is_not_safe_to_stop_until_an_isolated_source_has_its_release() {
 }
 
 #[test]
+fn target_does_not_wait_for_a_restarted_source_to_acknowledge_its_release() {
+    let mut scenario = create_drain(0, create_echo_workload(), 4);
+    scenario.node_count = 3;
+    scenario.actions[0].1 = Action::Drain {
+        node: 1,
+        targets: vec![2],
+    };
+    let restart = Action::Kill {
+        member: Member::Node(1),
+        restart_after: Some(millis(300)),
+    };
+    scenario
+        .add_action(at_step(Step::Committed), restart)
+        .add_action(Trigger::Time(millis(1000)), Action::drain(2));
+    let outcome = run_passing(&scenario);
+    let progress = &outcome.drains.last().unwrap().progress;
+    assert!(progress.safe_to_stop_ms.unwrap() < 2000.0, "{progress:?}");
+}
+
+#[test]
 fn client_survives_an_outage_that_ends_shortly_before_its_idle_timeout() {
     run_seeds(&[5_956, 12_684, 51_285]);
 }
