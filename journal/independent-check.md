@@ -84,9 +84,15 @@ The model that maintains `audit/`, which wrote none of these changes, judged whe
 | `f3f529a` | `target-fails-before-ready` gets two router threads at 15,000 connections | Accepted, although it gives a failing trial more resources: one thread was 90% busy before the drain, which P5 excludes. The guarantees state the sizing |
 | `356bc8f` | Narrower exemptions for outages, handshakes and connections in doubt | Stricter on every branch. Any crash still excuses a handshake that reached no node, and the bound of 512 is summed over faults. Both are documented |
 | `c772b55` | Adjoining outages add up, and count twice for an impaired client | Wider than `356bc8f`, but within the exemption of `854847c`. It also covers impaired clients that kept their address, as documented |
-| `cb19078` | Forwarded packets leave from the handoff socket, which the simulator's rate limit does not cover | Weaker in the simulator. Accepted on the condition that `backed-up-queue` still limits the whole interface |
+| `cb19078` | Forwarded packets leave from the handoff socket, which the simulator's rate limit does not cover | Slightly weaker in the simulator. Accepted, because the rate limits of `chaos` are unchanged |
 | `7bffc37` | Removes the unit test of relayed copies | As strict. That mechanism is gone, the simulations of cut links are unchanged, and a new one allows no lost DATAGRAM frame |
 | `287fef6` | The decoder keeps the ID length of the accepted handshake | As strict. It decrypts more packets, and excuses nothing |
+| `72bb7f6` | Any node's outage of 2 s excuses a handshake that no node answered | Wider than `356bc8f`, but within the exemption of `854847c` |
+| `594e53a` | An Initial packet no longer shows that a connection in doubt was running | Slightly wider, and right: a duplicate can start a second handshake |
+| `884231e` | A reply's injected delay starts at its kernel timestamp | As strict for the server. Only a wait in the client's own socket, shorter than the injected delay, is no longer counted |
 
-Reading the changes to `ownership`, `routing` and `node` found one defect: each acknowledgment of a forwarded packet scanned
-all earlier ones, which is quadratic after a burst loss. `381b948` fixed it.
+Reading the changes to `ownership`, `routing` and `node` found two defects:
+
+- Each acknowledgment of a forwarded packet scanned all earlier ones, which is quadratic after a burst loss. `381b948` fixed it.
+- A target repeated RELEASE for 20 s to a source that had restarted, which could delay its own planned drain beyond 10 s.
+  `6730f8a` fixed it.
