@@ -169,6 +169,7 @@ of 45 to 95, one run had a largest stall of 738 ms on the drained node and 1,569
 failed to connect before the flood began. The first of them also showed that the test was wrong to expect exactly 15,000
 moves: the workload replaces connections.
 
-The largest stall is about 225 ms in every idle run, and the peers' clients see it too, so the handoff does not cause it. An
-untested guess: a worker's 1,024 half-open handshakes expire together after 10 s, and it then starts as many in one burst. A
-lower `retry_threshold` would shorten that burst.
+The largest stall was about 225 ms in every idle run, and the peers' clients saw it too, so the handoff does not cause it.
+[Handshakes are now paced](outages.md#the-stall-under-a-flood), and the test has 6 workers on a node instead of 4. Three runs
+then gave 170, 119 and 206 ms, so the stall is smaller and varies more, and its cause is still not known. The load generator
+was up to 53 ms late in those runs.
