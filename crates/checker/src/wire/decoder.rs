@@ -28,6 +28,8 @@ pub(super) struct Decoder {
     id_lengths: [usize; 2],
     /// Each node that answered the client's Initial packet, with the connection ID that it chose.
     answers: Vec<(u16, Vec<u8>)>,
+    /// The node that got each of the client's Initial packets.
+    initial_receivers: Vec<u16>,
 }
 
 impl Decoder {
@@ -116,6 +118,8 @@ impl Decoder {
             let id = packet.source_id.to_vec();
             if record.direction == Direction::ToClient {
                 self.answers.push((record.server_id, id.clone()));
+            } else {
+                self.initial_receivers.push(record.server_id);
             }
             // Another node's late refusal can have an ID of another length.
             if record.direction == Direction::FromClient || self.trace.accepted_source_id.is_none()
@@ -146,7 +150,9 @@ impl Decoder {
                 self.add_packet(record, KeyId::Handshake, &decrypted, &mut context.new_ids);
                 true
             }
-            None => self.is_from_unaccepted_handshake(record),
+            None => {
+                self.is_from_unaccepted_handshake(record) || self.is_first_flight_missing(record)
+            }
         }
     }
 
@@ -181,6 +187,14 @@ impl Decoder {
             && self.answers.iter().any(|(server_id, id)| {
                 *server_id == record.server_id && self.trace.accepted_source_id.as_ref() != Some(id)
             })
+    }
+
+    /// Whether the sender got the client's Initial packet, but a firewall kept its own from leaving
+    /// its machine. The client then has no Handshake keys from it, and neither has the key log.
+    fn is_first_flight_missing(&self, record: &WireRecord) -> bool {
+        record.direction == Direction::ToClient
+            && self.initial_receivers.contains(&record.server_id)
+            && (self.answers.iter()).all(|(server_id, _)| *server_id != record.server_id)
     }
 
     fn install_keys(&mut self, key_log: &KeyLog) {

@@ -66,6 +66,16 @@ fn fail_handshake(histories: &mut Histories, outcome: Outcome) {
     set_outcome(histories, 9_000_000, outcome);
 }
 
+fn skip_initial_packet(datagram: &[u8]) -> &[u8] {
+    if datagram[0] & 0xb0 != 0x80 {
+        return datagram;
+    }
+    // Two connection IDs and the token precede the 2-byte length.
+    let offset = (0..3).fold(5, |offset, _| offset + 1 + usize::from(datagram[offset]));
+    let length = u16::from_be_bytes([datagram[offset] & 0x3f, datagram[offset + 1]]);
+    &datagram[offset + 2 + usize::from(length)..]
+}
+
 #[test]
 fn bytes_delivered_twice_violate_p1() {
     assert_violates(&[P1], "a second time", |histories| {
@@ -341,6 +351,22 @@ fn undecryptable_datagram_violates_p6() {
         *datagram.last_mut().unwrap() ^= 1;
         histories.wire[index].datagram = datagram.leak();
     });
+}
+
+#[test]
+fn handshake_packet_without_server_hello_is_allowed_only_from_the_node_that_got_the_initial() {
+    for (server_id, expected) in [(1, &[Evidence][..]), (3, &[P6, Evidence])] {
+        assert_violates(expected, "no completed handshake", |histories| {
+            let replies =
+                (histories.wire.iter()).filter(|record| record.direction == Direction::ToClient);
+            let mut remainders = replies.map(|record| skip_initial_packet(record.datagram));
+            let handshake_packet = remainders.find(|bytes| !bytes.is_empty()).unwrap();
+            fail_handshake(histories, Outcome::Abandoned);
+            let reply = histories.wire.last_mut().unwrap();
+            reply.datagram = handshake_packet;
+            reply.server_id = server_id;
+        });
+    }
 }
 
 #[test]
