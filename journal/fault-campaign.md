@@ -207,6 +207,22 @@ of about 3 to 4.5 s with a 5 s idle timeout. No node can know such a client's ad
 The rule now counts the outage twice for clients with an impaired path. The handshake rule was too strict where a cut link
 leaves no record of the route (seeds 109459 and 167477).
 
+### Runs
+
+`docs/guarantees.md` has the final campaign. These came before it, on a machine that other jobs shared:
+
+| run | trials or seeds | failed | causes |
+|---|---|---|---|
+| 15,000 connections, after fix 11 and those of the trials | 20 | 2 | The two trials under 13 |
+| 400 connections | 148, and 48 with `--gateway` | 0 | |
+| Simulation seeds 0 to 99,999, with the stricter checker | 100,000 | 4 | Seeds 27640, 49222, 51285 and 85897 |
+| Seeds 100,000 to 249,999 | 150,000 | 8 | Bug 15 in three, the checker in three, seed 187722, and seed 228940, which passes since fixes 15 and 16 |
+| Seeds 250,000 to 349,999, after fix 16 | 100,000 | 1 | Seed 316237 |
+
+The final campaign's false P6 alarm needs a firewall on the sending machine, which a trial on one machine does not have. We
+reproduced it with `chaos machine` in six network namespaces. The packets are probably liveness PING frames, which a node
+also sends before the client has Handshake keys. That wastes a few packets, and is not fixed.
+
 ## The first full campaign
 
 It followed fixes 1 to 6. Other jobs kept the one machine at a load average of about 40 to 80. No trial violated P1, P2 or
