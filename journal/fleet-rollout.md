@@ -42,6 +42,10 @@ The last row is all datagrams sent, less replies to clients and the 0.6 million 
 | A lower rate limit while lookups fail | It delays the lookups of live connections, by up to 400 ms at 400 nodes |
 | **A key that has failed before asks once at once, and repeats with all other such keys every 300 ms** | 111,930 queries became 11,388 in the test with 50 dead keys at 2 Hz. On the machines the gain was 2.8 times: those clients send rarely, and each of their 105,000 lookups still has its own first query |
 
+A third pair, on commit 6730f8a, gave the figures in the docs. Its run without a fault had a worse tail than the second pair's: 155 ms during the rollout, at
+a moment when that generator was itself 68 ms late, and 302 ms on another generator after the last drain. The drain whose target died took 23.3 s, against
+6.4 s, because a source keeps a batch in doubt for the clients' idle timeout, up to 20 s. The cut-off source's first drain timed out after 30 s.
+
 ## The mixed-release test
 
 Its first run failed, rightly. The snapshot had been made smaller without a new format version, so the upgrade passed and the rollback was refused with
