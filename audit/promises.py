@@ -184,19 +184,21 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
     live_periods = defaultdict(list)
     lost_ports = set()
     for connection in history.connections:
-        if connection["outcome"] != "completed":
+        end_us = connection["ended_us"]
+        if connection["outcome"] == "completed":
+            for port in history.ports[connection["id"]]:
+                live_periods[port].append(
+                    {"start_us": connection["connected_us"], "end_us": end_us}
+                )
+        else:
             lost_ports.update(history.ports[connection["id"]])
-            continue
-        for port in history.ports[connection["id"]]:
-            live_periods[port].append(
-                {
-                    "start_us": connection["connected_us"],
-                    "end_us": connection["ended_us"],
-                }
+            # A lost connection was live until its last reply.
+            end_us = max(
+                (exchange[1] for exchange in connection["exchanges"]), default=0
             )
         for sent_us, reply_count in connection["datagrams"]:
             due_us = sent_us + MAX_STALL_US
-            if due_us + DETECTION_US < connection["ended_us"] and lossy.isdisjoint(
+            if due_us + DETECTION_US < end_us and lossy.isdisjoint(
                 get_time_slots(sent_us, due_us)
             ):
                 counts["datagrams"] += 1
