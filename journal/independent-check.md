@@ -74,6 +74,11 @@ With the mutation `DeriveHeaderKeysAgain` in a real binary, the judge reported 4
 `DropHeldPacket` in two runs on one machine, where few packets are held, and reported 4 and 23 dropped datagrams in two
 runs on separate machines.
 
+In the final check, crashes ended every connection of some workloads. The judge read only the DATAGRAM frames of survivors, so
+it examined none in two runs, and `audit/run` then failed because `mutations.py` found no connection to alter. The judge now
+reads them until 1.8 s before a connection's last reply. The records from one machine passed that stricter check too; those
+from separate machines were gone. The mutations now have two runs of their own, without crashes.
+
 ## Reviews of changed fault tests
 
 The model that maintains `audit/`, which wrote none of these changes, judged whether each is as strict as before.
@@ -90,6 +95,7 @@ The model that maintains `audit/`, which wrote none of these changes, judged whe
 | `72bb7f6` | Any node's outage of 2 s excuses a handshake that no node answered | Wider than `356bc8f`, but within the exemption of `854847c` |
 | `594e53a` | An Initial packet no longer shows that a connection in doubt was running | Slightly wider, and right: a duplicate can start a second handshake |
 | `884231e` | A reply's injected delay starts at its kernel timestamp | As strict for the server. Only a wait in the client's own socket, shorter than the injected delay, is no longer counted |
+| `41d1966` | A Handshake packet needs no key if its node got the client's Initial and a firewall dropped the answer | Slightly wider, and right: no client has those keys, and short headers are judged as before. The trial that showed it still counts as failed |
 
 Reading the changes to `ownership`, `routing` and `node` found two defects:
 
