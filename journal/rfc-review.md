@@ -160,7 +160,12 @@ on the next byte. It now validates its saved state. The runner first limited wal
 little as a quarter of the intended CPU time; it now limits CPU time.
 
 Line coverage of the corpora showed that `tunnel` never reached reassembly (0%) and half of the record parser (54%), because
-heartbeats are its only valid input. `tunnel_records` starts from valid records of every kind.
+heartbeats are its only valid input. `tunnel_records` starts from valid records of every kind. At that time the corpora executed
+93% of the transport crate's lines, and 89% of those of the ownership and WebTransport crates. That was not measured again.
+
+After the second reading, each target ran 1,822 to 1,928 CPU-seconds on the code of commit 6730f8a that it exercises, with no
+finding. A limit of 2,000 s gave about 1,900 s of measured time. Three targets reported a timeout because they had been
+suspended for 580 s; their inputs replay in at most 64 ms.
 
 ## Flood
 
