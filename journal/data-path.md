@@ -86,7 +86,7 @@ Variants of one row ran at the same time on a busy machine. Figures are µs for 
 
 At full size on an idle machine, the grouped prefetch did not show: `854847c` took 14.9, 14.7 and 13.7 µs without a router, and
 `f3b5365`, which has it among other changes, 15.8, 14.5 and 14.2. quinn took 37.1 to 38.7, so both are at 2.6 times less, where an
-earlier series on another virtual machine had 2.4.
+earlier and a later series, each on another virtual machine, had 2.4.
 
 Smaller growth steps were meant to save the 8 unused slots of 64. They cost memory instead, probably because the allocator keeps
 the pages of each size that the array has passed through. Chunks have one size.

@@ -36,4 +36,4 @@ lost, where it had been 21,074-75,052. The two changes were not measured apart, 
 ## On an idle machine
 
 Three later runs of `29a5360` on an otherwise idle machine kept P5 at 15,000 connections, with largest stalls of 68, 171
-and 173 ms in the drain. [docs/performance.md](../docs/performance.md#gateway) has them in full.
+and 173 ms in the drain. [docs/performance.md](../docs/performance.md#gateway) has the current figures.

@@ -56,6 +56,10 @@ A huge page fault took 0.16 ms at the median, but 9.9 ms at p90 and up to 26 ms 
 during the window of a run with 4,000 connections. It now keeps the huge pages that it has and takes no more once the window
 starts, and the router uses none. The gain in stall was not measured by itself.
 
+Three `demo` runs with all of this alternated with `baseline` on an idle machine. The stall at p99.9 was the same, 29 ms at the
+median, and the generator's largest lag was higher: 10 to 24 ms against 6 to 15. The ten further threads may be the cause: with
+eight of them, the generator's threads waited for a core for 1.8 to 2.1 s in each second, instead of 1.3 to 1.4.
+
 ## Less CPU time
 
 Variants of one row ran at the same time, except in the first. Figures are cores.
