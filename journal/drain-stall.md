@@ -126,3 +126,19 @@ two quiet runs on one machine, where the runs at the default pace had 17 to 30 m
 
 That series also showed that `load --seed` could run only once against a site: the seed determined the first connection
 IDs, and a node ignores the ID of a completed handshake. They are now random outside the simulator.
+
+## Thread counts and noisy hosts
+
+Before the benchmark went from 4 node workers and 8 router workers to 6 and 10, a quiet host gave a stall of 27 ms at p99.9 and
+41 ms at most in 20 drains, and 130 µs for a handoff. The series after it were much worse, also without a drain, so both settings
+ran alternately on commit `6730f8a`. Each cell has two drains and two runs without one.
+
+| workers | largest stall of each drain, ms | without a drain | CPU time that the host took, s |
+|---|---|---|---|
+| 6 and 10 | 176, 192; 22, 131; 95, 96 | 87, 158; 81, 91; 73, 82 | 201; 42; 3 |
+| 4 and 8 | 42, 84; 49, 96; 9, 12 | 72, 208; 106, 111; 11, 17 | 44; 3; 2 |
+
+The last cell shows that this code can still drain with no measurable stall and a freeze of 5.0 ms at p99.9. But runs with little
+stolen time also stalled 100 ms with both settings, always with a generator lag of 45 ms or more. So stolen time does not explain
+everything, and the comparison does not show which setting is better. The generator's threads are about 90% busy, and giving them
+more cores is the next thing to try.
