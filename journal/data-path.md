@@ -88,6 +88,10 @@ At full size on an idle machine, the grouped prefetch did not show: `854847c` to
 `f3b5365`, which has it among other changes, 15.8, 14.5 and 14.2. quinn took 37.1 to 38.7, so both are at 2.6 times less, where an
 earlier and a later series, each on another virtual machine, had 2.4.
 
+Fewer workers were the third attempt without a router. On a noisy machine, 10 took 20.6 µs, 8 took 19.5, and 6 took 17.4. But 6 had
+a p99.9 delay of 79 ms, and clients failed to connect in their other two runs. The profile with 8 is 67% kernel time, and no
+function has over 4%.
+
 Smaller growth steps were meant to save the 8 unused slots of 64. They cost memory instead, probably because the allocator keeps
 the pages of each size that the array has passed through. Chunks have one size.
 
