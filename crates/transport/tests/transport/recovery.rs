@@ -13,6 +13,7 @@ use crate::scripted::{
     INITIAL, ONE_RTT, Packet, ScriptedClient, connect_quietly, encode_frames, encode_varints,
     find_close_code, iter_frames,
 };
+use crate::server::get_recovery_mut;
 use crate::traffic::{discard_received, request_download};
 
 const INITIAL_WINDOW: usize = 12_000;
@@ -175,13 +176,7 @@ fn restore_with_an_empty_window_is_paced() {
     let mut pair = start_download();
     // As if the held ACKs had covered everything in flight: the whole window is free at once.
     let mut snapshot = Snapshot::decode(&pair.server.freeze(pair.elapsed)).unwrap();
-    let recovery = snapshot
-        .transport
-        .as_mut()
-        .unwrap()
-        .recovery
-        .as_mut()
-        .unwrap();
+    let recovery = get_recovery_mut(&mut snapshot);
     let sent = recovery.sent.as_mut().unwrap();
     sent.packets.clear();
     sent.frames.clear();
@@ -360,13 +355,7 @@ fn ack_of_another_nodes_initial_packet_does_not_end_the_handshake() {
 fn sending_stops_at_32_768_unacknowledged_packets_in_any_window() {
     let mut client = connect_quietly();
     let mut snapshot = Snapshot::decode(&client.server.freeze(client.elapsed)).unwrap();
-    let recovery = snapshot
-        .transport
-        .as_mut()
-        .unwrap()
-        .recovery
-        .as_mut()
-        .unwrap();
+    let recovery = get_recovery_mut(&mut snapshot);
     recovery.congestion.as_mut().unwrap().window = 1 << 30;
     client
         .server

@@ -319,3 +319,9 @@ pub fn echo(connection: &mut Connection, buffers: &mut BufferPool, event: &Event
         _ => {}
     }
 }
+
+/// The recovery section of `snapshot`, for tests that edit it before a restore.
+pub fn get_recovery_mut(snapshot: &mut Snapshot) -> &mut quic_handoff_snapshot::Recovery {
+    let transport = snapshot.transport.as_mut().unwrap();
+    transport.recovery.as_mut().unwrap()
+}

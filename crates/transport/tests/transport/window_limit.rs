@@ -7,6 +7,7 @@ use quic_handoff_transport::frame::Frame;
 use quic_handoff_types::StreamId;
 
 use crate::scripted::*;
+use crate::server::get_recovery_mut;
 
 const INITIAL_WINDOW: usize = 12_000;
 
@@ -63,13 +64,7 @@ fn new_ids_are_the_one_packet_that_precedes_a_reduction_of_the_window() {
         encode_varints(&[3, packets[0].number, 0, 0, 0, marked_count, 0, 1]);
     let mut snapshot =
         quic_handoff_snapshot::Snapshot::decode(&client.server.freeze(client.elapsed)).unwrap();
-    let recovery = snapshot
-        .transport
-        .as_mut()
-        .unwrap()
-        .recovery
-        .as_mut()
-        .unwrap();
+    let recovery = get_recovery_mut(&mut snapshot);
     recovery
         .ecn
         .as_mut()
