@@ -21,6 +21,13 @@ pub(crate) struct Shared {
     pub input_watermark: Option<Instant>,
 }
 
+impl Shared {
+    /// How far the worker is behind its client packets.
+    pub fn get_input_delay(&self, now: Instant) -> Duration {
+        (self.input_watermark).map_or(Duration::ZERO, |watermark| now - watermark)
+    }
+}
+
 /// The arguments of one call into an endpoint.
 pub(crate) struct Context<'a, H> {
     pub now: Instant,
@@ -33,11 +40,6 @@ impl<H: Host> Context<'_, H> {
     pub fn refresh_clock(&mut self) -> Instant {
         self.now = self.now.max(self.host.read_clock());
         self.now
-    }
-
-    /// How far the worker is behind its client packets.
-    pub fn get_input_delay(&self) -> Duration {
-        (self.shared.input_watermark).map_or(Duration::ZERO, |watermark| self.now - watermark)
     }
 
     /// When to stop working on batches that have been runnable since `runnable_at`. The time grows

@@ -1,5 +1,7 @@
 //! The entry point of the crate.
 
+use std::time::Duration;
+
 use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId};
 
 use crate::context::{Context, Shared};
@@ -88,6 +90,11 @@ impl<P> HandoffEndpoint<P> {
     #[inline]
     pub fn set_input_watermark(&mut self, watermark: Instant) {
         self.shared.input_watermark = Some(watermark);
+    }
+
+    /// How far the [input watermark](Self::set_input_watermark) is behind `now`.
+    pub fn get_input_delay(&self, now: Instant) -> Duration {
+        self.shared.get_input_delay(now)
     }
 
     /// Starts to move every connection, or `limit` of them, and resets the [`DrainStatus`]. A

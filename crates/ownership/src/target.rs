@@ -112,7 +112,7 @@ impl Target {
         request: Request,
     ) {
         let (handoff_id, byte_count) = (request.handoff_id, request.byte_count as usize);
-        let is_overloaded = context.get_input_delay() > MAX_INPUT_DELAY;
+        let is_overloaded = context.shared.get_input_delay(context.now) > MAX_INPUT_DELAY;
         // The source repeats an unanswered request, and then prefers other targets.
         if is_overloaded || self.machine.is_known(handoff_id) {
             return;

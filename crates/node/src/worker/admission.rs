@@ -45,8 +45,7 @@ impl<A: Application> Worker<A> {
         }
         let slice_end = output.read_clock() + TIME_SLICE;
         self.core.counters.dropped_packets += self.queued_initials.drop_expired(now) as u64;
-        let is_overloaded =
-            (self.input_watermark).is_some_and(|watermark| now - watermark > MAX_INPUT_DELAY);
+        let is_overloaded = self.handoff.get_input_delay(now) > MAX_INPUT_DELAY;
         if is_overloaded && self.accepts_new_connections {
             return;
         }

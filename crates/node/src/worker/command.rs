@@ -17,7 +17,6 @@ impl<A: Application> Worker<A> {
     /// Reports that all client datagrams that arrived before `watermark` have been handled. A worker
     /// that falls behind its sockets delays handoffs and new handshakes.
     pub fn set_input_watermark(&mut self, watermark: Instant) {
-        self.input_watermark = Some(watermark);
         self.handoff.set_input_watermark(watermark);
     }
 

@@ -9,7 +9,7 @@ use quic_handoff_routing::{
     SiteSender,
 };
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, ServerId, WorkerId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::transmit_window::TransmitWindow;
 use super::{Output, ReplyMode};
@@ -26,9 +26,6 @@ pub(crate) struct Egress {
     last_endpoints: FxHashMap<ServerId, Endpoint>,
     /// The tunnel socket of each worker of each router.
     router_workers: Vec<Destination>,
-    /// The sockets of nodes for which records are queued. Those leave from the handoff socket, so
-    /// that a slow peer link neither closes the transmit window nor delays a COMMIT to another peer.
-    queued_peer_addresses: FxHashSet<SocketAddr>,
 }
 
 impl Egress {
@@ -47,7 +44,6 @@ impl Egress {
             members: Arc::default(),
             last_endpoints: FxHashMap::default(),
             router_workers: Vec::new(),
-            queued_peer_addresses: FxHashSet::default(),
         }
     }
 
@@ -142,6 +138,8 @@ impl Egress {
         self.send_record_directly(worker, channel, kind, payload)
     }
 
+    /// The record leaves from the handoff socket, so that a slow peer link neither closes the
+    /// transmit window nor delays a COMMIT to another peer.
     pub(crate) fn send_record_directly(
         &mut self,
         worker: WorkerId,
@@ -153,8 +151,7 @@ impl Egress {
             .filter(|endpoint| worker.index < endpoint.worker_count)
             .map(|endpoint| endpoint.get_destination(worker.index, channel))
             .is_some_and(|destination| {
-                self.queued_peer_addresses.insert(destination.address);
-                self.sender.push(&destination, kind, payload)
+                (self.sender).push_from_channel(Channel::Handoff, &destination, kind, payload)
             })
     }
 
@@ -182,16 +179,9 @@ impl Egress {
     /// Passes every queued record to `output`.
     pub(crate) fn flush(&mut self, now: Instant, output: &mut impl Output) {
         self.sender.flush(now, |train| {
-            let is_for_peer = self.queued_peer_addresses.contains(&train.address);
-            let channel = if is_for_peer {
-                Channel::Handoff
-            } else {
-                train.channel
-            };
             for datagram in train.datagrams() {
-                output.send_to_site(channel, train.address, datagram);
+                output.send_to_site(train.channel, train.address, datagram);
             }
         });
-        self.queued_peer_addresses.clear();
     }
 }

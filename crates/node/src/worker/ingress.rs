@@ -48,10 +48,10 @@ impl<A: Application> Worker<A> {
         output: &mut impl Output,
     ) {
         let core = &mut self.core;
-        if let Some(slot) = core
-            .table
-            .resets
-            .find_slot(packet.origin.client_address, packet.bytes)
+        // The random bytes of a stateless reset pass an ID's checks with a probability of 2^-24.
+        if id.is_none()
+            && let Some(slot) =
+                (core.table.resets).find_slot(packet.origin.client_address, packet.bytes)
         {
             return core.deliver_packet(now, slot, packet);
         }

@@ -46,7 +46,7 @@ use held::{HeldPacket, HoldBudget, Origin, Packet};
 use host::HandoffHost;
 use initial_queue::InitialQueue;
 use issuer::Issuer;
-use prefetch::{PREFETCH_GROUP_SIZE, PrefetchGroup};
+use prefetch::PREFETCH_GROUP_SIZE;
 use table::{ConnectionTable, Slot};
 use timer_wheel::TimerWheel;
 use transmit_window::CLOSED_WINDOW_POLL_INTERVAL;
@@ -64,7 +64,6 @@ pub struct Worker<A: Application> {
     receiver: SiteReceiver,
     accepts_new_connections: bool,
     queued_initials: InitialQueue,
-    input_watermark: Option<Instant>,
     expired_slots: Vec<Slot>,
     command_count: u64,
     last_service_packet: Option<Instant>,
@@ -113,7 +112,6 @@ impl<A: Application> Worker<A> {
             },
             accepts_new_connections: false,
             queued_initials: InitialQueue::default(),
-            input_watermark: None,
             expired_slots: Vec::new(),
             command_count: 0,
             last_service_packet: None,
@@ -148,22 +146,13 @@ impl<A: Application> Worker<A> {
             self.core.counters.rejected_site_datagrams += 1;
             return;
         };
-        let mut records = records.iter_mut().peekable();
-        while records.peek().is_some() {
-            let (mut group, mut slots) = (PrefetchGroup::new(), PrefetchGroup::new());
-            for (header, bytes) in records.by_ref().take(PREFETCH_GROUP_SIZE) {
-                let id = match header.kind {
-                    RecordKind::Client { .. } => self.core.decode_id(bytes),
-                    _ => None,
-                };
-                slots.extend(id.and_then(|id| self.core.table.find_by_key(id.key)));
-                group.push((header, bytes, id));
-            }
-            self.core.prefetch_connections(&slots);
-            for (header, bytes, id) in group.drain(..) {
-                self.handle_record(now, channel, header, bytes, id, output);
-            }
-        }
+        self.handle_with_prefetch(
+            records.iter_mut(),
+            |(header, bytes)| matches!(header.kind, RecordKind::Client { .. }).then_some(bytes),
+            |worker, (header, bytes), id| {
+                worker.handle_record(now, channel, header, bytes, id, output);
+            },
+        );
     }
 
     /// `id` is the decoded connection ID of a client packet.
@@ -234,21 +223,15 @@ impl<A: Application> Worker<A> {
         datagrams: impl IntoIterator<Item = (SocketAddr, Ecn, &'a mut [u8])>,
         output: &mut impl Output,
     ) {
-        let mut datagrams = datagrams.into_iter().peekable();
-        while datagrams.peek().is_some() {
-            self.last_service_packet = Some(now);
-            let (mut group, mut slots) = (PrefetchGroup::new(), PrefetchGroup::new());
-            for (client_address, ecn, bytes) in datagrams.by_ref().take(PREFETCH_GROUP_SIZE) {
+        self.handle_with_prefetch(
+            datagrams,
+            |(_, _, bytes)| Some(bytes),
+            |worker, (client_address, ecn, bytes), id| {
+                worker.last_service_packet = Some(now);
                 let origin = Origin::new(client_address, ecn);
-                let id = self.core.decode_id(bytes);
-                slots.extend(id.and_then(|id| self.core.table.find_by_key(id.key)));
-                group.push((Packet { origin, bytes }, id));
-            }
-            self.core.prefetch_connections(&slots);
-            for (packet, id) in group.drain(..) {
-                self.handle_client_packet(now, packet, id, false, output);
-            }
-        }
+                worker.handle_client_packet(now, Packet { origin, bytes }, id, false, output);
+            },
+        );
     }
 
     /// Advances handoffs only. Calling it straight after the datagrams of [`Channel::Handoff`], and

@@ -5,16 +5,44 @@
 //! group of connections lets their cache misses overlap (`journal/data-path.md`).
 
 use quic_handoff_application::Application;
+use quic_handoff_routing::DecodedId;
 use quic_handoff_transport::Connection;
 use smallvec::SmallVec;
 
+use super::Worker;
 use super::core::Core;
 use super::table::{Phase, Slot};
 
 /// The most connections that are prefetched together. Their state fits in the L1 cache.
 pub(crate) const PREFETCH_GROUP_SIZE: usize = 8;
 
-pub(crate) type PrefetchGroup<T> = SmallVec<[T; PREFETCH_GROUP_SIZE]>;
+type PrefetchGroup<T> = SmallVec<[T; PREFETCH_GROUP_SIZE]>;
+
+impl<A: Application> Worker<A> {
+    /// Calls `handle_item` with each item and the decoded ID of its client datagram, if it has one,
+    /// after prefetching that connection.
+    #[inline]
+    pub(super) fn handle_with_prefetch<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        get_client_datagram: impl Fn(&T) -> Option<&[u8]>,
+        mut handle_item: impl FnMut(&mut Self, T, Option<DecodedId>),
+    ) {
+        let mut items = items.into_iter().peekable();
+        while items.peek().is_some() {
+            let (mut group, mut slots) = (PrefetchGroup::new(), PrefetchGroup::new());
+            for item in items.by_ref().take(PREFETCH_GROUP_SIZE) {
+                let id = get_client_datagram(&item).and_then(|bytes| self.core.decode_id(bytes));
+                slots.extend(id.and_then(|id| self.core.table.find_by_key(id.key)));
+                group.push((item, id));
+            }
+            self.core.prefetch_connections(&slots);
+            for (item, id) in group.drain(..) {
+                handle_item(self, item, id);
+            }
+        }
+    }
+}
 
 impl<A: Application> Core<A> {
     #[inline]

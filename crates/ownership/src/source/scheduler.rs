@@ -360,7 +360,7 @@ impl Scheduler {
                 .take_batch(context, position, choice.worker_count, limits);
         if let Some(&key) = keys.first() {
             let mut interval = self.queue.pacing_interval;
-            if context.get_input_delay() > MAX_SOURCE_INPUT_DELAY {
+            if context.shared.get_input_delay(context.now) > MAX_SOURCE_INPUT_DELAY {
                 interval = interval.max(OVERLOADED_PACING_INTERVAL);
             }
             self.next_batch_at += interval * keys.len() as u32;

@@ -34,7 +34,7 @@ impl FairQueue {
         self.byte_count >= MAX_QUEUED_BYTES
     }
 
-    pub(super) fn push(&mut self, source: SocketAddr, datagram: &[u8]) {
+    fn push(&mut self, source: SocketAddr, datagram: &[u8]) {
         let queue = self.queues.entry(source).or_default();
         if queue.is_empty() {
             self.turns.push_back(source);
@@ -43,9 +43,21 @@ impl FairQueue {
         self.byte_count += datagram.len() + DATAGRAM_OVERHEAD;
     }
 
-    /// Passes one iteration's datagrams to `handle_datagram`, which returns their number of replies.
-    pub(super) fn serve_sources(&mut self, mut handle_datagram: impl FnMut(&mut [u8]) -> usize) {
+    /// Passes one iteration's datagrams to `handle_datagram`, which returns their number of replies,
+    /// and queues the rest of `received`. Without a backlog, no datagram is copied.
+    pub(super) fn serve_sources<'a>(
+        &mut self,
+        received: impl IntoIterator<Item = (SocketAddr, &'a mut [u8])>,
+        mut handle_datagram: impl FnMut(&mut [u8]) -> usize,
+    ) {
         let mut reply_count = 0;
+        for (source, datagram) in received {
+            if self.is_empty() && reply_count < MAX_REPLIES_PER_ITERATION {
+                reply_count += handle_datagram(datagram).max(1);
+            } else {
+                self.push(source, datagram);
+            }
+        }
         while reply_count < MAX_REPLIES_PER_ITERATION
             && let Some(source) = self.turns.pop_front()
             && let Some(mut queue) = self.queues.remove(&source)
@@ -70,6 +82,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_datagrams_beyond_one_iteration_are_queued_and_later_ones_wait_for_them() {
+        let source = SocketAddr::from(([127, 0, 0, 1], 1));
+        let (mut queue, mut served) = (FairQueue::default(), Vec::new());
+        for (numbers, expected_queued_count) in [(0..6, 0), (6..14, 2), (14..15, 0)] {
+            let mut bytes: Vec<u8> = numbers.collect();
+            let received = bytes.chunks_mut(1).map(|datagram| (source, datagram));
+            queue.serve_sources(received, |datagram| {
+                served.push(datagram[0]);
+                32
+            });
+            assert_eq!(
+                queue.byte_count / (1 + DATAGRAM_OVERHEAD),
+                expected_queued_count
+            );
+        }
+        assert!(served.into_iter().eq(0..15));
+    }
+
+    #[test]
     fn burst_of_one_source_delays_another_by_one_turn_and_keeps_its_order() {
         let [bursting, other] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
         let mut queue = FairQueue::default();
@@ -78,7 +109,7 @@ mod tests {
         let (mut served, mut iteration_count) = (Vec::new(), 0);
         while !queue.is_empty() {
             iteration_count += 1;
-            queue.serve_sources(|datagram| {
+            queue.serve_sources([], |datagram| {
                 served.push(datagram[0]);
                 32
             });

@@ -233,22 +233,21 @@ impl WorkerThread {
             reply_count
         };
         let is_tunnel = channel == Channel::Tunnel;
-        let mut has_backlog = true;
-        if !is_tunnel || !self.tunnel_queue.is_full() {
-            self.site_batch.receive(&site_ports[port_index].socket)?;
-            has_backlog = self.site_batch.is_full();
-            for datagram in self.site_batch.iter_mut() {
-                if is_tunnel {
-                    self.tunnel_queue.push(datagram.source, datagram.payload);
-                } else {
-                    handle_datagram(datagram.payload);
-                }
+        if is_tunnel && self.tunnel_queue.is_full() {
+            self.tunnel_queue.serve_sources([], handle_datagram);
+            return Ok(true);
+        }
+        self.site_batch.receive(&site_ports[port_index].socket)?;
+        let received =
+            (self.site_batch.iter_mut()).map(|datagram| (datagram.source, datagram.payload));
+        if is_tunnel {
+            self.tunnel_queue.serve_sources(received, handle_datagram);
+        } else {
+            for (_, datagram) in received {
+                handle_datagram(datagram);
             }
         }
-        if is_tunnel {
-            self.tunnel_queue.serve_sources(handle_datagram);
-        }
-        Ok(has_backlog || !self.tunnel_queue.is_empty())
+        Ok(self.site_batch.is_full() || !self.tunnel_queue.is_empty())
     }
 
     /// Returns false if a socket's buffer is full.

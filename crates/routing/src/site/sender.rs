@@ -29,7 +29,7 @@ const MAX_FREE_BUFFERS: usize = 64;
 pub struct Train<'a> {
     /// The destination socket.
     pub address: SocketAddr,
-    /// The destination's channel.
+    /// The channel of the socket that should send it.
     pub channel: Channel,
     /// The length of every datagram but the last, which may be shorter.
     pub segment_size: usize,
@@ -55,6 +55,7 @@ struct Session {
 /// The unsent datagrams for one destination. All but the last have the full length.
 struct Queue {
     destination: Destination,
+    source_channel: Channel,
     buffer: Vec<u8>,
     /// The offset at which the last datagram's tag would start if that datagram were full.
     records_limit: usize,
@@ -133,12 +134,25 @@ impl SiteSender {
         header: impl Into<RecordHeader>,
         payload: &[u8],
     ) -> bool {
+        self.push_from_channel(destination.channel, destination, header, payload)
+    }
+
+    /// Like [`push`](Self::push), but the record leaves from the socket of `source_channel`,
+    /// unless it joins earlier records for `destination`.
+    #[inline]
+    pub fn push_from_channel(
+        &mut self,
+        source_channel: Channel,
+        destination: &Destination,
+        header: impl Into<RecordHeader>,
+        payload: &[u8],
+    ) -> bool {
         if payload.len() > Self::MAX_PAYLOAD_LENGTH {
             return false;
         }
         let header = EncodedHeader::new(&header.into(), payload.len());
         let record_length = header.as_bytes().len() + payload.len();
-        let index = self.get_queue_index(destination);
+        let index = self.get_queue_index(source_channel, destination);
         if record_length > self.records_capacity() {
             self.push_fragments(index, header.as_bytes(), payload);
             return true;
@@ -198,6 +212,7 @@ impl SiteSender {
         let mut queues = std::mem::take(&mut self.queues);
         for Queue {
             destination,
+            source_channel,
             mut buffer,
             ..
         } in queues.drain(..)
@@ -208,7 +223,7 @@ impl SiteSender {
             for bytes in buffer.chunks(train_length) {
                 send_train(Train {
                     address: destination.address,
-                    channel: destination.channel,
+                    channel: source_channel,
                     segment_size: segment_size.min(bytes.len()),
                     bytes,
                 });
@@ -228,7 +243,7 @@ impl SiteSender {
     }
 
     #[inline]
-    fn get_queue_index(&mut self, destination: &Destination) -> usize {
+    fn get_queue_index(&mut self, source_channel: Channel, destination: &Destination) -> usize {
         if let Some(&index) = self.queue_indexes.get(destination) {
             return index;
         }
@@ -236,6 +251,7 @@ impl SiteSender {
         self.queue_indexes.insert(*destination, self.queues.len());
         self.queues.push(Queue {
             destination: *destination,
+            source_channel,
             buffer,
             records_limit: 0,
         });
