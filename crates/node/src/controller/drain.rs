@@ -8,7 +8,7 @@ use quic_handoff_types::{Instant, ServerId};
 
 use super::DrainTotals;
 use super::site_view::{Selection, SiteView};
-use super::stop_conditions::find_unmet_stop_condition;
+use super::stop_conditions::StopConditions;
 use super::workers::{Workers, count_connections};
 use crate::Command;
 
@@ -38,6 +38,7 @@ pub(super) struct Drain {
     capacity_errors: Vec<String>,
     closed_count: Option<u64>,
     initial_totals: DrainTotals,
+    stop_conditions: StopConditions,
 }
 
 enum Stage {
@@ -54,9 +55,7 @@ enum Stage {
     /// A shutdown that is back in its initial state, as the target of simultaneous shutdowns.
     Deferred,
     /// Has announced `Drained`.
-    Emptied {
-        acknowledgement_time: Option<Instant>,
-    },
+    Emptied,
     Finished(Box<DrainProgress>),
 }
 
@@ -81,6 +80,7 @@ impl Drain {
             capacity_errors: Vec::new(),
             closed_count: None,
             initial_totals: workers.sum_drains(),
+            stop_conditions: StopConditions::new(now),
             options,
         }
     }
@@ -119,7 +119,7 @@ impl Drain {
         match &self.stage {
             Stage::Connecting | Stage::Confirming { .. } | Stage::Deferred => DrainPhase::Starting,
             Stage::Moving { .. } => DrainPhase::Moving,
-            Stage::Emptied { .. } => DrainPhase::WaitingForRouters,
+            Stage::Emptied => DrainPhase::WaitingForRouters,
             Stage::Finished(progress) => progress.phase,
         }
     }
@@ -161,19 +161,23 @@ impl Drain {
     }
 
     pub(super) fn advance(&mut self, now: Instant, site: &mut SiteView, workers: &mut Workers) {
+        if self.phase().is_finished() {
+            return;
+        }
+        let unmet_condition = (self.stop_conditions).poll_unmet_condition(now, site, workers);
         match self.stage {
             Stage::Connecting => self.advance_connecting(now, site, workers),
             Stage::Confirming { announcement_time } => {
                 self.advance_confirming(now, announcement_time, site, workers)
             }
             Stage::Moving { round_start } => self.advance_moving(now, round_start, site, workers),
-            Stage::Emptied {
-                acknowledgement_time,
-            } => self.advance_emptied(now, acknowledgement_time, site, workers),
+            Stage::Emptied if unmet_condition.is_none() => {
+                self.finish(now, DrainPhase::SafeToStop, Vec::new(), workers)
+            }
             Stage::Deferred if site.has_capacity_for_drains(workers.count_connections()) => {
                 self.stage = Stage::Connecting
             }
-            Stage::Deferred | Stage::Finished(_) => {}
+            Stage::Deferred | Stage::Emptied | Stage::Finished(_) => {}
         }
         if now >= self.deadline && !self.phase().is_finished() {
             self.handle_deadline(now, site, workers);
@@ -246,9 +250,7 @@ impl Drain {
         // the announcement must not wait for those.
         if self.is_full() && !workers.have_connections() {
             site.set_state(MemberState::Drained);
-            self.stage = Stage::Emptied {
-                acknowledgement_time: None,
-            };
+            self.stage = Stage::Emptied;
         } else if !self.is_full() && is_round_finished && self.count_unmoved(workers) == 0 {
             self.finish(now, DrainPhase::LimitReached, Vec::new(), workers);
         } else if self.closed_count.is_some() {
@@ -281,25 +283,6 @@ impl Drain {
         }
     }
 
-    fn advance_emptied(
-        &mut self,
-        now: Instant,
-        acknowledgement_time: Option<Instant>,
-        site: &SiteView,
-        workers: &mut Workers,
-    ) {
-        let is_acknowledged = site.membership.is_state_applied_by_routers()
-            && site.membership.is_state_applied_by_nodes();
-        let acknowledgement_time = is_acknowledged.then(|| acknowledgement_time.unwrap_or(now));
-        self.stage = Stage::Emptied {
-            acknowledgement_time,
-        };
-        if find_unmet_stop_condition(self.start_time, acknowledgement_time, site, workers).is_none()
-        {
-            self.finish(now, DrainPhase::SafeToStop, Vec::new(), workers);
-        }
-    }
-
     fn handle_deadline(&mut self, now: Instant, site: &mut SiteView, workers: &mut Workers) {
         let may_close = self.options.on_timeout == TimeoutAction::Close
             && self.is_full()
@@ -323,11 +306,8 @@ impl Drain {
         }
         let (state, mut reasons) = match self.stage {
             Stage::Moving { .. } => (MemberState::Cordoned, self.describe_remaining(now, workers)),
-            Stage::Emptied {
-                acknowledgement_time,
-            } => {
-                let reason =
-                    find_unmet_stop_condition(self.start_time, acknowledgement_time, site, workers);
+            Stage::Emptied => {
+                let reason = (self.stop_conditions).poll_unmet_condition(now, site, workers);
                 (
                     MemberState::Cordoned,
                     reason.map(str::to_owned).into_iter().collect(),

@@ -2,52 +2,112 @@
 
 use std::time::Duration;
 
+use quic_handoff_routing::MemberState;
 use quic_handoff_types::Instant;
 
 use super::site_view::SiteView;
-use super::workers::Workers;
+use super::workers::{DRAIN_STATUS_INTERVAL, Workers};
 use crate::ReplyMode;
 
 /// How long the tunnel must be silent after every member has acknowledged the `Drained` state. It
 /// covers packets that were routed by the previous table and are still in flight.
 const TUNNEL_QUIET_PERIOD: Duration = Duration::from_millis(20);
+/// One interval between statuses counts as at most a quiet period divided by this.
+const MIN_SAMPLE_COUNT: u32 = 50;
 
-/// Why the emptied node is not yet safe to stop, if it is not.
-pub(super) fn find_unmet_stop_condition(
+/// The state of the conditions during one drain.
+pub(super) struct StopConditions {
     drain_start_time: Instant,
+    /// Since when every member has acknowledged the `Drained` state.
     acknowledgement_time: Option<Instant>,
-    site: &SiteView,
-    workers: &Workers,
-) -> Option<&'static str> {
-    let Some(acknowledgement_time) = acknowledgement_time else {
-        return Some("a router or a node has not acknowledged that this node is drained");
-    };
-    let sample_time = workers.oldest_sample_time();
-    let last_tunnel_packet = workers
-        .statuses()
-        .filter_map(|status| status.last_tunnel_packet)
-        .max();
-    let last_service_packet = workers
-        .statuses()
-        .filter_map(|status| status.last_service_packet)
-        .max();
-    let has_balancer = site.reply_mode == ReplyMode::Direct
-        && (last_service_packet.is_some() || !site.has_router());
-    let balancer_quiet_start = last_service_packet
-        .unwrap_or_default()
-        .max(drain_start_time);
-    if has_balancer && sample_time < balancer_quiet_start + site.policy.balancer_quiet_period {
-        Some("the balancer still sends client packets to this node; check that it follows /ready")
-    } else if sample_time
-        < last_tunnel_packet
-            .unwrap_or_default()
-            .max(acknowledgement_time)
-            + TUNNEL_QUIET_PERIOD
-    {
-        Some("routers or peers still send client packets to this node")
-    } else if !workers.are_empty() {
-        Some("the node still holds packets")
-    } else {
-        None
+    balancer_timer: QuietTimer,
+    tunnel_timer: QuietTimer,
+}
+
+impl StopConditions {
+    pub(super) fn new(drain_start_time: Instant) -> Self {
+        Self {
+            drain_start_time,
+            acknowledgement_time: None,
+            balancer_timer: QuietTimer::default(),
+            tunnel_timer: QuietTimer::default(),
+        }
+    }
+
+    /// Why the node is not yet safe to stop, if it is not. The quiet periods advance only if this
+    /// is called for each new status.
+    pub(super) fn poll_unmet_condition(
+        &mut self,
+        now: Instant,
+        site: &SiteView,
+        workers: &Workers,
+    ) -> Option<&'static str> {
+        let sample_time = workers.oldest_sample_time();
+        let last_tunnel_packet = workers
+            .statuses()
+            .filter_map(|status| status.last_tunnel_packet)
+            .max();
+        let last_service_packet = workers
+            .statuses()
+            .filter_map(|status| status.last_service_packet)
+            .max();
+        let has_balancer = site.reply_mode == ReplyMode::Direct
+            && (last_service_packet.is_some() || !site.has_router());
+        let is_balancer_quiet = self.balancer_timer.poll_expiry(
+            (last_service_packet.unwrap_or_default()).max(self.drain_start_time),
+            site.policy.balancer_quiet_period,
+            sample_time,
+        );
+        let is_acknowledged = site.state() == MemberState::Drained
+            && site.membership.is_state_applied_by_routers()
+            && site.membership.is_state_applied_by_nodes();
+        self.acknowledgement_time =
+            is_acknowledged.then(|| self.acknowledgement_time.unwrap_or(now));
+        let Some(acknowledgement_time) = self.acknowledgement_time else {
+            return Some("a router or a node has not acknowledged that this node is drained");
+        };
+        let is_tunnel_quiet = self.tunnel_timer.poll_expiry(
+            (last_tunnel_packet.unwrap_or_default()).max(acknowledgement_time),
+            TUNNEL_QUIET_PERIOD,
+            sample_time,
+        );
+        if has_balancer && !is_balancer_quiet {
+            Some(
+                "the balancer still sends client packets to this node; check that it follows /ready",
+            )
+        } else if !is_tunnel_quiet {
+            Some("routers or peers still send client packets to this node")
+        } else if !workers.are_empty() {
+            Some("the node still holds packets")
+        } else {
+            None
+        }
+    }
+}
+
+/// Measures a period without packets as a sum of bounded intervals between statuses. A longer
+/// interval can be a forward jump of the clock, during which no time has passed for the senders.
+#[derive(Default)]
+struct QuietTimer {
+    start_time: Instant,
+    /// The time since `start_time` on the clock, and the part of it that counts.
+    clock_duration: Duration,
+    counted_duration: Duration,
+}
+
+impl QuietTimer {
+    /// Whether `period` has passed between `start_time` and `sample_time`.
+    fn poll_expiry(&mut self, start_time: Instant, period: Duration, sample_time: Instant) -> bool {
+        if start_time != self.start_time {
+            *self = Self {
+                start_time,
+                ..Self::default()
+            };
+        }
+        let interval = (sample_time - start_time).saturating_sub(self.clock_duration);
+        let max_interval = (period / MIN_SAMPLE_COUNT).max(2 * DRAIN_STATUS_INTERVAL);
+        self.clock_duration += interval;
+        self.counted_duration += interval.min(max_interval);
+        self.counted_duration >= period && sample_time >= start_time
     }
 }

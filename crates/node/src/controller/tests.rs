@@ -397,6 +397,34 @@ fn simultaneous_shutdowns_leave_enough_serving_nodes_for_every_connection() {
 }
 
 #[test]
+fn clock_jump_does_not_count_towards_the_balancer_quiet_period() {
+    let mut site = Site::start(&[100, 0], |_, config| config.reply_mode = ReplyMode::Direct);
+    site.start_drain(0, DrainOptions::default());
+    site.nodes[0].status.last_service_packet = Some(site.now);
+    site.run_for(Duration::from_millis(600));
+    site.now += Duration::from_secs(5);
+    let safe_to_stop_ms = site.wait_for_drain(0).safe_to_stop_ms.unwrap();
+    assert!(
+        (5980.0..6020.0).contains(&safe_to_stop_ms),
+        "{safe_to_stop_ms}"
+    );
+}
+
+#[test]
+fn clock_jump_does_not_end_the_tunnel_quiet_period() {
+    let mut site = Site::start(&[100, 0], |_, _| {});
+    site.start_drain(0, DrainOptions::default());
+    for _ in 0..1000 {
+        site.nodes[0].status.last_tunnel_packet = Some(site.now);
+        site.run_step();
+    }
+    site.now += Duration::from_secs(5);
+    site.run_for(Duration::from_millis(10));
+    assert_eq!(site.get_state(0), NodeState::Draining);
+    assert_eq!(site.wait_for_drain(0).phase, DrainPhase::SafeToStop);
+}
+
+#[test]
 fn direct_node_waits_until_balancer_traffic_stops() {
     let mut site = Site::start(&[100, 0], |_, config| config.reply_mode = ReplyMode::Direct);
     site.start_drain(0, DrainOptions::default());

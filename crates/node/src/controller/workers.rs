@@ -9,7 +9,7 @@ use super::{Action, DrainTotals};
 use crate::{Command, Status};
 
 /// The interval between statuses during a drain. Each of its phases can end this much late.
-const DRAIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
+pub(super) const DRAIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// The interval at other times, which keeps the load in heartbeats current.
 const IDLE_STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
