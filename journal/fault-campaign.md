@@ -170,11 +170,19 @@ Left for the third round:
 16. **PING frames started too late after a cut of only the replies** (gateway seed 7959), because client packets kept
     postponing them. Now only a packet that acknowledges something does, while anything is in flight.
 
-Not fixed, and stated as limits:
+Two more seeds were first stated as limits, and fixed later:
 
-- Seed 187722 fails P6. A clock jump ends a node's wait for the external balancer early, and one packet reaches it after
-  its power-off.
-- Seed 316237 fails P5 with 305 ms, for one packet that reaches a restarted node whose link to the owner is cut.
+- **Seed 187722 failed P6.** A clock jump of 368 ms ended a node's wait for the external balancer early, and one packet reached
+  it after its power-off. The 20 ms wait for the tunnel had the same flaw. Both are now sums of the intervals between worker
+  statuses, each counted as at most 2% of the wait or 8 ms. Restarting the wait after a long interval would be simpler, but a
+  starved node might then never finish it.
+- **Seed 316237 failed P5 with 305 ms**, for a packet at a restarted node whose link to the owner was cut. The node knew the
+  owner only from the member list, and asked others about it after the usual 300 ms of silence. Until then no lookup included
+  the owner. A node that was never heard is now a suspect at the first tick. Asking at once would make every join of a large site
+  a burst of suspicions, and delaying the join would cost 500 ms whenever the list names a node that has just died. We built neither.
+- **That seed then passed for a wrong reason**: the packet was lost, which the cut link excused. All lookups shared one relay
+  counter, which advanced twice between the relayed queries of a key. With two relays, all three went to the same one, a drained
+  node that had just stopped. Each lookup now takes the relays in order.
 
 ### Bugs in the trials
 

@@ -69,7 +69,6 @@ pub(crate) struct Lookups<P> {
     failed_keys_expire_at: Instant,
     total_cost: usize,
     next_round_at: Instant,
-    relay_attempt: u8,
 }
 
 impl<P> Lookups<P> {
@@ -82,7 +81,6 @@ impl<P> Lookups<P> {
             failed_keys_expire_at: Instant::default(),
             total_cost: 0,
             next_round_at: Instant::default(),
-            relay_attempt: 0,
         }
     }
 
@@ -180,23 +178,34 @@ impl<P> Lookups<P> {
         }
         let max_key_count =
             (context.shared.config.max_message_size - HEADER_SIZE) / QUERY_ENTRY_SIZE;
-        let (mut direct_keys, mut relayed_keys) = (Vec::new(), Vec::new());
-        while direct_keys.len() + relayed_keys.len() < max_key_count
+        let mut keys_by_route = BTreeMap::<u8, Vec<_>>::new();
+        let mut key_count = 0;
+        while key_count < max_key_count
             && let Some(&(due_at, key)) = self.schedule.first()
             && due_at <= now
         {
-            match self.advance(context, key) {
-                Some(query_count) if query_count >= 3 && query_count % 2 == 1 => {
-                    relayed_keys.push(key);
-                }
-                Some(_) => direct_keys.push(key),
-                None => {}
+            if let Some(query_count) = self.advance(context, key) {
+                let route = self.select_route(now, key, query_count);
+                keys_by_route.entry(route.to_byte()).or_default().push(key);
+                key_count += 1;
             }
         }
-        self.relay_attempt = self.relay_attempt % u8::MAX + 1;
-        let message_count = self.send_queries(context, &direct_keys, 0)
-            + self.send_queries(context, &relayed_keys, self.relay_attempt);
+        let message_count: u32 = (keys_by_route.iter())
+            .map(|(&route_byte, keys)| self.send_queries(context, keys, route_byte))
+            .sum();
         self.next_round_at = now + MIN_ROUND_INTERVAL.max(QUERY_INTERVAL * message_count);
+    }
+
+    /// Every second query from the third is relayed, each through the next relay.
+    fn select_route(&self, now: Instant, key: ConnectionKey, query_count: u8) -> Route {
+        if query_count < 3 || query_count.is_multiple_of(2) {
+            Route::Direct
+        } else if self.failed_keys.contains(&key) {
+            // These keys share their messages, and their lookups try every relay in turn.
+            Route::Relayed((now.as_micros() / (2 * FAILED_KEY_INTERVAL_MICROS)) as u32)
+        } else {
+            Route::Relayed(u32::from(query_count - 3) / 2)
+        }
     }
 
     /// Ends the lookup of `key`, or schedules its next query and returns the number of this one.

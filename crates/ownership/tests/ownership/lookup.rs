@@ -91,6 +91,17 @@ fn lookup_is_relayed_around_a_cut_link() {
 }
 
 #[test]
+fn lookup_tries_another_relay_after_a_dead_one() {
+    for dead_relay_index in [0, 1] {
+        let mut network = Network::new(3, WORKER_COUNT, 1);
+        let keys = network.add_connections(1, 1, 300);
+        network.apply_fault(Fault::Cut(1, 2));
+        network.dead_relay_index = Some(dead_relay_index);
+        assert_found(&mut network, 2, &keys, 1, 80);
+    }
+}
+
+#[test]
 fn redirect_ends_when_the_owner_leaves_or_it_expires() {
     for is_killed in [true, false] {
         let mut network = Network::new(2, WORKER_COUNT, 1);

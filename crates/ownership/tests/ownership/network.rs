@@ -63,6 +63,8 @@ pub struct Network {
     pub record: Option<Vec<Datagram>>,
     /// Each connection's longest freeze.
     pub stalls: BTreeMap<ConnectionKey, Duration>,
+    /// With `Some`, the site has two relays, and the one with this index drops every message.
+    pub dead_relay_index: Option<u32>,
     random: Random,
     worker_count: u8,
     blocked_routes: BTreeSet<(u16, u16, bool)>,
@@ -88,6 +90,7 @@ impl Network {
             random: Random::seed_from_u64(seed),
             worker_count,
             blocked_routes: BTreeSet::new(),
+            dead_relay_index: None,
             in_flight: BTreeMap::new(),
             datagram_count: 0,
             link_free_at: BTreeMap::new(),
@@ -367,6 +370,7 @@ impl Network {
         if self
             .blocked_routes
             .contains(&(origin.server_id.0, destination.server_id.0, is_relayed))
+            || matches!(route, Route::Relayed(attempt) if Some(attempt % 2) == self.dead_relay_index)
             || self.random.random_bool(self.loss_probability)
         {
             return;

@@ -156,7 +156,13 @@ impl Peer {
 
     /// Whether other members should be asked about the peer.
     pub(super) fn is_suspect(&self) -> bool {
-        let is_silent = (SUSPECT_TICKS..PROBE_LIMIT_TICKS).contains(&self.overdue_ticks);
+        // A node that was never heard is not in the table, so no lookup reaches its connections
+        // until another member confirms it.
+        let first_tick = match self.silent_ticks {
+            None => PROBE_TICKS,
+            Some(_) => SUSPECT_TICKS,
+        };
+        let is_silent = (first_tick..PROBE_LIMIT_TICKS).contains(&self.overdue_ticks);
         let is_one_way = self.has_joined() && self.is_heard() && !self.hears_local;
         self.info.role != Role::Router
             && (is_silent || is_one_way || (self.is_live() && !self.is_reachable()))

@@ -179,6 +179,19 @@ fn node_behind_a_cut_link_stays_in_the_table_as_unreachable() {
 }
 
 #[test]
+fn restarted_node_learns_of_a_node_behind_a_cut_link_within_one_tick() {
+    for links in [&[(1, 2)][..], &[(2, 1)], &[(1, 2), (2, 1)]] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        site.cut_links.extend(links);
+        site.start_member(1, Role::Node(ServerId(1)));
+        site.run_until(Duration::from_millis(120), |site| {
+            site.get_entry(1, 2).is_some()
+        });
+        site.run_while_asserting(5 * SECOND, |site| site.get_entry(1, 2).is_some());
+    }
+}
+
+#[test]
 fn router_removes_a_node_that_it_hears_but_cannot_reach() {
     let mut site = VirtualSite::start(3, 1, Duration::ZERO);
     site.cut_links.insert((3, 1));

@@ -340,3 +340,15 @@ fn client_survives_an_outage_that_ends_shortly_before_its_idle_timeout() {
 fn client_survives_a_long_outage_of_only_its_replies() {
     run_passing(&generate_gateway_scenario(7_959));
 }
+
+/// The controller's own tests build this situation directly.
+#[test]
+fn clock_jump_does_not_shorten_the_wait_for_the_balancer() {
+    run_seeds(&[187_722]);
+}
+
+/// The membership and lookup tests build its two causes directly.
+#[test]
+fn restarted_node_finds_an_owner_behind_a_cut_link() {
+    assert_no_packet_is_lost(&generate_scenario(316_237));
+}
