@@ -192,7 +192,7 @@ impl Site {
         for (position, (&index, length)) in order.iter().zip(lengths).enumerate() {
             if let Some(&[next, after_next]) = order.get(position + 1..position + 3) {
                 self.connections[after_next].prefetch();
-                self.connections[next].prefetch_allocations();
+                self.connections[next].prefetch_allocations(true);
             }
             let connection = &mut self.connections[index];
             connection.handle_datagram(

@@ -79,6 +79,12 @@ impl RangeSet {
         self.ranges.last().cloned()
     }
 
+    /// Starts to load the highest ranges into the cache.
+    #[inline]
+    pub fn prefetch_last(&self) {
+        crate::prefetch_value(&self.ranges[self.ranges.len().saturating_sub(2)..]);
+    }
+
     /// Removes and returns the lowest range.
     pub fn pop_first(&mut self) -> Option<Range<u64>> {
         (!self.is_empty()).then(|| self.ranges.remove(0))

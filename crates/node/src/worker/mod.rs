@@ -35,6 +35,7 @@ use quic_handoff_routing::{
 use quic_handoff_transport::BufferPool;
 use quic_handoff_types::{Ecn, Instant, Random};
 use rand::SeedableRng;
+use smallvec::SmallVec;
 
 pub use interface::{Command, Output, WorkerConfig, WorkerLimits};
 pub use quic_handoff_types::ReplyMode;
@@ -142,12 +143,27 @@ impl<A: Application> Worker<A> {
         datagram: &mut [u8],
         output: &mut impl Output,
     ) {
-        let Ok(mut records) = self.receiver.open(now, datagram) else {
-            self.core.counters.rejected_site_datagrams += 1;
-            return;
-        };
+        self.handle_site_datagrams(now, channel, [datagram], output);
+    }
+
+    /// Like [`handle_site_datagram`](Self::handle_site_datagram) for each of `datagrams`, but their
+    /// connections load into the cache in parallel.
+    pub fn handle_site_datagrams<'a>(
+        &mut self,
+        now: Instant,
+        channel: Channel,
+        datagrams: impl IntoIterator<Item = &'a mut [u8]>,
+        output: &mut impl Output,
+    ) {
+        let mut opened = SmallVec::<[_; 32]>::new();
+        for datagram in datagrams {
+            match self.receiver.open(now, datagram) {
+                Ok(records) => opened.push(records),
+                Err(_) => self.core.counters.rejected_site_datagrams += 1,
+            }
+        }
         self.handle_with_prefetch(
-            records.iter_mut(),
+            opened.iter_mut().flat_map(|records| records.iter_mut()),
             |(header, bytes)| matches!(header.kind, RecordKind::Client { .. }).then_some(bytes),
             |worker, (header, bytes), id| {
                 worker.handle_record(now, channel, header, bytes, id, output);
@@ -258,7 +274,7 @@ impl<A: Application> Worker<A> {
         core.poll_forwarding(now);
         core.timers.expire(now, &mut self.expired_slots);
         for slots in self.expired_slots.chunks(PREFETCH_GROUP_SIZE) {
-            core.prefetch_connections(slots);
+            core.prefetch_connections(slots, false);
             slots
                 .iter()
                 .for_each(|&slot| core.handle_timeout(now, slot));

@@ -1,8 +1,8 @@
 //! Loads connections into the CPU cache before they run.
 //!
 //! With thousands of connections, each one has left the cache by its next packet. Its state is a
-//! chain of pointers: table entry, transport, keys and queues. Following each link for a whole
-//! group of connections lets their cache misses overlap (`journal/data-path.md`).
+//! chain of pointers: table entry, transport, keys and queues, send buffers. Following each link for
+//! a whole group of connections lets their cache misses overlap (`journal/data-path.md`).
 
 use quic_handoff_application::Application;
 use quic_handoff_routing::DecodedId;
@@ -30,13 +30,16 @@ impl<A: Application> Worker<A> {
     ) {
         let mut items = items.into_iter().peekable();
         while items.peek().is_some() {
-            let (mut group, mut slots) = (PrefetchGroup::new(), PrefetchGroup::new());
+            let mut group = PrefetchGroup::new();
             for item in items.by_ref().take(PREFETCH_GROUP_SIZE) {
                 let id = get_client_datagram(&item).and_then(|bytes| self.core.decode_id(bytes));
-                slots.extend(id.and_then(|id| self.core.table.find_by_key(id.key)));
                 group.push((item, id));
             }
-            self.core.prefetch_connections(&slots);
+            // In a loop of their own, the cache misses of the lookups overlap too.
+            let slots: PrefetchGroup<_> = (group.iter())
+                .filter_map(|(_, id)| self.core.table.find_by_key(id.as_ref()?.key))
+                .collect();
+            self.core.prefetch_connections(&slots, true);
             for (item, id) in group.drain(..) {
                 handle_item(self, item, id);
             }
@@ -46,7 +49,7 @@ impl<A: Application> Worker<A> {
 
 impl<A: Application> Core<A> {
     #[inline]
-    pub(crate) fn prefetch_connections(&self, slots: &[Slot]) {
+    pub(crate) fn prefetch_connections(&self, slots: &[Slot], is_receiving: bool) {
         for &slot in slots {
             self.table.prefetch_entry(slot);
             self.timers.prefetch_entry(slot);
@@ -58,6 +61,9 @@ impl<A: Application> Core<A> {
                 Phase::Suspended(_) => None,
             });
         connections.clone().for_each(Connection::prefetch);
-        connections.for_each(Connection::prefetch_allocations);
+        for connection in connections.clone() {
+            connection.prefetch_allocations(is_receiving);
+        }
+        connections.for_each(Connection::prefetch_buffers);
     }
 }

@@ -191,9 +191,8 @@ impl<A: Application> EventLoop<A> {
                 Some((datagram.source, datagram.ecn, datagram.payload))
             });
             if index == TUNNEL {
-                for (_, _, payload) in slice {
-                    worker.handle_site_datagram(now, Channel::Tunnel, payload, sockets);
-                }
+                let payloads = slice.map(|(_, _, payload)| payload);
+                worker.handle_site_datagrams(now, Channel::Tunnel, payloads, sockets);
             } else {
                 worker.handle_service_datagrams(now, slice, sockets);
             }

@@ -3,6 +3,7 @@
 use std::mem;
 
 use super::BufferPool;
+use crate::prefetch::prefetch_prefix;
 
 /// Storage of at most this size is never exchanged for a smaller block.
 const MIN_SHRINK_SIZE: usize = 4096;
@@ -70,6 +71,13 @@ impl Ring {
         if !second.is_empty() {
             output[first.len()..].copy_from_slice(second);
         }
+    }
+
+    /// Starts to load `length` bytes of storage at `position`, or those before the storage wraps.
+    #[inline]
+    pub(crate) fn prefetch(&self, position: usize, length: usize) {
+        let storage = &self.storage[self.wrap_position(position)..];
+        prefetch_prefix(storage, length.min(storage.len()));
     }
 
     pub(crate) fn to_vec(&self) -> Vec<u8> {

@@ -36,6 +36,13 @@ impl SendBuffer {
         self.ring.append(bytes, pool);
     }
 
+    /// Starts to load the storage for a short [`write`](Self::write) into the cache.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        const SHORT_WRITE_LENGTH: usize = 256;
+        self.ring.prefetch(self.ring.len(), SHORT_WRITE_LENGTH);
+    }
+
     /// The number of bytes held.
     #[inline]
     pub fn buffered_bytes(&self) -> usize {
@@ -67,6 +74,11 @@ impl SendBuffer {
         let output = &mut output[..(range.end - range.start) as usize];
         self.ring
             .copy_to((range.start - self.offset) as usize, output);
+        if range.end < self.end_offset() {
+            // A long buffer has left the cache, so load the next packet while this one is sealed.
+            self.ring
+                .prefetch((range.end - self.offset) as usize, output.len());
+        }
         self.sent_offset = self.sent_offset.max(range.end);
         if let Some(gaps) = &mut self.gaps {
             gaps.lost.remove(range);

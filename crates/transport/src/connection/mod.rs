@@ -181,15 +181,25 @@ impl Connection {
         prefetch_prefix(self, std::mem::offset_of!(Self, key));
     }
 
-    /// Starts to load the allocations that a packet needs. It reads their addresses, so it waits
-    /// for [`Self::prefetch`].
+    /// Starts to load the allocations that sending a packet needs, and with `is_receiving` also
+    /// receiving one. It reads their addresses, so it waits for [`Self::prefetch`].
     #[inline]
-    pub fn prefetch_allocations(&self) {
+    pub fn prefetch_allocations(&self, is_receiving: bool) {
         if let Some(keys) = &self.keys {
-            keys.prefetch();
+            keys.prefetch_write_key();
+            if is_receiving {
+                keys.prefetch_read_key();
+            }
         }
         self.recovery.prefetch();
         self.streams.prefetch();
+    }
+
+    /// Starts to load the memory that the application's next writes fill. It waits for
+    /// [`Self::prefetch_allocations`].
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        self.streams.prefetch_buffers();
     }
 
     /// When [`Self::handle_timeout`] is due, or [`Instant::NEVER`].

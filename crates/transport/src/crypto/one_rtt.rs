@@ -111,9 +111,13 @@ impl OneRttKeys {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self) {
-        self.read.prefetch();
+    pub(crate) fn prefetch_write_key(&self) {
         self.write.prefetch();
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_read_key(&self) {
+        self.read.prefetch();
     }
 
     pub(crate) fn prefetch_schedule(&self) {

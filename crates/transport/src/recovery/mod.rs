@@ -214,6 +214,7 @@ impl Recovery {
     #[inline]
     pub fn prefetch(&self) {
         self.application.sent.prefetch();
+        self.application.received.prefetch();
     }
 
     /// Whether the congestion window and the pacer allow an ack-eliciting packet now. If the pacer

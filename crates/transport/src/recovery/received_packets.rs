@@ -70,6 +70,11 @@ impl ReceivedPackets {
         }
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        self.ranges.prefetch_last();
+    }
+
     /// One more than the largest received packet number, or 0.
     #[inline]
     pub fn end_number(&self) -> u64 {

@@ -164,6 +164,12 @@ impl Streams {
         self.table.prefetch();
     }
 
+    /// Starts to load the ends of the send buffers.
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        self.table.prefetch_buffers();
+    }
+
     /// The state of a new connection. Nothing can be sent before [`Self::set_peer_limits`].
     pub fn new(config: &StreamConfig) -> Self {
         Self {

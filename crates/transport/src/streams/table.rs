@@ -66,6 +66,15 @@ impl StreamTable {
         }
     }
 
+    /// Does nothing for several chunks, because a packet uses few of their streams.
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        if let [chunk] = self.chunks.as_slice() {
+            let halves = chunk.iter().filter_map(|stream| stream.send.as_ref());
+            halves.for_each(|half| half.buffer.prefetch_end());
+        }
+    }
+
     #[inline]
     pub fn find_slot(&self, id: StreamId) -> Option<usize> {
         self.search_index(id)
