@@ -2,6 +2,7 @@
 
 mod control;
 mod fair_queue;
+mod recent_clients;
 mod shared;
 mod worker;
 

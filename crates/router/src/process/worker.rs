@@ -14,6 +14,7 @@ use quic_handoff_routing::{Channel, Incarnation};
 use quic_handoff_types::{Ecn, Instant, Random};
 
 use super::fair_queue::FairQueue;
+use super::recent_clients::RecentClients;
 use super::shared::{Shared, WorkerReport};
 use crate::{Counter, Forwarder};
 
@@ -53,6 +54,7 @@ pub(super) struct WorkerThread {
     client_batch: ReceiveBatch,
     site_batch: ReceiveBatch,
     tunnel_queue: FairQueue,
+    recent_clients: RecentClients,
 }
 
 impl WorkerThread {
@@ -115,6 +117,7 @@ impl WorkerThread {
             client_batch: ReceiveBatch::new(CLIENT_BATCH_SIZE, MAX_CLIENT_DATAGRAM_LENGTH),
             site_batch: ReceiveBatch::new(SITE_BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
             tunnel_queue: FairQueue::default(),
+            recent_clients: RecentClients::default(),
         })
     }
 
@@ -166,12 +169,13 @@ impl WorkerThread {
             if now >= next_report {
                 next_report = now + REPORT_INTERVAL;
                 self.report_counters(now)?;
+                self.recent_clients.start_period();
             }
             if should_stop {
                 return Ok(());
             }
             let next_start = limiter.record_iteration(now);
-            if !has_backlog {
+            if !has_backlog && self.recent_clients.should_batch() {
                 std::thread::sleep(next_start - read_clock());
             }
         }
@@ -196,6 +200,7 @@ impl WorkerThread {
         for _ in 0..MAX_CLIENT_BATCHES {
             self.client_batch.receive(&self.ports[port_index].socket)?;
             for datagram in self.client_batch.iter_mut() {
+                self.recent_clients.insert(datagram.source);
                 self.forwarder.handle_client_datagram(
                     datagram.source,
                     datagram.ecn,
@@ -226,6 +231,7 @@ impl WorkerThread {
                 };
                 if let Some(port) = service_ports.iter_mut().find(has_family) {
                     port.queue.push(client_address, ecn, payload);
+                    self.recent_clients.insert(client_address);
                     reply_count += 1;
                 }
             };
