@@ -50,6 +50,7 @@ The last three were in one build, and each is read from the case that it was mea
 The reference workload's median snapshot was 1,063 bytes (1,000 connections, one seed). It carried the bytes and reset tokens of
 the server's IDs, which only a retransmission needs. Omitting them once acknowledged saves 78 bytes: the median is 971 with that
 seed, and 1,019 with two others. A limit of 3 client IDs would save about 35 more, but leave no spare ID when three paths exist.
+[snapshot-size.md](snapshot-size.md) continues from there.
 
 The profile of a handoff is flat: the allocator, SHA-256 and `memmove` have 6 to 7% each. Two ideas were dropped:
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use zeroize::Zeroizing;
 
+use crate::prediction::xor_predictions;
 use crate::{
     InvalidField, MAX_APPLICATION_NAME_LENGTH, MAX_SNAPSHOT_SIZE, SUPPORTED_FEATURES,
     SUPPORTED_VERSIONS, Snapshot, require, require_present,
@@ -30,9 +31,10 @@ pub enum DecodeError {
 }
 
 impl Snapshot {
-    /// Encodes the snapshot into a buffer that is zeroized on drop. The buffer is allocated once
-    /// at its final size, so no reallocation leaves a copy of the keys behind.
-    pub fn encode(&self) -> Zeroizing<Vec<u8>> {
+    /// Encodes the snapshot in its `format_version`, into a buffer that is zeroized on drop. The
+    /// buffer is allocated once at its final size, so no reallocation leaves a copy of the keys behind.
+    pub fn encode(mut self) -> Zeroizing<Vec<u8>> {
+        self.toggle_predictions();
         Zeroizing::new(self.encode_to_vec())
     }
 
@@ -44,9 +46,16 @@ impl Snapshot {
         // From a slice, prost copies each `bytes` field through a temporary allocation that is
         // not zeroized. From `Bytes`, it copies directly into the field.
         let input = Bytes::from_owner(Zeroizing::new(bytes.to_vec()));
-        let snapshot = <Self as Message>::decode(input)?;
+        let mut snapshot = <Self as Message>::decode(input)?;
         snapshot.validate()?;
+        snapshot.toggle_predictions();
         Ok(snapshot)
+    }
+
+    fn toggle_predictions(&mut self) {
+        if let (2.., Some(transport)) = (self.format_version, &mut self.transport) {
+            xor_predictions(transport);
+        }
     }
 
     fn validate(&self) -> Result<(), DecodeError> {
@@ -93,8 +102,8 @@ mod tests {
     #[test]
     fn decode_refuses_what_it_cannot_honour() {
         assert_eq!(
-            decode_changed(|snapshot| snapshot.format_version = 2),
-            Err(DecodeError::UnsupportedVersion(2))
+            decode_changed(|snapshot| snapshot.format_version = 3),
+            Err(DecodeError::UnsupportedVersion(3))
         );
         assert_eq!(
             decode_changed(|snapshot| snapshot.required_features = 1 << 63),
@@ -119,7 +128,7 @@ mod tests {
     #[test]
     fn decode_ignores_a_field_of_a_later_release() {
         let snapshot = decode_changed(|snapshot| snapshot.epoch = 7).unwrap();
-        let bytes = [&snapshot.encode()[..], &[15 << 3, 1]].concat();
+        let bytes = [&snapshot.clone().encode()[..], &[15 << 3, 1]].concat();
         assert_eq!(Snapshot::decode(&bytes), Ok(snapshot));
     }
 

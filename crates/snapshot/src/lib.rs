@@ -5,6 +5,7 @@
 //! violations as [`InvalidField`].
 
 mod codec;
+mod prediction;
 mod redaction;
 mod secret;
 mod validation;
@@ -18,10 +19,10 @@ pub use codec::DecodeError;
 pub use schema::*;
 pub use validation::{InvalidField, require, require_present};
 
-/// The format version that this release writes.
-pub const FORMAT_VERSION: u32 = 1;
+/// The newest format version.
+pub const FORMAT_VERSION: u32 = 2;
 
-/// The format versions that this release reads.
+/// The format versions that this release reads and writes.
 pub const SUPPORTED_VERSIONS: std::ops::RangeInclusive<u32> = 1..=FORMAT_VERSION;
 
 /// The bits of [`Snapshot::required_features`] that this release implements.

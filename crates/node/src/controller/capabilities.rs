@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Capabilities {
     /// The software release, for messages only.
     pub release: String,
-    /// The snapshot format that the node writes.
+    /// The oldest snapshot format that the node writes. It uses a newer one for a target that reads it.
     pub snapshot_version: u32,
     /// The snapshot formats that it reads.
     pub readable_snapshot_versions: RangeInclusive<u32>,
@@ -33,7 +33,7 @@ impl Capabilities {
     pub fn new(application: &Descriptor) -> Self {
         Self {
             release: env!("CARGO_PKG_VERSION").to_owned(),
-            snapshot_version: quic_handoff_snapshot::FORMAT_VERSION,
+            snapshot_version: *quic_handoff_snapshot::SUPPORTED_VERSIONS.start(),
             readable_snapshot_versions: quic_handoff_snapshot::SUPPORTED_VERSIONS,
             required_features: quic_handoff_snapshot::SUPPORTED_FEATURES,
             supported_features: quic_handoff_snapshot::SUPPORTED_FEATURES,
@@ -41,6 +41,11 @@ impl Capabilities {
             state_version: application.state_version,
             readable_state_versions: application.readable_state_versions.clone(),
         }
+    }
+
+    /// The newest snapshot format that this release writes and the described node reads.
+    pub fn select_snapshot_version(&self) -> u32 {
+        quic_handoff_snapshot::FORMAT_VERSION.min(*self.readable_snapshot_versions.end())
     }
 
     /// Checks that `target` can restore every snapshot that this node writes.
@@ -78,6 +83,19 @@ impl Capabilities {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn snapshot_version_is_the_newest_that_both_releases_have() {
+        let current = Capabilities::new(&Descriptor::new("probe", b"probe/1"));
+        for (newest_readable, expected) in [(1, 1), (2, 2), (99, 2)] {
+            let other = Capabilities {
+                readable_snapshot_versions: 1..=newest_readable,
+                ..current.clone()
+            };
+            assert_eq!(current.check_target(&other), Ok(()));
+            assert_eq!(other.select_snapshot_version(), expected);
+        }
+    }
 
     #[test]
     fn source_rejects_a_target_that_cannot_restore_its_snapshots() {

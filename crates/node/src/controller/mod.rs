@@ -131,6 +131,7 @@ impl Controller {
             peer: link.peer,
             worker_count: link.hello.endpoint.worker_count,
             key: link.key.clone(),
+            snapshot_version: link.hello.capabilities.select_snapshot_version(),
         });
     }
 

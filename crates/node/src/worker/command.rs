@@ -45,8 +45,15 @@ impl<A: Application> Worker<A> {
                 peer,
                 worker_count,
                 key,
-            } => self.handoff.add_link(now, peer, worker_count, &key),
-            Command::RemoveLink(peer) => self.handoff.remove_link(now, peer),
+                snapshot_version,
+            } => {
+                self.core.snapshot_versions.insert(peer, snapshot_version);
+                self.handoff.add_link(now, peer, worker_count, &key);
+            }
+            Command::RemoveLink(peer) => {
+                self.core.snapshot_versions.remove(&peer);
+                self.handoff.remove_link(now, peer);
+            }
             Command::SetAccepting {
                 new_connections,
                 handoffs,

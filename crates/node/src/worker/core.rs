@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use quic_handoff_application::{Application, Descriptor};
 use quic_handoff_transport::{BufferPool, Context, ServerConfig};
-use quic_handoff_types::{Instant, Random, WorkerId};
+use quic_handoff_types::{Instant, Random, ServerId, WorkerId};
+use rustc_hash::FxHashMap;
 
 use super::egress::Egress;
 use super::held::HoldBudget;
@@ -21,6 +22,8 @@ pub(crate) struct Core<A: Application> {
     pub(crate) limits: WorkerLimits,
     pub(crate) application: A,
     pub(crate) descriptor: Descriptor,
+    /// The snapshot format for each node that has a peer link.
+    pub(crate) snapshot_versions: FxHashMap<ServerId, u32>,
     pub(crate) table: ConnectionTable<A::State>,
     pub(crate) timers: TimerWheel,
     /// The connections that may have events or output.

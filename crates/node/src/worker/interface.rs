@@ -95,6 +95,8 @@ pub enum Command {
         worker_count: u8,
         /// The key exported from the mutual TLS session.
         key: Zeroizing<[u8; 32]>,
+        /// The format of the snapshots for that node.
+        snapshot_version: u32,
     },
     /// Forgets the peer link to a node. Batches in flight keep its key.
     RemoveLink(ServerId),

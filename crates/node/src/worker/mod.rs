@@ -92,6 +92,7 @@ impl<A: Application> Worker<A> {
                 limits: config.limits,
                 descriptor: application.describe(),
                 application,
+                snapshot_versions: Default::default(),
                 table: ConnectionTable::new(),
                 timers: TimerWheel::new(now),
                 scheduled: VecDeque::new(),

@@ -17,6 +17,8 @@ use crate::server::{KEY, PROTOCOL, SERVER_NAME, Server, create_server_config};
 /// one key update, the client sent "hello, " and, after a gap, "world" with FIN on stream 0. The
 /// application consumed "hello", and wrote "reply", which is unacknowledged.
 const GOLDEN_SNAPSHOT: &[u8] = include_bytes!("golden/version-1.snapshot");
+/// The same state in format version 2. It is never regenerated either.
+const GOLDEN_VERSION_2_SNAPSHOT: &[u8] = include_bytes!("golden/version-2.snapshot");
 /// The client's next datagram, which fills the gap with "new ".
 const GOLDEN_DATAGRAM: &[u8] = include_bytes!("golden/version-1.datagram");
 
@@ -25,7 +27,7 @@ fn version_1_snapshot_keeps_every_field() {
     let snapshot = Snapshot::decode(GOLDEN_SNAPSHOT).unwrap();
     // Bytes 13 to 15 are the reserved field 5.
     assert_eq!(
-        *snapshot.encode(),
+        *snapshot.clone().encode(),
         [&GOLDEN_SNAPSHOT[..13], &GOLDEN_SNAPSHOT[16..]].concat()
     );
     assert_eq!(
@@ -48,6 +50,19 @@ fn version_1_snapshot_keeps_every_field() {
         ),
         (7000, Some(9000))
     );
+}
+
+#[test]
+fn version_2_snapshot_holds_the_same_state_as_version_1() {
+    let expected = Snapshot {
+        format_version: 2,
+        ..Snapshot::decode(GOLDEN_SNAPSHOT).unwrap()
+    };
+    assert_eq!(
+        Snapshot::decode(GOLDEN_VERSION_2_SNAPSHOT).unwrap(),
+        expected
+    );
+    assert_eq!(*expected.encode(), GOLDEN_VERSION_2_SNAPSHOT);
 }
 
 #[test]
@@ -238,6 +253,7 @@ proptest! {
             corruptions.iter().for_each(|corruption| corrupt_message(&mut fields, corruption, 0));
             let corrupt = encode_message(&fields);
             let is_accepted = Snapshot::decode(&corrupt).is_ok_and(|snapshot| {
+                assert_eq!(Snapshot::decode(&snapshot.clone().encode()).as_ref(), Ok(&snapshot));
                 Prepared::restore(&snapshot.transport.unwrap(), KEY, &mut server.node.create_context(elapsed)).is_ok()
             });
             server.activate(elapsed, if is_accepted { &corrupt } else { &original }, Duration::ZERO);
