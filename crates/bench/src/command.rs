@@ -91,6 +91,16 @@ pub struct Arguments {
     json: bool,
 }
 
+impl Arguments {
+    fn has_thread_counts(&self) -> bool {
+        (self
+            .workers
+            .or(self.router_workers)
+            .or(self.generator_threads))
+        .is_some()
+    }
+}
+
 #[derive(Debug, clap::Subcommand)]
 enum Subcommand {
     QuinnServer(QuinnServerArguments),
@@ -212,14 +222,11 @@ fn build_scenario(arguments: &Arguments) -> Result<Scenario> {
 
 fn describe_settings(arguments: &Arguments, scenario: &Scenario) -> String {
     format!(
-        "{} cores; {} connections, workload {} x {}; threads: node {}, router {}, generator {}",
+        "{} cores; {} connections, workload {} x {}",
         count_cores(),
         scenario.connection_count,
         arguments.workload,
         arguments.rate_scale,
-        scenario.site.workers,
-        scenario.site.router_workers,
-        scenario.generator_threads
     )
 }
 
@@ -229,10 +236,18 @@ fn run_part(
     scenario: &Scenario,
     results: &mut Results,
 ) -> Result<()> {
-    let run_variant = |edit: &dyn Fn(&mut Scenario)| {
+    let plan_variant = |edit: &dyn Fn(&mut Scenario)| {
         let mut scenario = scenario.clone();
         edit(&mut scenario);
-        run_scenario(&scenario, crate::create_directory()?.path(), &mut |_| {})
+        // A flood needs more CPU time than the site's share of the cores.
+        if !arguments.has_thread_counts() && part != Part::Flood {
+            scenario.dedicate_cores(count_cores());
+        }
+        scenario
+    };
+    let run_variant = |edit: &dyn Fn(&mut Scenario)| {
+        let directory = crate::create_directory()?;
+        run_scenario(&plan_variant(edit), directory.path(), &mut |_| {})
     };
     let run_with_fault = |fault| run_variant(&|it| it.fault = Some(fault));
     let servers: Vec<_> = (arguments.servers.iter())
@@ -264,7 +279,9 @@ fn run_part(
                 .push(measure_reconnection(&server, scenario)?);
         }
         Part::Gateway => results.gateway.push(measure_gateway(scenario)?),
-        Part::HandoffCpu => results.handoff_cpu_us.push(measure_handoff_cpu(scenario)?),
+        Part::HandoffCpu => results
+            .handoff_cpu_us
+            .push(measure_handoff_cpu(&plan_variant(&|_| {}))?),
         Part::Steady => {
             (results.steady).measure_servers(&servers, scenario, measure_steady_state)?
         }

@@ -2,6 +2,7 @@
 
 mod command;
 mod comparison;
+mod cores;
 mod fault;
 mod gateway;
 mod measurements;

@@ -101,6 +101,7 @@ fn write_scenario(
         "{title} (runs: {}, {rate:.0} messages/s)",
         runs.len()
     )?;
+    write_row!(formatter, "threads", "{}", runs[0].threads)?;
     if runs[0].drain.is_some() {
         let collect = |get_value: fn(&DrainProgress) -> f64| {
             Series::collect(runs.iter().flat_map(|run| &run.drain), get_value)
@@ -151,7 +152,9 @@ fn write_scenario(
         "{}",
         source.stall.impaired
     )?;
-    write_delivery(formatter, &pool_reports([&source, &peers]))
+    write_delivery(formatter, &pool_reports([&source, &peers]))?;
+    let stolen_cores = Series::collect(runs, |run| run.stolen_cores);
+    write_row!(formatter, "stolen by the host, cores", "{stolen_cores:.2}")
 }
 
 fn write_target_fault(

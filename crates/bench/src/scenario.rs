@@ -14,6 +14,7 @@ use quic_handoff_history::read_wall_clock;
 use quic_handoff_load::{Generator, GeneratorOptions, Report, Workload, count_cores};
 use serde::Serialize;
 
+use crate::cores::{pin_threads, read_steal_time};
 use crate::fault::{Fault, Flood, TargetFault};
 use crate::site::{SiteOptions, load_tls_options};
 
@@ -47,6 +48,10 @@ pub struct Scenario {
     pub background_count: usize,
     /// The threads of the source's load generator.
     pub generator_threads: usize,
+    /// The threads of the peers' load generator.
+    pub background_threads: usize,
+    /// Whether each thread gets its own core. No other load generator may run in the process.
+    pub pins_threads: bool,
     /// Determines the traffic.
     pub seed: u64,
     /// Whether to drain. A run without a drain measures the noise.
@@ -116,6 +121,10 @@ pub struct ScenarioReport {
     pub resident_bytes: (u64, u64),
     /// The packets a second that a [`Fault::Flood`] sent.
     pub flood_rate: Option<f64>,
+    /// The CPU time that a virtual machine's host took away during the window, in cores.
+    pub stolen_cores: f64,
+    /// The thread counts of the run, as text.
+    pub threads: String,
 }
 
 impl Scenario {
@@ -141,6 +150,7 @@ impl Scenario {
                 // A node or router thread that falls behind queues packets for hundreds of
                 // milliseconds, so each is about half busy.
                 workers: count_threads(2500, 4),
+                peer_workers: None,
                 router_workers: count_threads(1500, 3),
                 routing_lag: Duration::from_millis(500),
             },
@@ -149,6 +159,8 @@ impl Scenario {
             workload: Workload::reference(),
             background_count: connection_count,
             generator_threads: count_threads(1100, 2),
+            background_threads: count_threads(3300, 6),
+            pins_threads: false,
             seed: 1,
             drains: true,
             fault: None,
@@ -181,6 +193,9 @@ pub fn run_scenario_on(
     report_stage: &mut dyn FnMut(Stage),
 ) -> Result<ScenarioReport> {
     let (mut source_load, mut peer_load) = connect_clients(scenario, &cluster, report_stage)?;
+    if scenario.pins_threads {
+        pin_threads(&cluster)?;
+    }
     report_stage(Stage::WarmingUp);
     let initial_resident_bytes = measure_resident_bytes(&mut cluster)?;
     let flood = match scenario.fault {
@@ -193,6 +208,7 @@ pub fn run_scenario_on(
     peer_load.iter_mut().for_each(Generator::open_window);
     let (start, start_unix_ms) = (Instant::now(), read_wall_clock() / 1000);
     let initial_reply_count = source_load.get_progress().reply_count;
+    let initial_steal_time = read_steal_time()?;
     let mut drain = None;
     if scenario.drains {
         drain = Some(drain_source(&mut cluster, scenario.fault, report_stage)?);
@@ -205,6 +221,8 @@ pub fn run_scenario_on(
     peer_load.iter().for_each(Generator::close_window);
     let reply_count = source_load.get_progress().reply_count - initial_reply_count;
     let reply_rate = reply_count as f64 / start.elapsed().as_secs_f64();
+    let steal_time = read_steal_time()?.saturating_sub(initial_steal_time);
+    let stolen_cores = steal_time.div_duration_f64(start.elapsed());
     let resident_bytes = (
         initial_resident_bytes,
         measure_resident_bytes(&mut cluster)?,
@@ -227,6 +245,8 @@ pub fn run_scenario_on(
         reply_rate,
         resident_bytes,
         flood_rate,
+        stolen_cores,
+        threads: scenario.describe_threads(),
     })
 }
 
@@ -298,7 +318,7 @@ pub(crate) fn connect_clients(
         cluster.cordon(SOURCE)?;
         let lobby = Workload::builtin("lobby").expect("the lobby workload is embedded");
         let options = GeneratorOptions {
-            thread_count: scenario.generator_threads.div_ceil(3),
+            thread_count: scenario.background_threads,
             first_client_id: scenario.connection_count as u32,
             ..create_options(lobby, scenario.background_count * scenario.peer_count)
         };
@@ -440,6 +460,10 @@ impl fmt::Display for ScenarioReport {
         )?;
         write_row("stall, sentinels", &self.source.stall.sentinel)?;
         write_row("stall, impaired half", &self.source.stall.impaired)?;
-        write_row("load generator's lag", &all.lag)
+        write_row("load generator's lag", &all.lag)?;
+        write_row(
+            "stolen by the host",
+            &format_args!("{:.2} cores", self.stolen_cores),
+        )
     }
 }

@@ -17,6 +17,8 @@ pub struct SiteOptions {
     pub mode: ReplyMode,
     /// Worker threads of each node.
     pub workers: usize,
+    /// Worker threads of each node but the first, if that differs.
+    pub peer_workers: Option<usize>,
     /// Worker threads of the router. With 0, the site has no router, which needs `direct` mode.
     pub router_workers: usize,
     /// How late the router learns of changes.
@@ -33,7 +35,8 @@ impl SiteOptions {
     pub fn generate_layout(&self, directory: &Path, node_count: usize) -> Result<SiteLayout> {
         let mut layout = SiteLayout::generate(&ClusterOptions {
             router_count: self.router_workers.min(1),
-            workers: self.workers,
+            // The layout reserves ports for this many.
+            workers: self.workers.max(self.peer_workers.unwrap_or(0)),
             router_workers: self.router_workers.max(1),
             routing_lag: self.routing_lag,
             ..ClusterOptions::new(&self.binary, directory, node_count)
@@ -44,6 +47,10 @@ impl SiteOptions {
             // A peer of the largest run holds its own 100,000 connections and the source's.
             node.limits.max_connections = 1_000_000;
             node.limits.max_connections_per_address = 1_000_000;
+        }
+        layout.nodes[0].workers = self.workers;
+        for peer in &mut layout.nodes[1..] {
+            peer.workers = self.peer_workers.unwrap_or(self.workers);
         }
         for router in &mut layout.routers {
             router.service.mode = self.mode;

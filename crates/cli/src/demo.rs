@@ -79,6 +79,7 @@ fn plan_scenario(arguments: &Arguments) -> Result<Scenario> {
         None => Scenario::size_for_machine(binary),
     };
     scenario.peer_count = arguments.peers.into();
+    scenario.dedicate_cores(count_cores());
     print_progress(format_args!(
         "Draining {} live connections from node 1 of {}, with {:?} of routing lag, then killing it.",
         scenario.connection_count,

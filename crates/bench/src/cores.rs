@@ -1,0 +1,148 @@
+//! Gives each thread of a run its own core, and measures the time that a hypervisor takes away.
+//!
+//! Clients and servers share the machine. When they nearly fill it, the kernel often queues a woken
+//! thread behind a busy one until its next tick, and those waits would decide the stall
+//! (`journal/drain-stall.md`).
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats};
+use quic_handoff_cluster::Cluster;
+use quic_handoff_config::ReplyMode;
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+
+use crate::Scenario;
+
+/// The names of the threads that handle packets start with one of these.
+const THREAD_NAME_PREFIXES: [&str; 3] = ["load-", "router-", "worker-"];
+/// The shares below are fractions of this number.
+const SHARE_COUNT: usize = 32;
+const GENERATOR_SHARE: usize = 13;
+const BACKGROUND_SHARE: usize = 3;
+
+impl Scenario {
+    /// Divides `core_count` cores among the threads, if they outnumber the cores and each kind of
+    /// thread can get its share.
+    pub fn dedicate_cores(&mut self, core_count: usize) {
+        let (router_share, source_share, peer_share) = match self.site.mode {
+            ReplyMode::Relay => (6, 4, 6),
+            ReplyMode::Direct => (2, 5, 9),
+        };
+        let scale_share = |share: usize| (share * core_count).div_ceil(SHARE_COUNT);
+        let mut dedicated = self.clone();
+        dedicated.site.router_workers = scale_share(router_share);
+        dedicated.site.workers = scale_share(source_share);
+        dedicated.site.peer_workers = Some(scale_share(peer_share).div_ceil(self.peer_count));
+        dedicated.background_threads = scale_share(BACKGROUND_SHARE);
+        dedicated.generator_threads = scale_share(GENERATOR_SHARE);
+        dedicated.pins_threads = true;
+        if self.count_threads() > core_count
+            && let Some(spare_count) = core_count.checked_sub(dedicated.count_threads())
+        {
+            dedicated.generator_threads += spare_count;
+            *self = dedicated;
+        }
+    }
+
+    pub(crate) fn describe_threads(&self) -> String {
+        let site = &self.site;
+        format!(
+            "source {}, each peer {}, router {}, generators {} and {}; {}",
+            site.workers,
+            site.peer_workers.unwrap_or(site.workers),
+            site.router_workers,
+            self.generator_threads,
+            self.count_background_threads(),
+            if self.pins_threads {
+                "pinned"
+            } else {
+                "not pinned"
+            }
+        )
+    }
+
+    fn count_background_threads(&self) -> usize {
+        if self.background_count == 0 {
+            0
+        } else {
+            self.background_threads
+        }
+    }
+
+    fn count_threads(&self) -> usize {
+        let site = &self.site;
+        site.router_workers
+            + site.workers
+            + self.peer_count * site.peer_workers.unwrap_or(site.workers)
+            + self.generator_threads
+            + self.count_background_threads()
+    }
+}
+
+/// Pins each worker of `cluster` and each load generator thread of this process to its own core.
+pub(crate) fn pin_threads(cluster: &Cluster) -> Result<()> {
+    let allowed_cores = sched_getaffinity(None)?;
+    let mut cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core));
+    let members = cluster.routers.iter().chain(&cluster.nodes);
+    let pids = members.filter_map(|member| member.pid());
+    for pid in std::iter::once(std::process::id()).chain(pids) {
+        for task in Process::new(pid.try_into()?)?.tasks()? {
+            // A thread that serves one admin request can end at any time.
+            let Ok(thread) = task.and_then(|task| task.stat()) else {
+                continue;
+            };
+            let name = &thread.comm;
+            if THREAD_NAME_PREFIXES.iter().any(|it| name.starts_with(it)) {
+                let core = (cores.next()).with_context(|| format!("no core is left for {name}"))?;
+                let mut affinity = CpuSet::new();
+                affinity.set(core);
+                sched_setaffinity(Pid::from_raw(thread.pid), &affinity)
+                    .with_context(|| format!("cannot pin {name} to core {core}"))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The time since boot for which the machine's cores were runnable, but its host did not run them.
+pub(crate) fn read_steal_time() -> Result<Duration> {
+    let total = KernelStats::current()?.total;
+    Ok(total.steal_duration().unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_oversubscribed_scenario(peer_count: usize, mode: ReplyMode) -> Scenario {
+        let mut scenario = Scenario::size_for_connections("unused", 1);
+        (scenario.peer_count, scenario.site.mode) = (peer_count, mode);
+        scenario.generator_threads = 100;
+        scenario
+    }
+
+    #[test]
+    fn pinned_threads_fill_the_cores_exactly() {
+        for mode in [ReplyMode::Relay, ReplyMode::Direct] {
+            for (core_count, peer_count) in (1..=64).flat_map(|it| [(it, 1), (it, 3), (it, 15)]) {
+                let mut scenario = create_oversubscribed_scenario(peer_count, mode);
+                scenario.dedicate_cores(core_count);
+                if scenario.pins_threads {
+                    assert_eq!(scenario.count_threads(), core_count);
+                } else {
+                    assert_eq!(scenario.generator_threads, 100);
+                    assert!(core_count != SHARE_COUNT || peer_count == 15, "{mode:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn run_with_idle_cores_is_not_pinned() {
+        let mut scenario = Scenario::size_for_connections("unused", 1);
+        scenario.dedicate_cores(SHARE_COUNT);
+        assert!(!scenario.pins_threads);
+    }
+}
