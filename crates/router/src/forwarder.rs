@@ -10,6 +10,7 @@ use quic_handoff_routing::{
 };
 use quic_handoff_types::{Ecn, Instant, Random};
 
+use crate::recent_connections::RecentConnections;
 use crate::{Counter, Counters};
 
 /// The packet path of one router worker.
@@ -19,6 +20,7 @@ pub struct Forwarder {
     sender: SiteSender,
     receiver: SiteReceiver,
     counters: Counters,
+    pub(crate) recent_connections: RecentConnections,
 }
 
 impl Forwarder {
@@ -37,6 +39,7 @@ impl Forwarder {
             sender: SiteSender::new(site_keyring.clone(), site_mtu, random),
             receiver: SiteReceiver::new(site_keyring, incarnation, worker_index),
             counters: Counters::default(),
+            recent_connections: RecentConnections::default(),
         }
     }
 
@@ -83,7 +86,8 @@ impl Forwarder {
                     datagram,
                 ) =>
             {
-                if route.id.is_some_and(|id| id.worker == route.worker) {
+                if let Some(id) = route.id.filter(|id| id.worker == route.worker) {
+                    self.recent_connections.insert(id.key);
                     Counter::RoutedById
                 } else {
                     Counter::RoutedByHash

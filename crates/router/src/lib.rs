@@ -7,6 +7,7 @@
 mod counters;
 mod forwarder;
 mod process;
+mod recent_connections;
 
 pub use counters::{Counter, Counters};
 pub use forwarder::Forwarder;

@@ -2,7 +2,6 @@
 
 mod control;
 mod fair_queue;
-mod recent_clients;
 mod shared;
 mod worker;
 

@@ -14,7 +14,6 @@ use quic_handoff_routing::{Channel, Incarnation};
 use quic_handoff_types::{Ecn, Instant, Random};
 
 use super::fair_queue::FairQueue;
-use super::recent_clients::RecentClients;
 use super::shared::{Shared, WorkerReport};
 use crate::{Counter, Forwarder};
 
@@ -54,7 +53,6 @@ pub(super) struct WorkerThread {
     client_batch: ReceiveBatch,
     site_batch: ReceiveBatch,
     tunnel_queue: FairQueue,
-    recent_clients: RecentClients,
 }
 
 impl WorkerThread {
@@ -117,7 +115,6 @@ impl WorkerThread {
             client_batch: ReceiveBatch::new(CLIENT_BATCH_SIZE, MAX_CLIENT_DATAGRAM_LENGTH),
             site_batch: ReceiveBatch::new(SITE_BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
             tunnel_queue: FairQueue::default(),
-            recent_clients: RecentClients::default(),
         })
     }
 
@@ -169,13 +166,13 @@ impl WorkerThread {
             if now >= next_report {
                 next_report = now + REPORT_INTERVAL;
                 self.report_counters(now)?;
-                self.recent_clients.start_period();
+                self.forwarder.recent_connections.start_period();
             }
             if should_stop {
                 return Ok(());
             }
             let next_start = limiter.record_iteration(now);
-            if !has_backlog && self.recent_clients.should_batch() {
+            if !has_backlog && self.forwarder.recent_connections.should_batch() {
                 std::thread::sleep(next_start - read_clock());
             }
         }
@@ -200,7 +197,6 @@ impl WorkerThread {
         for _ in 0..MAX_CLIENT_BATCHES {
             self.client_batch.receive(&self.ports[port_index].socket)?;
             for datagram in self.client_batch.iter_mut() {
-                self.recent_clients.insert(datagram.source);
                 self.forwarder.handle_client_datagram(
                     datagram.source,
                     datagram.ecn,
@@ -231,7 +227,6 @@ impl WorkerThread {
                 };
                 if let Some(port) = service_ports.iter_mut().find(has_family) {
                     port.queue.push(client_address, ecn, payload);
-                    self.recent_clients.insert(client_address);
                     reply_count += 1;
                 }
             };
