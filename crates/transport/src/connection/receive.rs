@@ -326,7 +326,8 @@ impl Connection {
         let reject = |reason| Err(TransportError::new(ErrorCode::PROTOCOL_VIOLATION, reason));
         let now = context.now;
         match *frame {
-            Frame::Padding | Frame::Ping => {}
+            Frame::Padding => {}
+            Frame::Ping => self.recovery.on_ping_received(space, now),
             Frame::Ack(ref ack) => self.handle_ack(context, arrival, space, ack)?,
             Frame::Crypto { offset, data } => {
                 self.handle_crypto_frame(context, space, offset, data)?

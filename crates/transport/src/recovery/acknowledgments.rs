@@ -7,6 +7,9 @@ use quic_handoff_types::{Ecn, Instant};
 use super::{Recovery, Space};
 use crate::codec::Writer;
 
+/// A PING frame after this long without a packet is a keep-alive.
+const MIN_KEEP_ALIVE_GAP: Duration = Duration::from_millis(500);
+
 impl Recovery {
     /// The largest packet number received in `space`.
     #[inline]
@@ -27,6 +30,16 @@ impl Recovery {
         let received = &self.application.received;
         (1..number).contains(&received.end_number())
             && now - received.largest_received_at >= Duration::from_secs(1)
+    }
+
+    /// Acknowledges a keep-alive at once. No reply follows that could carry the ACK, so a delay
+    /// would only cost a timer's wake-up (`journal/data-path.md`).
+    pub fn on_ping_received(&mut self, space: Space, now: Instant) {
+        if space == Space::Application
+            && now - self.application.received.largest_received_at >= MIN_KEEP_ALIVE_GAP
+        {
+            self.request_immediate_ack(space);
+        }
     }
 
     /// Records a packet whose frames were processed.

@@ -48,6 +48,14 @@ fn ack_is_delayed_for_one_packet_and_immediate_for_the_second() {
 }
 
 #[test]
+fn ack_is_immediate_for_a_keep_alive() {
+    let mut client = connect_quietly();
+    client.wait(Duration::from_millis(500));
+    assert_eq!(count_acks(&client.send(&[Frame::Ping])), 1);
+    assert_eq!(count_acks(&client.send(&[Frame::Ping])), 0);
+}
+
+#[test]
 fn ack_is_immediate_after_a_gap_and_rides_on_a_reply() {
     let mut client = connect_quietly();
     client.next_number += 1;
