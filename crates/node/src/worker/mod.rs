@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod chunked_vec;
 mod command;
 mod core;
 mod egress;

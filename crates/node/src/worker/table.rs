@@ -7,6 +7,7 @@ use quic_handoff_transport::{Connection, Frozen, Prepared, prefetch_value};
 use quic_handoff_types::{ConnectionId, ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
 
+use super::chunked_vec::ChunkedVec;
 use super::held::HeldPackets;
 use super::quota::Quotas;
 use super::reset_index::ResetIndex;
@@ -18,7 +19,7 @@ const COMPLETED_IDS_PER_GENERATION: usize = 1_792;
 pub(crate) type Slot = u32;
 
 pub(crate) struct ConnectionTable<State> {
-    entries: Vec<Option<Entry<State>>>,
+    entries: ChunkedVec<Option<Entry<State>>>,
     free_slots: Vec<Slot>,
     /// Nodes draw connection keys at random, so a fast hash is safe.
     slots_by_key: FxHashMap<ConnectionKey, Slot>,
@@ -100,7 +101,7 @@ pub(crate) struct Restored<State> {
 impl<State> ConnectionTable<State> {
     pub(crate) fn new() -> Self {
         Self {
-            entries: Vec::new(),
+            entries: ChunkedVec::new(),
             free_slots: Vec::new(),
             slots_by_key: FxHashMap::default(),
             slots_by_initial_id: HashMap::new(),
@@ -188,16 +189,16 @@ impl<State> ConnectionTable<State> {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Slot, &Entry<State>)> {
         (0..)
-            .zip(&self.entries)
+            .zip(self.entries.iter())
             .filter_map(|(slot, entry)| Some((slot, entry.as_ref()?)))
     }
 
     /// Adds an entry whose key is not in the table.
     pub(crate) fn insert(&mut self, entry: Entry<State>) -> Slot {
-        let slot = self.free_slots.pop().unwrap_or_else(|| {
-            self.entries.push(None);
-            (self.entries.len() - 1) as Slot
-        });
+        let slot = self
+            .free_slots
+            .pop()
+            .unwrap_or_else(|| self.entries.push(None) as Slot);
         let replaced = self.slots_by_key.insert(entry.metadata.key, slot);
         assert!(replaced.is_none(), "duplicate key {}", entry.metadata.key);
         if let Phase::Running(_, Session::Handshaking { initial_id }) = &entry.phase {
