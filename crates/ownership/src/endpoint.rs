@@ -225,6 +225,11 @@ impl<P> HandoffEndpoint<P> {
         self.source.is_idle() && self.target.is_idle() && self.lookups.is_empty()
     }
 
+    /// Whether a batch has this worker's credit, or is frozen, prepared or in doubt.
+    pub fn is_handoff_in_progress(&self) -> bool {
+        !self.source.is_idle() || !self.target.is_idle() || self.target.has_reservations()
+    }
+
     /// The progress of the latest drain.
     pub fn drain_status(&self) -> &DrainStatus {
         self.source.drain_status()

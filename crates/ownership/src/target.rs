@@ -78,6 +78,10 @@ impl Target {
         self.batches.is_empty() && self.complete_offers.is_empty()
     }
 
+    pub fn has_reservations(&self) -> bool {
+        !self.reservations.is_empty()
+    }
+
     pub fn handle_source_departure(&mut self, now: Instant, server_id: ServerId) {
         for batch in self.batches.values_mut() {
             if batch.source.worker.server_id == server_id {

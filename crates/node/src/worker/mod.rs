@@ -132,6 +132,11 @@ impl<A: Application> Worker<A> {
         self.core.table.len()
     }
 
+    /// Whether a message from a peer may be what a frozen connection waits for.
+    pub fn is_handoff_in_progress(&self) -> bool {
+        self.handoff.is_handoff_in_progress()
+    }
+
     /// The latest time for the next call of [`poll_handoffs`](Self::poll_handoffs).
     pub fn next_handoff_timeout(&self) -> Instant {
         self.handoff.next_timeout()

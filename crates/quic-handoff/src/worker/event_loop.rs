@@ -22,6 +22,8 @@ const RECEIVE_SLOT_COUNT: usize = 32;
 /// After this many bytes of client packets, the worker sends its replies and reads peer messages.
 /// GRO can put 2 MB into one batch, and a frozen connection must not wait for all of it.
 const SLICE_LENGTH: usize = 16 << 10;
+/// The same during a handoff, which waits for the end of a slice three times.
+const HANDOFF_SLICE_LENGTH: usize = 2 << 10;
 /// How soon the worker tries again when the kernel has not taken or not yet sent its output.
 const FLUSH_RETRY_DELAY: Duration = Duration::from_micros(100);
 /// Under load, iterations that only clients or timers cause start at least this far apart.
@@ -184,9 +186,14 @@ impl<A: Application> EventLoop<A> {
         self.has_backlog |= self.client_batch.is_full();
         let mut datagrams = self.client_batch.iter_mut().peekable();
         loop {
+            let max_length = if worker.is_handoff_in_progress() {
+                HANDOFF_SLICE_LENGTH
+            } else {
+                SLICE_LENGTH
+            };
             let (now, mut slice_length) = (read_clock(), 0);
             let slice = std::iter::from_fn(|| {
-                let datagram = datagrams.next_if(|_| slice_length < SLICE_LENGTH)?;
+                let datagram = datagrams.next_if(|_| slice_length < max_length)?;
                 slice_length += datagram.payload.len();
                 Some((datagram.source, datagram.ecn, datagram.payload))
             });
