@@ -184,6 +184,17 @@ Two more seeds were first stated as limits, and fixed later:
   counter, which advanced twice between the relayed queries of a key. With two relays, all three went to the same one, a drained
   node that had just stopped. Each lookup now takes the relays in order.
 
+After these fixes seeds 0 to 99,999 passed, and two of seeds 400,000 to 499,999 failed. Both also fail before the fixes. In both, a
+router hashed an old ID to a third node that had failed, which the checker excuses if the history shows that route. It did not:
+
+- **Seed 450079, P6.** The router was paused when the node crashed, so it used the dead process for longer than the simulator
+  recorded. The recorded crash now includes the rest of the pause.
+- **Seed 457600, P5 with 403 ms.** The node's link to the router was cut, so its packets left no record. The checker infers the route
+  from the next packet, but the source had restarted by then and got that one. The simulator now records the packets that a cut
+  link drops. The stall is real, and is now a stated limit: a router keeps no state, so it cannot retransmit.
+
+A model that did not write these two changes to the simulator reviewed them.
+
 ### Bugs in the trials
 
 A model that wrote none of these changes reviewed those to the trials and the checker.

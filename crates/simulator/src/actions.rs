@@ -188,9 +188,14 @@ impl Simulation<'_> {
                     drain.end_us = drain.end_us.min(now.as_micros());
                 }
                 if process.controller.get_state() != NodeState::Drained {
+                    // A paused router starts to detect the crash only when it resumes.
+                    let pauses =
+                        (self.routers.iter().flatten()).map(|router| router.resume_time - now);
                     self.record_fault(
                         FaultKind::Crash(node),
-                        DETECTION_TIME + self.world.scenario.routing_lag,
+                        pauses.max().unwrap_or_default()
+                            + DETECTION_TIME
+                            + self.world.scenario.routing_lag,
                     );
                 }
             }

@@ -306,13 +306,18 @@ impl Simulation<'_> {
             Socket::Member {
                 member, channel, ..
             } => {
-                if let (Member::Node(server_id), Channel::Tunnel) = (sender, channel) {
-                    world.recorder.record_tunnel_datagram(
-                        now,
-                        server_id,
-                        Direction::ToClient,
-                        &mut bytes,
-                    );
+                let recorded_path = match (sender, member) {
+                    (Member::Node(server_id), _) => Some((server_id, Direction::ToClient)),
+                    // The checker needs these packets to know which connections the cut affects.
+                    (Member::Router(_), Member::Node(server_id))
+                        if world.network.is_cut(now, (sender, member)) =>
+                    {
+                        Some((server_id, Direction::FromClient))
+                    }
+                    _ => None,
+                };
+                if let (Some((server_id, direction)), Channel::Tunnel) = (recorded_path, channel) {
+                    (world.recorder).record_tunnel_datagram(now, server_id, direction, &mut bytes);
                 }
                 world
                     .network

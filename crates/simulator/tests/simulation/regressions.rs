@@ -352,3 +352,8 @@ fn clock_jump_does_not_shorten_the_wait_for_the_balancer() {
 fn restarted_node_finds_an_owner_behind_a_cut_link() {
     assert_no_packet_is_lost(&generate_scenario(316_237));
 }
+
+#[test]
+fn history_shows_that_an_old_id_was_routed_to_a_failed_node() {
+    run_seeds(&[450_079, 457_600]);
+}
