@@ -389,6 +389,8 @@ impl Connection {
             }
             Frame::RetireConnectionId { sequence } => {
                 self.control.local_ids.handle_retirement(sequence)?;
+                // A drain makes thousands of clients send this frame within a second.
+                self.recovery.batch_idle_ack(arrival.received_at);
                 self.has_control_work = true;
             }
             Frame::PathChallenge { data } => self.update_paths(now, |paths, _| {

@@ -79,6 +79,11 @@ impl Recovery {
         }
     }
 
+    /// Lets the ACK of an idle client's current 1-RTT packet leave with those of other connections.
+    pub fn batch_idle_ack(&mut self, received_at: Instant) {
+        self.application.received.batch_idle_ack(received_at);
+    }
+
     /// Adds an ACK frame to the next 1-RTT packet, in case the previous one was lost.
     pub fn repeat_ack(&mut self) {
         self.application.received.repeat_ack();

@@ -18,6 +18,10 @@ const MAX_RANGE_COUNT: usize = 32;
 const ACK_DELAY_EXPONENT: u32 = 3;
 /// Delayed ACKs are sent this much early, so that timer granularity does not make them late.
 const TIMER_MARGIN: Duration = Duration::from_millis(1);
+/// After this much silence, data is unlikely to carry a delayed ACK.
+const IDLE_DURATION: Duration = Duration::from_millis(250);
+/// Batched ACKs are due at multiples of this time.
+const ACK_BATCH_INTERVAL_MICROS: u64 = 16_384;
 
 #[derive(Debug)]
 pub(super) struct ReceivedPackets {
@@ -125,8 +129,24 @@ impl ReceivedPackets {
             || ecn == Ecn::Ce
             || self.has_unreported_gap
             || self.is_reordering_reportable(number, previous_end);
-        let delay = Duration::from_micros(self.policy.max_ack_delay_micros.into());
-        self.ack_deadline = self.ack_deadline.min(received_at + delay - TIMER_MARGIN);
+        self.ack_deadline = self
+            .ack_deadline
+            .min(self.compute_ack_deadline(received_at));
+    }
+
+    #[inline]
+    fn compute_ack_deadline(&self, received_at: Instant) -> Instant {
+        received_at + Duration::from_micros(self.policy.max_ack_delay_micros.into()) - TIMER_MARGIN
+    }
+
+    /// If the client was idle, rounds the ACK deadline of its current packet down, so that one
+    /// wake-up sends the ACKs of many connections. It precedes [`Self::record_packet`].
+    pub fn batch_idle_ack(&mut self, received_at: Instant) {
+        if received_at - self.largest_received_at >= IDLE_DURATION {
+            let micros = self.compute_ack_deadline(received_at).as_micros();
+            let deadline = Instant::from_micros(micros - micros % ACK_BATCH_INTERVAL_MICROS);
+            self.ack_deadline = self.ack_deadline.min(deadline);
+        }
     }
 
     /// Whether the packet `number` fills a gap, or leaves one the reordering threshold behind.

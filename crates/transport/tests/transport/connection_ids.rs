@@ -1,5 +1,6 @@
 //! Connection ID rotation, and the cases around a freeze that have broken other stacks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quic_handoff_transport::frame::Frame;
@@ -59,6 +60,31 @@ fn target_replaces_all_ids_in_its_first_packet() {
         summarize_new_ids(&client.hand_off()[..1]),
         [(2, 2, 1), (3, 2, 1)]
     );
+}
+
+/// The millisecond in which the server acknowledges a retirement that arrives at `arrival_ms`, after
+/// `silence_ms` without a packet.
+fn measure_retirement_ack_time(arrival_ms: u64, silence_ms: u64) -> u64 {
+    let mut client = connect_quietly();
+    let new_ids = client.hand_off();
+    client.acknowledge(&new_ids);
+    client.wait(Duration::from_millis(arrival_ms - silence_ms) - client.elapsed);
+    client.send(&[Frame::Ping]);
+    client.wait(Duration::from_millis(silence_ms));
+    assert!(client.send(&[retire(0)]).is_empty());
+    let delay_ms = (1..=25).find(|_| !client.wait(Duration::from_millis(1)).is_empty());
+    arrival_ms + delay_ms.expect("the ACK leaves within max_ack_delay")
+}
+
+#[test]
+fn retirement_acks_of_only_idle_clients_share_their_deadlines() {
+    let count_ack_times = |silence_ms| {
+        let times =
+            (1000..1016).map(|arrival_ms| measure_retirement_ack_time(arrival_ms, silence_ms));
+        times.collect::<BTreeSet<_>>().len()
+    };
+    assert!(count_ack_times(300) <= 2);
+    assert_eq!(count_ack_times(100), 16);
 }
 
 #[test]
