@@ -44,3 +44,7 @@ what it did before.
 
 The application name and the connection key (29 bytes) are also known from the link and the offer. They stay, because the
 target checks both.
+
+## Result
+
+One reference drain of 15,000 connections had a median of 931 bytes. Rollouts to and from builds of `be9d91a` and `40bc26d` pass.
