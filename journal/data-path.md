@@ -81,7 +81,7 @@ Variants of one row ran at the same time on a busy machine. Figures are µs for 
 | Grow the stream table by a quarter ([patch](../experiments/data-path/stream-table-growth.patch)) | `many-streams`, 10,000, one run each, in turn | 27.0 kB | 31.1 kB | Dropped |
 | Keep streams in chunks of four | `many-streams`, 4,000, one run | 27.9 kB | 23.9 kB | Kept |
 | A worker wakes at most every 800 µs | `lobby`, 10,000, 1 worker | 63.1, 64.9, 59.9 | 55.5, 57.5, 52.1 | Dropped: 0.3 ms more median delay |
-| Acknowledge a PING at once, which saves a timer | the same | the same | 60.9, 62.9, 57.9 | Dropped: 3% does not justify another ACK rule |
+| Acknowledge a PING at once, which saves a timer | the same | the same | 60.9, 62.9, 57.9 | Dropped at 3%, and [kept later](#sparse-traffic) |
 | Transparent huge pages | the same | the same | 59.1, 59.9, 54.5 | Dropped |
 
 At full size on an idle machine, the grouped prefetch did not show: `854847c` took 14.9, 14.7 and 13.7 µs without a router, and
@@ -99,6 +99,118 @@ On `lobby`, quinn took 117-122 µs with one thread and 148-171 µs with two, so 
 A message there comes with 3.0 packets in and 2.6 out, mostly keep-alives and their ACKs. Half of the node's time is in the kernel,
 which both servers pay: context switches have 9% of the samples, prefetches 9%, and no other function over 4%. The three changes
 together would give about 2.4 times less than quinn (calculated).
+
+## Changes below the noise
+
+Runs differ by 10% or more, which hid every gain of 1 to 5%. [A patch](../experiments/data-path/live-switches.patch) therefore draws
+a new set of switches every 32 ms within one run, and logs each thread's CPU time. A regression gives each switch's own effect on the
+CPU time for a packet. Each column is one run of 8 to 14 s on a noisy host. Standard errors are 0.4 to 0.8 points, and switches that
+cannot matter showed up to 1 point.
+
+| Bit | Change | `relay` node | `relay` node | No router | |
+|---|---|---|---|---|---|
+| 1 | Prefetch the ranges of received packet numbers | -4.8% | | -1.7% | Kept. A microbenchmark had [rejected it](transport-speed.md) |
+| 8 | Prefetch no read key for a timer | | -2.5% | | Kept |
+| 2 | Prefetch the end of each send buffer | -1.1% | -2.4% | -0.5% | Kept |
+| 4 | Look up a group's connection keys in one loop | -2.3% | -1.2% | -1.1% | Kept |
+| 5 | Prefetch groups span tunnel datagrams | -0.1% | -1.1% | | Kept, though near the noise: many routers send short datagrams |
+| 3 | A sliding prefetch pipeline instead of groups | +1.9% | | +0.3% | Dropped. We had expected the largest gain from it |
+| 7 | Prefetch a block when it returns to the pool | -1.3% | -0.7% | -0.4% | Dropped |
+| 9 | Prefetch three lines of the sent packets | | -0.4% | | Dropped |
+| 10 | Groups of 16 | | -0.7% | | Dropped |
+
+None of them showed on `lobby`. Bit 0 sets the ECN codepoint on the socket instead of in a control message. It changed nothing
+(+0.3% in the router), but the load generator reports no ECN counts, so servers stop marking. It may help with other clients.
+
+Three cleanups were not timed by themselves. The router's fair queue copies a datagram only under a backlog, forwarding a record
+inserts into no set, and only a packet without a valid ID is looked up as a stateless reset.
+
+### The router in relay mode
+
+It has 93% of its samples in the kernel: 77% in `sendmmsg`, and 13% in `recvmmsg`. Of all samples, loopback delivery has 32%,
+building the packet 14% and the route lookup 6%. Tunnel authentication and our copies have under 1% each. IP ID generation,
+transmit timestamps and write-space wake-ups are not among the 60 largest functions, the last of which has 0.5%. We found no socket
+option that saves anything. A tick could share a reply's packet only if it were delayed.
+
+Replies spread evenly over five router workers, at 87,000 to 93,000 a second. Client packets do not, at 47,000 to 77,000, probably
+because the kernel hashes only the generator's 256 sockets.
+
+### Sparse traffic
+
+`lobby` with 10,000 connections, and switches drawn every 131 ms. Each cell has the node, then the router.
+
+| Bit | Change | `direct`, 1 and 1 workers | `relay`, 8 and 8 | `relay`, 32 and 32 |
+|---|---|---|---|---|
+| 12 | Acknowledge a PING at once | -5.2%, +2.4% | -12.6%, +2.8% | -18.2%, -0.8% |
+| 11 | Limit wake-ups by their mean gap, not the latest | +0.1%, +3.2% | +0.4%, +0.8% | -11.2%, -13.5% |
+
+Both were kept. The first was then narrowed to a PING after 500 ms of silence, so that a busy connection sends no more ACKs. The
+old limit waited after any two close packets. Under sparse traffic that wait usually collects nothing, and is one more wake-up.
+
+### Bulk transfer
+
+The transmit window was the suspect for a fall from the baseline's 8.6 to 7.9 Gbit/s, but it does not show in the profile. We found
+no cause. One binary gives 4.9 to 11.2 Gbit/s on a noisy host, and `be9d91a` gave 8.0 to 8.7 on a quiet one, so the fall may be noise.
+
+The profile did have 21% of its samples in the copy out of the send buffer, which has left the cache. Prefetching the next packet's
+bytes (bit 6) saves 23% of the CPU time for a packet. Turning the router's limit off for few connections, below, takes that back.
+
+| Four alternating runs, Gbit/s | Median | Range |
+|---|---|---|
+| Without the prefetch | 7.8 | 6.1-9.1 |
+| With it | 9.6 | 8.8-13.5 |
+| **With it, and no limit in the router** | 8.2 | 7.6-11.8 |
+
+In a later series of four, the baseline had 6.6 (5.9-7.9), `be9d91a` 5.6 (4.9-8.4), and `91b287b`, with both changes, 6.8 (6.6-11.8).
+
+### Few connections
+
+New workloads showed the largest gap to quinn. A client that waits for each reply paid the router's interval twice in each round
+trip. A router worker now batches only if it has lately seen about 44 connections. Medians of three runs, with one thread each:
+
+| Workload | quinn | `relay` before | `relay` after |
+|---|---|---|---|
+| 1 client, `transfer` of 100 and 1,000 bytes: requests a second | 4,970 | 1,290 | 4,790 |
+| 16 such clients | 54,200 | 19,900 | 45,400 |
+| 20 clients, `datagrams` of 200 to 1,000 bytes at 1,000 Hz: µs, median delay | 19.5, 0.4 ms | 18.5, 1.0 ms | 41.5, 0.6 ms |
+| 50 such clients | 15.2, 0.6 ms | 15.0, 1.1 ms | 14.6, 1.1 ms |
+
+The third row is the price: 0.5 cores more for a few fast senders. The timed version counted client addresses. It now counts
+connection keys, because thousands of connections can share one socket.
+
+Two gaps remain:
+
+- **A worker for each of 32 cores**, the default, with 7,500 connections of the reference workload. quinn takes 60 µs, a node without
+  a router 31, and `relay` 63, or 44 with 4 router workers. Each wake-up serves few packets.
+- **Replies of 10 to 100 kB**, in one run: quinn 326 µs, no router 164, and `relay` 320.
+
+### Shorter limits, again
+
+`key-updates` with 10,000 connections in `direct` mode, three runs on a quiet host:
+
+| Limits of router and node, µs | Node, µs | Router, µs | Delay p50, ms | Delay p99.9, ms |
+|---|---|---|---|---|
+| quinn | 39.0-40.9 | | 0.6 | 1.2, 4.9, 1.3 |
+| **300, 400** | 11.7-13.0 | 2.8-3.3 | 1.1 | 1.8, 2.2, 1.8 |
+| 300, 0 | 13.1-14.0 | 4.2-4.3 | 0.9 | 2.4, 1.6, 1.9 |
+| 100, 400 | 12.5-12.8 | 4.5-5.2 | 1.0 | 1.6, 1.7, 1.8 |
+| 120, 180 | 13.7-14.1 | 2.8-4.3 | 0.9 | 2.1, 1.4, 1.5 |
+| 50, 100 | 15.0-15.7 | 5.8-5.9 | 0.7 | 1.3, 1.3, 1.3 |
+
+Only the last matches quinn, for 37% more CPU time. On the reference workload, 120 and 180 already raise `relay` from 19.8 to
+21.7 µs and `direct` from 15.1 to 16.1, which misses both CPU targets. The limits stay.
+
+### Together
+
+Three alternating runs on a quiet host, with the same load generator. The ranges overlap, and quinn ran 2% faster beside the second.
+
+| µs for a message | `be9d91a` | `91b287b` | quinn beside each |
+|---|---|---|---|
+| `direct`, 6 workers | 14.8 (14.4-15.6) | 14.5 (13.7-14.8) | 40.0, 39.4 |
+| `relay`, 4 and 5 workers | 19.4 (17.8-20.0) | 18.6 (18.6-18.9) | the same |
+| No router, 8 workers | 16.3 (15.9-17.1) | 16.1 (15.4-16.2) | the same |
+| `lobby`, 1 worker | 45.2 (39.7-45.6) | 41.4 (39.4-45.5) | 96.6, 91.2 |
+| Bulk goodput in `direct` mode, Gbit/s | 8.6 (8.0-8.7) | 8.3 (7.9-8.5) | |
 
 ## Not built
 

@@ -33,7 +33,7 @@ On an idle machine, with AES-128-GCM, four runs, in µs:
 | The prefetch above | One stream | 2.35-2.62 | 1.61-1.67 | Kept |
 | Prefetch the stream index | 48 streams | 2.05-2.25 | 1.92-2.03 | Kept |
 | Prefetch at the freeze, and omit acknowledged IDs | Freeze and encode | 3.30-3.54 | 2.88-2.97 | Kept |
-| Prefetch the ACK ranges | A datagram after earlier losses | 1.35-1.44 | 1.36-1.55 | Removed: [patch](../experiments/prefetch-ack-ranges.patch) |
+| Prefetch the ACK ranges | A datagram after earlier losses | 1.35-1.44 | 1.36-1.55 | Removed, and [restored](data-path.md#changes-below-the-noise) after a whole node gained from it |
 
 The last three were in one build, and each is read from the case that it was meant for.
 
