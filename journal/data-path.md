@@ -149,7 +149,7 @@ old limit waited after any two close packets. Under sparse traffic that wait usu
 
 ### Bulk transfer
 
-The transmit window was the suspect for a fall from the baseline's 8.6 to 7.9 Gbit/s, but it does not show in the profile. We found
+The transmit window was the suspect for a fall from the baseline's 8.6 to 7.9 Gbit/s, but its `ioctl` has 0.6% of the samples. We found
 no cause. One binary gives 4.9 to 11.2 Gbit/s on a noisy host, and `be9d91a` gave 8.0 to 8.7 on a quiet one, so the fall may be noise.
 
 The profile did have 21% of its samples in the copy out of the send buffer, which has left the cache. Prefetching the next packet's
@@ -197,7 +197,7 @@ Two gaps remain:
 | 120, 180 | 13.7-14.1 | 2.8-4.3 | 0.9 | 2.1, 1.4, 1.5 |
 | 50, 100 | 15.0-15.7 | 5.8-5.9 | 0.7 | 1.3, 1.3, 1.3 |
 
-Only the last matches quinn, for 37% more CPU time. On the reference workload, 120 and 180 already raise `relay` from 19.8 to
+Only the last matches quinn, for 38% more CPU time. On the reference workload, 120 and 180 already raise `relay` from 19.8 to
 21.7 µs and `direct` from 15.1 to 16.1, which misses both CPU targets. The limits stay.
 
 ### Together
