@@ -20,15 +20,15 @@ const THREAD_NAME_PREFIXES: [&str; 3] = ["load-", "router-", "worker-"];
 /// The shares below are fractions of this number.
 const SHARE_COUNT: usize = 32;
 const GENERATOR_SHARE: usize = 13;
-const BACKGROUND_SHARE: usize = 3;
+const BACKGROUND_SHARE: usize = 2;
 
 impl Scenario {
     /// Divides `core_count` cores among the threads, if they outnumber the cores and each kind of
     /// thread can get its share.
     pub fn dedicate_cores(&mut self, core_count: usize) {
         let (router_share, source_share, peer_share) = match self.site.mode {
-            ReplyMode::Relay => (6, 4, 6),
-            ReplyMode::Direct => (2, 5, 9),
+            ReplyMode::Relay => (7, 4, 6),
+            ReplyMode::Direct => (2, 6, 9),
         };
         let scale_share = |share: usize| (share * core_count).div_ceil(SHARE_COUNT);
         let mut dedicated = self.clone();
@@ -49,12 +49,11 @@ impl Scenario {
     pub(crate) fn describe_threads(&self) -> String {
         let site = &self.site;
         format!(
-            "source {}, each peer {}, router {}, generators {} and {}; {}",
+            "source {}, each peer {}, router {}, generator {}; {}",
             site.workers,
             site.peer_workers.unwrap_or(site.workers),
             site.router_workers,
-            self.generator_threads,
-            self.count_background_threads(),
+            self.count_generator_threads(),
             if self.pins_threads {
                 "pinned"
             } else {
@@ -63,11 +62,10 @@ impl Scenario {
         )
     }
 
-    fn count_background_threads(&self) -> usize {
-        if self.background_count == 0 {
-            0
-        } else {
-            self.background_threads
+    pub(crate) fn count_generator_threads(&self) -> usize {
+        match self.background_count {
+            0 => self.generator_threads,
+            _ => self.generator_threads + self.background_threads,
         }
     }
 
@@ -76,8 +74,7 @@ impl Scenario {
         site.router_workers
             + site.workers
             + self.peer_count * site.peer_workers.unwrap_or(site.workers)
-            + self.generator_threads
-            + self.count_background_threads()
+            + self.count_generator_threads()
     }
 }
 

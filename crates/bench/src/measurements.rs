@@ -40,7 +40,7 @@ fn start_workload(server: &Server, scenario: &Scenario) -> Result<Generator> {
         seed: scenario.seed,
         ..server.create_options(scenario.workload.clone(), scenario.connection_count)
     };
-    let generator = start_generator(options, &mut |_, _| {})?;
+    let generator = start_generator(options, None, &mut |_, _| {})?;
     sleep(WARM_UP_TIME);
     Ok(generator)
 }
@@ -113,7 +113,7 @@ pub(crate) fn measure_handshakes(server: &Server, scenario: &Scenario) -> Result
         ..server.create_options(scenario.workload.clone(), scenario.connection_count)
     };
     let (start, before) = (Instant::now(), server.measure_usage()?);
-    let generator = start_generator(options, &mut |_, _| {})?;
+    let generator = start_generator(options, None, &mut |_, _| {})?;
     let (elapsed, after) = (start.elapsed(), server.measure_usage()?);
     stop_and_verify(generator)?;
     let cpu_time = after.server.cpu_time() - before.server.cpu_time();

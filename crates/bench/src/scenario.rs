@@ -46,9 +46,9 @@ pub struct Scenario {
     pub workload: Workload,
     /// The connections with the `lobby` workload on each peer.
     pub background_count: usize,
-    /// The threads of the source's load generator.
+    /// The load generator's threads.
     pub generator_threads: usize,
-    /// The threads of the peers' load generator.
+    /// Its further threads if the peers have connections. Each thread runs clients of both kinds.
     pub background_threads: usize,
     /// Whether each thread gets its own core. No other load generator may run in the process.
     pub pins_threads: bool,
@@ -306,6 +306,7 @@ pub(crate) fn connect_clients(
     let tls = load_tls_options(&cluster.ca_certificate())?;
     let create_options = |workload, connection_count| GeneratorOptions {
         seed: scenario.seed,
+        thread_count: scenario.count_generator_threads(),
         ..GeneratorOptions::new(
             cluster.service_address(),
             tls.clone(),
@@ -318,22 +319,20 @@ pub(crate) fn connect_clients(
         cluster.cordon(SOURCE)?;
         let lobby = Workload::builtin("lobby").expect("the lobby workload is embedded");
         let options = GeneratorOptions {
-            thread_count: scenario.background_threads,
             first_client_id: scenario.connection_count as u32,
             ..create_options(lobby, scenario.background_count * scenario.peer_count)
         };
-        peer_load = Some(start_generator(options, &mut |done, all| {
+        peer_load = Some(start_generator(options, None, &mut |done, all| {
             report_stage(Stage::ConnectingPeers(done, all));
         })?);
         cluster.undrain(SOURCE)?;
     }
     apply_to_peers(cluster, |index| cluster.cordon(index).map(drop))?;
     let options = GeneratorOptions {
-        thread_count: scenario.generator_threads,
         handshake_rate: SOURCE_HANDSHAKES_PER_WORKER * scenario.site.workers as u32,
         ..create_options(scenario.workload.clone(), scenario.connection_count)
     };
-    let source_load = start_generator(options, &mut |done, all| {
+    let source_load = start_generator(options, peer_load.as_ref(), &mut |done, all| {
         report_stage(Stage::ConnectingSource(done, all));
     })?;
     apply_to_peers(cluster, |index| cluster.undrain(index).map(drop))?;
@@ -353,13 +352,14 @@ fn apply_to_peers(cluster: &Cluster, apply: impl Fn(usize) -> Result<()> + Sync)
     })
 }
 
-/// Starts a generator, and waits until all its clients are connected.
+/// Starts a generator on the threads of any `other`, and waits until all its clients are connected.
 pub(crate) fn start_generator(
     options: GeneratorOptions,
+    other: Option<&Generator>,
     report_count: &mut dyn FnMut(u64, u64),
 ) -> Result<Generator> {
     let connection_count = options.connection_count as u64;
-    let generator = Generator::start(options)?;
+    let generator = Generator::start_beside(options, other)?;
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     loop {
         let result = generator.wait_until_connected(PROGRESS_INTERVAL);

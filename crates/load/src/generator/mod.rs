@@ -1,6 +1,7 @@
 //! Runs many clients on threads and UDP sockets.
 
 mod sockets;
+mod thread;
 mod wheel;
 mod worker;
 
@@ -9,7 +10,6 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
-use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -19,6 +19,7 @@ use quic_handoff_types::Instant;
 
 use crate::workload::check_range;
 use crate::{Connector, KeyLogFile, Report, TlsOptions, Workload};
+use thread::{Task, spawn_thread};
 use worker::{Action, Command, Shared, Worker};
 
 const MAX_CONNECTION_COUNT: usize = 1_000_000;
@@ -111,20 +112,27 @@ struct WorkerHandle {
     commands: mpsc::Sender<Command>,
     waker: Waker,
     progress: Arc<Mutex<Progress>>,
-    thread: JoinHandle<io::Result<Report>>,
+    thread: mpsc::Sender<Task>,
 }
 
 /// Clients that run in the background. Dropping the generator ends them without a close.
 pub struct Generator {
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
+    /// One result from each worker. The mutex makes the generator `Sync`.
+    results: Mutex<mpsc::Receiver<io::Result<Report>>>,
     window_start: Instant,
     small_page_guard: Option<SmallPageGuard>,
 }
 
 impl Generator {
     /// Starts the threads, which connect at `handshake_rate`.
-    pub fn start(mut options: GeneratorOptions) -> Result<Self> {
+    pub fn start(options: GeneratorOptions) -> Result<Self> {
+        Self::start_beside(options, None)
+    }
+
+    /// Like [`Generator::start`], but it uses the threads of `other` before it starts new ones.
+    pub fn start_beside(mut options: GeneratorOptions, other: Option<&Self>) -> Result<Self> {
         check_range(
             "the connection count",
             options.connection_count,
@@ -147,20 +155,25 @@ impl Generator {
             options,
             wall_clock_offset_us: read_wall_clock().saturating_sub(read_clock().as_micros()),
         });
+        let (result_sender, results) = mpsc::channel();
         let start_worker = |index| {
             let poller = Poller::new()?;
             let waker = poller.waker();
             let profiles = profiles.iter().skip(index).step_by(thread_count).cloned();
-            let worker = Worker::new(shared.clone(), index, profiles, poller)?;
             let (commands, receiver) = mpsc::channel();
-            let progress = Arc::<Mutex<Progress>>::default();
+            let worker = Worker::new(shared.clone(), index, profiles, poller, receiver)?;
+            let progress = worker.published_progress.clone();
+            let thread = match other.and_then(|other| other.workers.get(index)) {
+                Some(handle) => handle.thread.clone(),
+                None => spawn_thread(index)?,
+            };
+            // If the thread has panicked, `stop` reports that.
+            thread.send((worker, result_sender.clone())).ok();
             Ok(WorkerHandle {
                 commands,
                 waker,
-                progress: progress.clone(),
-                thread: std::thread::Builder::new()
-                    .name(format!("load-{index}"))
-                    .spawn(move || worker.run(&receiver, &progress))?,
+                progress,
+                thread,
             })
         };
         let workers = (0..thread_count)
@@ -170,6 +183,7 @@ impl Generator {
             workers: workers.with_context(|| {
                 format!("cannot start clients for {}", shared.options.server_address)
             })?,
+            results: Mutex::new(results),
             shared,
             window_start: Instant::NEVER,
             small_page_guard: None,
@@ -283,10 +297,10 @@ impl Generator {
     pub fn stop(self) -> Result<Report> {
         self.broadcast_command(&Command::Stop);
         let mut report = Report::default();
-        for worker in self.workers {
-            let result = worker
-                .thread
-                .join()
+        let results = self.results.into_inner().expect("nothing locks the mutex");
+        for _ in &self.workers {
+            let result = results
+                .recv()
                 .map_err(|_| anyhow!("a generator thread panicked"))?;
             report.merge(&result.context("a generator thread failed")?);
         }

@@ -1,9 +1,9 @@
-//! One generator thread: its clients, sockets and timers.
+//! One thread's share of a generator: its clients, sockets and timers.
 
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
@@ -65,6 +65,7 @@ struct Slot {
 pub(super) struct Worker {
     shared: Arc<Shared>,
     thread_index: usize,
+    commands: Receiver<Command>,
     slots: Vec<Slot>,
     poller: Poller,
     sockets: SocketSet,
@@ -78,7 +79,10 @@ pub(super) struct Worker {
     transmit_buffer: Vec<u8>,
     history_buffer: Vec<u8>,
     history_writer: Option<HistoryWriter<File>>,
+    /// A buffer for the readable sockets, and then the expired slots, of one iteration.
+    indices: Vec<usize>,
     progress: Progress,
+    pub published_progress: Arc<Mutex<Progress>>,
     report: Report,
 }
 
@@ -88,6 +92,7 @@ impl Worker {
         thread_index: usize,
         profiles: impl Iterator<Item = ClientProfile>,
         poller: Poller,
+        commands: Receiver<Command>,
     ) -> io::Result<Self> {
         let create_slot = |profile: ClientProfile| Slot {
             client: None,
@@ -109,6 +114,7 @@ impl Worker {
         let now = read_clock();
         Ok(Self {
             thread_index,
+            commands,
             sockets: SocketSet::connect(options, socket_count, min_rtt.unwrap_or_default())?,
             poller,
             wheel: TimerWheel::new(slots.len(), now),
@@ -122,54 +128,64 @@ impl Worker {
             history_writer: history_directory
                 .map(HistoryWriter::create_in::<ClientRecord>)
                 .transpose()?,
+            indices: Vec::new(),
             progress: Progress::default(),
+            published_progress: Arc::default(),
             report: Report::default(),
             slots,
             shared,
         })
     }
 
-    /// Runs until every client is done after [`Command::Stop`], or until `commands` is closed.
-    pub fn run(
-        mut self,
-        commands: &Receiver<Command>,
-        progress: &Mutex<Progress>,
-    ) -> io::Result<Report> {
-        let mut batch = ReceiveBatch::new(16, ReceiveBatch::MAX_SLOT_SIZE);
-        let mut indices = Vec::new();
-        while self.next_finish.is_none() || self.progress.open_count > 0 {
-            match commands.try_recv() {
-                Ok(command) => self.handle_command(command),
-                Err(TryRecvError::Empty) => {}
-                Err(TryRecvError::Disconnected) => break,
-            }
-            let deadline = self.wheel.find_next_deadline(MAX_WAIT_TICKS);
-            (self.sockets).wait_for_input(&mut self.poller, deadline, &mut indices)?;
-            for socket_index in indices.drain(..) {
-                self.receive_datagrams(socket_index, &mut batch);
-            }
-            self.wheel.collect_expired(read_clock(), &mut indices);
-            for (position, &slot) in indices.iter().enumerate() {
-                let next_slot = indices.get(position + 1);
-                if let Some(client) = next_slot.and_then(|&it| self.slots[it].client.as_deref()) {
-                    prefetch_client(client);
-                }
-                self.handle_timer(slot);
-            }
-            indices.clear();
-            self.start_handshakes();
-            self.finish_clients();
-            *progress.lock().expect("no thread panics with the lock") = self.progress;
-            if self.history_buffer.len() >= HISTORY_BUFFER_BYTES {
-                self.flush_history()?;
-            }
-            // Sleeping to the next tick batches the work, and spares the sender a wake-up for
-            // each packet. It adds less than one tick to a delay.
-            let sleep_time = self.wheel.next_tick_time() - read_clock();
-            if sleep_time > TICK / 4 {
-                std::thread::sleep(sleep_time);
-            }
+    /// Does the work that is due, after waiting for some if `may_block` is set. It breaks when every
+    /// client is done after [`Command::Stop`], or when the command channel is closed.
+    pub fn run_iteration(
+        &mut self,
+        batch: &mut ReceiveBatch,
+        may_block: bool,
+    ) -> io::Result<ControlFlow<()>> {
+        match self.commands.try_recv() {
+            Ok(command) => self.handle_command(command),
+            Err(TryRecvError::Empty) => {}
+            Err(TryRecvError::Disconnected) => return Ok(ControlFlow::Break(())),
         }
+        if self.next_finish.is_some() && self.progress.open_count == 0 {
+            return Ok(ControlFlow::Break(()));
+        }
+        let deadline = if may_block {
+            self.wheel.find_next_deadline(MAX_WAIT_TICKS)
+        } else {
+            Instant::default()
+        };
+        let mut indices = std::mem::take(&mut self.indices);
+        (self.sockets).wait_for_input(&mut self.poller, deadline, &mut indices)?;
+        for socket_index in indices.drain(..) {
+            self.receive_datagrams(socket_index, batch);
+        }
+        self.wheel.collect_expired(read_clock(), &mut indices);
+        for (position, &slot) in indices.iter().enumerate() {
+            let next_slot = indices.get(position + 1);
+            if let Some(client) = next_slot.and_then(|&it| self.slots[it].client.as_deref()) {
+                prefetch_client(client);
+            }
+            self.handle_timer(slot);
+        }
+        indices.clear();
+        self.indices = indices;
+        self.start_handshakes();
+        self.finish_clients();
+        *(self.published_progress.lock()).expect("no thread panics with the lock") = self.progress;
+        if self.history_buffer.len() >= HISTORY_BUFFER_BYTES {
+            self.flush_history()?;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    pub fn next_tick_time(&self) -> Instant {
+        self.wheel.next_tick_time()
+    }
+
+    pub fn into_report(mut self) -> io::Result<Report> {
         self.flush_history()?;
         self.report.socket_drop_count = self.sockets.count_drops()?;
         Ok(self.report)
