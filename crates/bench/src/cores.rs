@@ -11,6 +11,7 @@ use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats};
 use quic_handoff_cluster::Cluster;
 use quic_handoff_config::ReplyMode;
+use rustix::io::Errno;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::Scenario;
@@ -79,24 +80,38 @@ impl Scenario {
 }
 
 /// Pins each worker of `cluster` and each load generator thread of this process to its own core.
+/// A member's other threads share its workers' cores, as they would on a machine of its own.
 pub(crate) fn pin_threads(cluster: &Cluster) -> Result<()> {
     let allowed_cores = sched_getaffinity(None)?;
-    let mut cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core));
+    let mut free_cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core));
     let members = cluster.routers.iter().chain(&cluster.nodes);
-    let pids = members.filter_map(|member| member.pid());
-    for pid in std::iter::once(std::process::id()).chain(pids) {
-        for task in Process::new(pid.try_into()?)?.tasks()? {
-            // A thread that serves one admin request can end at any time.
-            let Ok(thread) = task.and_then(|task| task.stat()) else {
-                continue;
-            };
+    let own_pid = std::process::id();
+    for pid in std::iter::once(own_pid).chain(members.filter_map(|member| member.pid())) {
+        // A thread that serves one admin request can end at any time.
+        let (busy_threads, other_threads): (Vec<_>, Vec<_>) = Process::new(pid.try_into()?)?
+            .tasks()?
+            .flat_map(|task| task?.stat())
+            .partition(|thread| {
+                THREAD_NAME_PREFIXES
+                    .iter()
+                    .any(|it| thread.comm.starts_with(it))
+            });
+        let mut process_cores = CpuSet::new();
+        for thread in busy_threads {
             let name = &thread.comm;
-            if THREAD_NAME_PREFIXES.iter().any(|it| name.starts_with(it)) {
-                let core = (cores.next()).with_context(|| format!("no core is left for {name}"))?;
-                let mut affinity = CpuSet::new();
-                affinity.set(core);
-                sched_setaffinity(Pid::from_raw(thread.pid), &affinity)
-                    .with_context(|| format!("cannot pin {name} to core {core}"))?;
+            let core =
+                (free_cores.next()).with_context(|| format!("no core is left for {name}"))?;
+            let mut thread_cores = CpuSet::new();
+            thread_cores.set(core);
+            process_cores.set(core);
+            sched_setaffinity(Pid::from_raw(thread.pid), &thread_cores)
+                .with_context(|| format!("cannot pin {name} to core {core}"))?;
+        }
+        // The next run's processes inherit the affinity of this process's main thread.
+        for thread in other_threads.iter().filter(|_| pid != own_pid) {
+            match sched_setaffinity(Pid::from_raw(thread.pid), &process_cores) {
+                Err(Errno::SRCH) => {}
+                result => result.with_context(|| format!("cannot pin {}", thread.comm))?,
             }
         }
     }
