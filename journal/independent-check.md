@@ -96,9 +96,36 @@ The model that maintains `audit/`, which wrote none of these changes, judged whe
 | `594e53a` | An Initial packet no longer shows that a connection in doubt was running | Slightly wider, and right: a duplicate can start a second handshake |
 | `884231e` | A reply's injected delay starts at its kernel timestamp | As strict for the server. Only a wait in the client's own socket, shorter than the injected delay, is no longer counted |
 | `41d1966` | A Handshake packet needs no key if its node got the client's Initial and a firewall dropped the answer | Slightly wider, and right: no client has those keys, and short headers are judged as before. The trial that showed it still counts as failed |
+| `9610a84` | In the simulator, a crash lasts for the rest of any router's pause, and packets that a cut link drops are recorded | Slightly wider. The checker is unchanged, and both changes describe real routes. The longer crash also covers clients of a router that was not paused. Seed 457600 still stalls for 403 ms, and passes under a new limit of P5 |
+| `0132e1e` | A finishing client with over 1,000 pending requests loses its injected delay | Slightly weaker, in every test that uses the load generator's clients: the 30 s finish timeout is less likely to reveal a slow recovery on a long path. Every reply is still verified, and a stall excludes only the delay that was really injected |
+| `24066d8`, `61cadd7`, `88adf60` | The benchmark pins its threads, and its two load generators share theirs | As strict. The flood test pins nothing, and keeps its limits, load and total thread count |
 
 Reading the changes to `ownership`, `routing` and `node` found two defects:
 
 - Each acknowledgment of a forwarded packet scanned all earlier ones, which is quadratic after a burst loss. `381b948` fixed it.
 - A target repeated RELEASE for 20 s to a source that had restarted, which could delay its own planned drain beyond 10 s.
   `6730f8a` fixed it.
+
+## The check of `88adf60`
+
+These promises are new or changed since `be9d91a`:
+
+| Promise | Checked by |
+|---|---|
+| Each target gets the newest snapshot format that it reads | The mixed run: 9,239 handoffs from the new release to the old, 7,866 from old to new, and 5,342 from new to new |
+| A clock jump shortens the wait for a balancer by at most 2% or 8 ms | The controller's tests and the simulator. `audit/` injects no clock jump, and shows only that a power-off after `drain` still loses nothing |
+| A node that joins behind a cut link learns of the other node within 100 ms, so P5 loses that limit | The membership tests and the simulator. No plan builds that case on purpose |
+| A new limit of P5: an old ID that is hashed to a failed third node stalls for up to 700 ms and the routing lag | Not by `audit/`, which times no echo during an outage |
+| A keep-alive is acknowledged at once, and an idle client's ID retirement up to 16 ms early | The transport's tests |
+
+All 10 runs passed at the first attempt, and the judge reported all 14 mutations. The host took 1,515 s of CPU time during the
+543 s of `audit/run`, and 30 s during the 152 s of the mixed run. The judge times no echo while a thread waits for a core, so
+contention can reduce its coverage: the large `maintenance` run, which has no outage, had only 18% of its echoes timed. The runs on
+separate machines were not repeated. On `6730f8a`, 9 runs on one machine had passed, with echoes of at most 61 ms.
+
+Reading the changes found no violation of a promise, and two small weaknesses. Neither was reproduced:
+
+- If a peer link is removed between a credit and the freeze, the source writes format 2 without knowing the target's release.
+  An older target would refuse it, so the connection stays on the source. The oldest format would be the safer default.
+- A forwarded packet that joins a relayed record for the same destination now leaves from the tunnel socket, not the handoff
+  socket. If that peer's link is slow, such packets can delay a COMMIT to another peer.
