@@ -332,7 +332,7 @@ impl Client {
     }
 
     /// Stops sending, waits for every reply, and then closes the connection. Injected loss ends,
-    /// and so does the injected delay of a bulk transfer or a long backlog.
+    /// and so does the injected delay of a bulk transfer.
     pub fn finish(&mut self, now: Instant) {
         match &mut self.phase {
             Phase::Handshaking {
@@ -343,7 +343,7 @@ impl Client {
                 self.phase_deadline = now + FINISH_TIMEOUT;
                 self.recorder.now = now;
                 self.link
-                    .remove_impairments(self.session.has_backlog(&self.recorder));
+                    .remove_impairments(self.profile().class.transfer.is_some());
                 let (connection, recorder) = (&mut self.quic.connection, &mut self.recorder);
                 if let Err(violation) = self.session.finish_traffic(connection, recorder) {
                     self.end_connection(Cause::Corrupted, violation);

@@ -17,7 +17,6 @@ use crate::workload::{ClientProfile, Interval, Streams};
 
 /// A connection with more unanswered requests counts as lost, which bounds its memory.
 const MAX_PENDING_REQUESTS: u64 = 100_000;
-const MIN_BACKLOG_COUNT: u64 = 1_000;
 /// How long a finishing client waits for datagram replies.
 const DATAGRAM_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A finishing client waits for one more record of each subscription that is at least this fast.
@@ -178,13 +177,9 @@ impl Session {
     }
 
     pub fn is_overloaded(&self, recorder: &Recorder) -> bool {
-        count_pending_requests(recorder) > MAX_PENDING_REQUESTS
-    }
-
-    /// Whether the remaining replies may take many round trips.
-    pub fn has_backlog(&self, recorder: &Recorder) -> bool {
-        self.profile.class.transfer.is_some()
-            || count_pending_requests(recorder) > MIN_BACKLOG_COUNT
+        let counters = &recorder.summary.counters;
+        let lost_count = counters.datagrams_lost + counters.datagrams_lost_by_injection;
+        counters.messages_sent - counters.replies_verified - lost_count > MAX_PENDING_REQUESTS
     }
 
     /// Sends every message whose scheduled time has come.
@@ -422,12 +417,6 @@ impl Session {
             None
         }
     }
-}
-
-fn count_pending_requests(recorder: &Recorder) -> u64 {
-    let counters = &recorder.summary.counters;
-    let lost_count = counters.datagrams_lost + counters.datagrams_lost_by_injection;
-    counters.messages_sent - counters.replies_verified - lost_count
 }
 
 fn draw_length(interval: Interval, random: &mut FastRandom) -> u32 {
