@@ -142,3 +142,80 @@ The last cell shows that this code can still drain with no measurable stall and 
 stolen time also stalled 100 ms with both settings, always with a generator lag of 45 ms or more. So stolen time does not explain
 everything, and the comparison does not show which setting is better. The generator's threads are about 90% busy, and giving them
 more cores is the next thing to try.
+
+## A core for each thread: kept
+
+Sampling each thread's `schedstat` explained those stalls. The run had 53 busy threads on 32 vCPUs and used 26 cores during the
+drain. Its threads waited for a core for 11 s in each second, although the cores were 15% idle. These kernels tick at 250 Hz, so one
+such wait takes up to 4 ms. The drain's code was not the cause: a run without a drain stalled 65 ms beside a drain's 69.
+
+| layout: generators, router, source, peers | largest stall of each drain, ms | cores that the host took |
+|---|---|---|
+| 14 + 5, 10, 6, 3 x 6, not pinned | 69, 116, and 151 to 467 in eight later runs | 1.4 in the second |
+| 14 + 5, 5, 3 pinned, and 9 peer workers on 5 cores | 946 | 0.3 |
+| 14 + 3, 6 pinned, and all 16 node workers free on 9 cores | 20, 134 | 0.3, 1.0 |
+| 13 + 3, 6, 4, 3 x 2, all pinned | 49, 69, 34; 916 without a drain | 2.4, 2.4, 1.3; 4.4 |
+| **15, 7, 4, 3 x 2, all pinned**, on a quiet host | 8, 46, 10 | 0.1 or less |
+| 19, 10, 6, 3 x 6, not pinned, alternating with those | 40, 19, 14 | 0.2 or less |
+
+In the last two rows, the freeze time at p99.9 was 3.0, 2.1 and 1.8 ms pinned, against 7.0, 7.0 and 6.3 ms. **That gain is in the
+benchmark, not in the nodes.** It stands for the separate machines of a real site.
+
+A pinned thread cannot borrow time. Six router threads were 87% busy, and fell 900 ms behind when the host took 14% of the machine.
+The seventh core came from running both load generators on the same threads, which also shortened a run's setup.
+
+Pinning the nodes' workers on separate machines gave nothing: a median freeze of 18.7 ms at p99.9 against 17.4, in eight drains each.
+So nodes have no such setting.
+
+Ending the injected delay of a finishing client with a long backlog was meant to shorten a run. It also made the finish timeout of
+the fault tests less strict, and was reverted.
+
+## Inside the freeze
+
+With pinned threads, a trace of each batch showed where its 1.0 ms goes on a quiet host: 0.17 ms to freeze, 0.33 to restore, 0.05 to
+free the source's copy, and 0.33 for the three messages to be read. Each change ran by itself.
+[A patch](../experiments/freeze-settings.patch) selects all but the second.
+
+| change | a host that took 4 cores, one run: p50 and p90 of a batch | a quiet host, three runs | |
+|---|---|---|---|
+| Read peer messages after 2 kB of client packets during a handoff, instead of 16 kB | 2.5 and 5.5 ms → 1.9 and 4.8 | no difference | Kept |
+| Grow the connection table without copying it | | | Kept, see below |
+| Batches of 8 | 1.9 and 4.8 → 1.4 and 4.2 | p50 1.1 → 0.7 ms; p99.9 2.1-3.3 → 2.2 | Dropped: twice the messages, for the same tail |
+| Catch up at most 3 ms of the pace, instead of 20 | 1.9 and 4.8 → 1.8 and 4.3 | | Dropped: within the noise |
+| Spread over 850 ms | 1.9 and 4.8 → 2.1 and 5.1 | | Dropped: it took 1,024 ms |
+
+Every target doubled its table at the 8,192nd connection, inside a freeze. The slowest restore of a batch took 2.0 to 5.8 ms in four
+runs, and 1.7 ms in one with the capacity reserved. The table now grows in chunks.
+
+The shorter slices also give Initial packets more turns. Under a flood, the largest stall was 25 to 30 ms in three runs, against 17
+to 27 ms on `be9d91a`.
+
+A 15 ms pause kept appearing on targets, and the guess was the host's first touch of their new memory. Touching 2.6 GB of small
+pages showed no fault over 1 ms, and the pauses were absent on a quiet host.
+
+Two more attempts at the CPU time of a handoff, which was 181 and 193 µs on a busy host, gave nothing: prefetching the batch (197 and
+183), and asking workers for their status every 20 ms instead of 4 (166 and 199). In the profile, the source takes 87 µs and the
+targets 143, of which 92 are in the kernel. [id-rotation-cost.md](id-rotation-cost.md) has the share of the new IDs.
+
+## Handshakes that never complete
+
+Two of 20 drains were safe to stop only after 4.5 s. The benchmark returns the peers to service 2 s before the drain. A client that
+lost the source's answer just then repeats its Initial packet to a peer, and the source keeps a handshake that nobody continues.
+With 1,000 handshakes a second and 5% loss on half of the clients, every drain took 4.5 s, and all 26 handshakes that timed out
+had been accepted twice. [A patch](../experiments/handshake-bound.patch) tried three bounds on that workload, in three runs each.
+
+| bound | safe to stop, s | clients that failed to connect |
+|---|---|---|
+| **4 s from the start of the drain** | 4.53 | 0 |
+| 4 s from the handshake's start or latest progress | 2.40-2.51 | 0 |
+| 1.3 s | 1.83 | 0 |
+| 1.3 s if the client has sent no Handshake packet | 1.83 | 0 |
+
+The last two meet the target, and failed nobody here. But they end the handshake of a real client that is unreachable for 1.3 to
+4 s, which P4 and its checker do not allow. The wait stalls no client, and costs a weekly drain 3.4 s, so the bound stays.
+
+## Separate machines with quieter hosts
+
+The series in `docs/performance.md` had a load generator that lost half of its CPU time, even after 11 machines had been replaced.
+The same series on commit `6730f8a` had a stall of 46 ms at p99.9 and 47 at most, against 45 and 47 without a drain, and 21 ms with 1%
+loss. Its freeze time at p99.9 was 20 ms.
