@@ -52,7 +52,7 @@ impl Scenario {
         format!(
             "source {}, each peer {}, router {}, generator {}; {}",
             site.workers,
-            site.peer_workers.unwrap_or(site.workers),
+            site.count_peer_workers(),
             site.router_workers,
             self.count_generator_threads(),
             if self.pins_threads {
@@ -74,7 +74,7 @@ impl Scenario {
         let site = &self.site;
         site.router_workers
             + site.workers
-            + self.peer_count * site.peer_workers.unwrap_or(site.workers)
+            + self.peer_count * site.count_peer_workers()
             + self.count_generator_threads()
     }
 }

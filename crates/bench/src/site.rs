@@ -26,6 +26,11 @@ pub struct SiteOptions {
 }
 
 impl SiteOptions {
+    /// The worker threads of each node but the first.
+    pub(crate) fn count_peer_workers(&self) -> usize {
+        self.peer_workers.unwrap_or(self.workers)
+    }
+
     /// Starts `node_count` nodes, with their files in `directory`.
     pub(crate) fn start_cluster(&self, directory: &Path, node_count: usize) -> Result<Cluster> {
         Cluster::launch(self.generate_layout(directory, node_count)?)
@@ -36,7 +41,7 @@ impl SiteOptions {
         let mut layout = SiteLayout::generate(&ClusterOptions {
             router_count: self.router_workers.min(1),
             // The layout reserves ports for this many.
-            workers: self.workers.max(self.peer_workers.unwrap_or(0)),
+            workers: self.workers.max(self.count_peer_workers()),
             router_workers: self.router_workers.max(1),
             routing_lag: self.routing_lag,
             ..ClusterOptions::new(&self.binary, directory, node_count)
@@ -50,7 +55,7 @@ impl SiteOptions {
         }
         layout.nodes[0].workers = self.workers;
         for peer in &mut layout.nodes[1..] {
-            peer.workers = self.peer_workers.unwrap_or(self.workers);
+            peer.workers = self.count_peer_workers();
         }
         for router in &mut layout.routers {
             router.service.mode = self.mode;
