@@ -1,6 +1,7 @@
 //! Datagrams that belong to no connection: new connections, and responses that keep no state.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use quic_handoff_types::{ConnectionId, ConnectionKey, Ecn, Random, ResetToken};
 use rand::{Rng, RngExt};
@@ -41,24 +42,29 @@ pub enum Acceptance {
 }
 
 /// Handles a datagram with an Initial packet or an unsupported version, for which no connection
-/// exists. A new connection gets `key`.
+/// exists. A new connection gets `key`. `datagram` has waited inside the site for `held_for`.
 ///
 /// # Panics
 ///
 /// If `response` is shorter than 1,200 bytes.
+#[expect(
+    clippy::too_many_arguments,
+    reason = "it extends the parameters of Connection::handle_datagram"
+)]
 pub fn accept_datagram(
     context: &mut Context,
     key: ConnectionKey,
     admission: Admission,
     client_address: SocketAddr,
     ecn: Ecn,
+    held_for: Duration,
     datagram: &mut [u8],
     response: &mut [u8],
 ) -> Acceptance {
     let arrival = Arrival {
         address: client_address,
         ecn,
-        received_at: context.now,
+        received_at: context.now - held_for,
         datagram_size: datagram.len(),
     };
     try_accept(

@@ -203,6 +203,7 @@ impl<A: Application> Core<A> {
                 admission,
                 client_address,
                 packet.origin.ecn,
+                packet.origin.held_for,
                 packet.bytes,
                 &mut self.scratch,
             )

@@ -16,11 +16,9 @@ const MAX_PACKETS_PER_HANDSHAKE: usize = 32;
 const MAX_PACKET_SIZE: usize = 9_000;
 /// Without this limit, an overloaded worker spends its time on clients that have timed out.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
-/// While the oldest handshake has waited longer, the newest is served first. The wait becomes the
-/// client's first RTT sample, and its probe timeout is three times that.
+/// While the oldest handshake has waited longer, the newest is served first. Its client then gets
+/// a short first RTT sample, before its probe timeout has backed off.
 const MAX_ORDERED_TIME: Duration = Duration::from_millis(100);
-/// A packet that took longer to forward would inflate that sample too. The client sends it again.
-const MAX_FORWARDING_TIME: Duration = Duration::from_millis(200);
 
 /// A queue in which the packets with one destination connection ID share one position.
 ///
@@ -51,10 +49,7 @@ impl InitialQueue {
         destination_id: &[u8],
         packet: &Packet<'_>,
     ) -> bool {
-        if self.packet_count == MAX_PACKET_COUNT
-            || packet.bytes.len() > MAX_PACKET_SIZE
-            || packet.origin.held_for > MAX_FORWARDING_TIME
-        {
+        if self.packet_count == MAX_PACKET_COUNT || packet.bytes.len() > MAX_PACKET_SIZE {
             return false;
         }
         let id = ConnectionId::new(destination_id);

@@ -148,6 +148,20 @@ fn queue_holds_at_most_4096_initial_packets() {
 }
 
 #[test]
+fn long_queue_time_stays_out_of_the_clients_rtt() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.worker.set_input_watermark(fixture.network.now);
+    let duration = Duration::from_millis(700);
+    fixture.run_for(duration);
+    assert_eq!(fixture.connect(ADDRESS, 1), 0);
+    fixture.run_for(duration);
+    (fixture.worker).set_input_watermark(fixture.network.now + duration);
+    fixture.run_for(duration);
+    let rtt = fixture.clients[0].connection.rtt();
+    assert!(rtt < Duration::from_millis(30), "{rtt:?}");
+}
+
+#[test]
 fn handshakes_wait_until_the_worker_has_caught_up_with_client_packets() {
     let mut fixture = Fixture::new(|_| {});
     fixture.worker.set_input_watermark(fixture.network.now);

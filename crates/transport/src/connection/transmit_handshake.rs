@@ -21,6 +21,7 @@ impl Connection {
         if self.is_amplification_blocked() {
             return None;
         }
+        self.recovery.cancel_late_initial_ack(context.now);
         let datagram = &mut buffer[..MIN_DATAGRAM_SIZE];
         let initial = self.draft_handshake_packet(context, Space::Initial, datagram, 0);
         let initial_end = initial.as_ref().map_or(0, |(_, draft, _)| draft.end());

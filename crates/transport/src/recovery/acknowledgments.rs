@@ -9,6 +9,11 @@ use crate::codec::Writer;
 
 /// A PING frame after this long without a packet is a keep-alive.
 const MIN_KEEP_ALIVE_GAP: Duration = Duration::from_millis(500);
+/// An Initial packet that waited longer inside the site gets no ACK. Clients ignore its ACK delay
+/// ([RFC 9002 §5.3](https://www.rfc-editor.org/rfc/rfc9002#section-5.3)), so the wait would become
+/// their first RTT sample, and a lost Finished would cost three times that, times their backoff.
+/// This departs from RFC 9000 §13.2.1 (`journal/lost-finished.md`).
+const MAX_INITIAL_ACK_DELAY: Duration = Duration::from_millis(100);
 
 impl Recovery {
     /// The largest packet number received in `space`.
@@ -93,6 +98,16 @@ impl Recovery {
     pub fn repeat_handshake_ack(&mut self) {
         if let Some(state) = self.find_space_mut(Space::Handshake) {
             state.received.repeat_ack();
+        }
+    }
+
+    /// Cancels the pending Initial ACK if its delay exceeds [`MAX_INITIAL_ACK_DELAY`]. The ACK of a
+    /// later packet still covers the same packet numbers.
+    pub fn cancel_late_initial_ack(&mut self, now: Instant) {
+        if let Some(state) = self.find_space_mut(Space::Initial)
+            && now - state.received.largest_received_at > MAX_INITIAL_ACK_DELAY
+        {
+            state.received.clear_pending_ack();
         }
     }
 

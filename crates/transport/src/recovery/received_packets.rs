@@ -228,11 +228,17 @@ impl ReceivedPackets {
         if !frame::write_ack(writer, delay, ranges, ecn_counts) {
             return false;
         }
+        self.clear_pending_ack();
+        true
+    }
+
+    /// Sends no ACK frame until another ack-eliciting packet arrives.
+    #[inline]
+    pub fn clear_pending_ack(&mut self) {
         self.unreported_count = 0;
         self.is_ack_urgent = false;
         self.has_unreported_gap = false;
         self.ack_deadline = Instant::NEVER;
-        true
     }
 
     /// Stops reporting what an acknowledged ACK frame covered

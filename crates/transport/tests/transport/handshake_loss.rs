@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use itertools::iproduct;
 use quic_handoff_transport::CloseReason;
 use quic_handoff_transport::frame::Frame;
 use quic_handoff_types::Ecn;
 
+use crate::delayed_handshake::{DelayedHandshake, Load, Retry};
 use crate::pair::{CLIENT_ADDRESS, Pair, create_client_config, create_test_data};
 use crate::scripted::{HANDSHAKE, INITIAL, ScriptedClient, encode_frames};
 use crate::server::*;
@@ -138,4 +140,81 @@ fn drain_repeats_a_lost_first_flight_before_the_clients_probe_timeout() {
         .limit_handshake_deadline(deadline);
     assert!(client.wait(Duration::from_millis(200)).is_empty());
     assert_eq!(client.wait(Duration::from_millis(100))[0].space, INITIAL);
+}
+
+/// The load generator's mobile client, whose third flight waits 710 ms in the node's queue.
+const QUEUED_HANDSHAKE: DelayedHandshake = DelayedHandshake {
+    seed: 1,
+    initial_rtt: Duration::from_millis(100),
+    idle_timeout: Duration::from_secs(5),
+    is_post_quantum: false,
+    retry: Retry::Never,
+    dropped_flight_count: 2,
+    queue_time: Duration::from_millis(710),
+    finished_drop_count: 0,
+    load: Load::Messages { interval_ms: 444 },
+    loss_probability: 0.0,
+    has_outages: false,
+};
+
+/// An RTT sample of 750 ms makes the probe timeout 9 s, so that every probe meets an outage.
+#[test]
+fn queued_handshake_survives_periodic_outages() {
+    let handshake = DelayedHandshake {
+        has_outages: true,
+        ..QUEUED_HANDSHAKE
+    };
+    let (mut pair, duration) = handshake.run();
+    assert_eq!(pair.server.find_close_reason(), None);
+    assert!(duration.unwrap() < Duration::from_secs(2), "{duration:?}");
+    pair.check_echo(b"hello");
+}
+
+#[test]
+fn queue_time_does_not_delay_the_retransmission_of_a_lost_finished() {
+    let retries = [Retry::Never, Retry::BeforeDelay, Retry::AfterDelay];
+    let loads = [
+        Load::Silent,
+        Load::Messages { interval_ms: 16 },
+        Load::Bulk { start_ms: 0 },
+    ];
+    for (is_post_quantum, retry, load) in iproduct!([false, true], retries, loads) {
+        let handshake = DelayedHandshake {
+            is_post_quantum,
+            retry,
+            load,
+            finished_drop_count: 1,
+            ..QUEUED_HANDSHAKE
+        };
+        let (mut pair, duration) = handshake.run();
+        // The client's initial probe timeout of 300 ms has doubled twice.
+        assert!(
+            duration.is_some_and(|duration| duration < Duration::from_millis(1_300)),
+            "{duration:?} for {handshake:?}"
+        );
+        pair.check_echo(b"hello");
+    }
+}
+
+#[test]
+fn initial_packet_is_acknowledged_unless_the_latest_waited_over_100_ms() {
+    // The client retransmits after 300 ms, so the latest packet of the third case waits 50 ms.
+    for (queue_time_ms, expected_ack_count, expected_rtt_ms) in
+        [(100, 1, 140), (101, 0, 100), (350, 1, 90)]
+    {
+        let handshake = DelayedHandshake {
+            dropped_flight_count: 0,
+            queue_time: Duration::from_millis(queue_time_ms),
+            ..QUEUED_HANDSHAKE
+        };
+        let (pair, duration) = handshake.run();
+        assert!(duration.is_some(), "{handshake:?}");
+        assert_eq!(
+            (
+                pair.client.stats().frame_rx.acks,
+                pair.client.rtt().as_millis()
+            ),
+            (expected_ack_count, expected_rtt_ms)
+        );
+    }
 }

@@ -1,6 +1,7 @@
 //! Tests of the transport through its public API, against clients that share no code with it
 //! beyond the frame codec.
 
+mod delayed_handshake;
 mod exchange;
 mod pair;
 mod scripted;

@@ -63,6 +63,11 @@ pub struct Pair {
     pub hands_off_after_each_datagram: bool,
     /// Whether the server also stops until [`Link::paused_until`].
     pub pauses_server: bool,
+    /// Whether [`Link::paused_until`] acts as a node's Initial queue: the server knows how long each
+    /// datagram waited, and handles all of them before it answers.
+    pub has_server_queue: bool,
+    /// How many more datagrams with the client's Finished the link drops.
+    pub finished_drop_count: u32,
     /// The ECN codepoint and length of each datagram from the server.
     pub server_datagrams: Vec<(Ecn, usize)>,
     /// The client's clock when the test began.
@@ -132,6 +137,8 @@ impl Pair {
             },
             hands_off_after_each_datagram: false,
             pauses_server: false,
+            has_server_queue: false,
+            finished_drop_count: 0,
             server_datagrams: Vec::new(),
             origin,
             endpoint,
@@ -238,7 +245,10 @@ impl Pair {
         let event_count = self.server.events.len() + self.client_events.len();
         self.flush_client();
         let server_start = self.link.paused_until * self.pauses_server.into();
-        if self.elapsed >= server_start {
+        let has_queued_datagrams = self.has_server_queue
+            && (self.in_flight.first_key_value())
+                .is_some_and(|(&(time, _), _)| time <= self.elapsed);
+        if self.elapsed >= server_start && !has_queued_datagrams {
             self.flush_server();
         }
         if self.server.events.len() + self.client_events.len() > event_count {
@@ -254,7 +264,7 @@ impl Pair {
             .next_timeout()
             .map(|time| time.max(server_start));
         assert!(
-            server_timeout.is_none_or(|time| time > self.elapsed),
+            has_queued_datagrams || server_timeout.is_none_or(|time| time > self.elapsed),
             "a server timer stays expired at {:?}",
             self.elapsed
         );
@@ -267,17 +277,19 @@ impl Pair {
             .elapsed
             .max(Duration::from_micros(next.as_nanos().div_ceil(1000) as u64));
         if next_arrival.is_some_and(|time| time <= self.elapsed) {
-            let (_, datagram) = self.in_flight.pop_first().unwrap();
-            self.deliver(datagram);
+            let ((arrival_time, _), datagram) = self.in_flight.pop_first().unwrap();
+            let held_for = (self.elapsed - arrival_time) * self.has_server_queue.into();
+            self.deliver(datagram, held_for);
         }
     }
 
-    fn deliver(&mut self, mut datagram: Datagram) {
+    fn deliver(&mut self, mut datagram: Datagram, held_for: Duration) {
         if datagram.is_to_server {
-            self.server.handle_datagram(
+            self.server.handle_held_datagram(
                 self.elapsed,
                 datagram.client_address,
                 datagram.ecn,
+                held_for,
                 &mut datagram.bytes,
             );
             self.hand_off_if_requested();
@@ -318,7 +330,16 @@ impl Pair {
             }
         }
         let mut bytes = Vec::new();
+        let mut crypto_frame_count = self.client.stats().frame_tx.crypto;
         while let Some(transmit) = self.client.poll_transmit(now, 1, &mut bytes) {
+            let previous_count =
+                std::mem::replace(&mut crypto_frame_count, self.client.stats().frame_tx.crypto);
+            let has_finished = crypto_frame_count > previous_count && !self.client.is_handshaking();
+            if has_finished && self.finished_drop_count > 0 {
+                self.finished_drop_count -= 1;
+                bytes.clear();
+                continue;
+            }
             let ecn = transmit
                 .ecn
                 .map_or(Ecn::NotEct, |ecn| Ecn::from_bits(ecn as u8));

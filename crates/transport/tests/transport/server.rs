@@ -188,9 +188,21 @@ impl Server {
         ecn: Ecn,
         datagram: &mut [u8],
     ) {
+        self.handle_held_datagram(elapsed, source, ecn, Duration::ZERO, datagram);
+    }
+
+    /// Handles a datagram that has waited inside the site for `held_for`.
+    pub fn handle_held_datagram(
+        &mut self,
+        elapsed: Duration,
+        source: SocketAddr,
+        ecn: Ecn,
+        held_for: Duration,
+        datagram: &mut [u8],
+    ) {
         let context = &mut self.node.create_context(elapsed);
         if let Some(connection) = &mut self.connection {
-            return connection.handle_datagram(context, source, ecn, Duration::ZERO, datagram);
+            return connection.handle_datagram(context, source, ecn, held_for, datagram);
         }
         let mut response = vec![0; 1200];
         match accept_datagram(
@@ -199,6 +211,7 @@ impl Server {
             self.admission,
             source,
             ecn,
+            held_for,
             datagram,
             &mut response,
         ) {
