@@ -45,6 +45,10 @@ const MAX_TIMEOUT_COUNT: u32 = 3;
 /// then repeated twice before the client repeats its Initial packet, which goes to another node.
 const LIMITED_INITIAL_RTT: Duration = Duration::from_millis(80);
 
+/// From this number on, the packet that starts a handshake has probably followed unanswered flights.
+/// A two-packet ClientHello and a Retry explain lower numbers.
+const MIN_LATE_PACKET_NUMBER: u64 = 4;
+
 /// The largest 1-RTT packet that is buffered until the client's Finished arrives.
 const MAX_EARLY_PACKET_SIZE: usize = 1_500;
 
@@ -321,6 +325,14 @@ impl Connection {
         if let Some(handshake) = &mut self.handshake {
             handshake.deadline = handshake.deadline.min(deadline);
             handshake.max_deadline = handshake.max_deadline.min(deadline);
+            self.recovery.set_initial_rtt(LIMITED_INITIAL_RTT);
+        }
+    }
+
+    /// Shortens the probe timeout if `first_packet_number` shows that the client has already waited.
+    /// Its idle timeout can precede both its next flight and the default probe timeout of 1 s.
+    pub(super) fn select_initial_rtt(&mut self, first_packet_number: u64) {
+        if first_packet_number >= MIN_LATE_PACKET_NUMBER {
             self.recovery.set_initial_rtt(LIMITED_INITIAL_RTT);
         }
     }

@@ -106,6 +106,7 @@ impl Connection {
         coalesced: &mut [u8],
     ) {
         self.paths.active.record_received(arrival.datagram_size);
+        self.select_initial_rtt(packet.number);
         let first_id = self.initial_destination_id();
         let result = self
             .handle_packet(context, arrival, packet)

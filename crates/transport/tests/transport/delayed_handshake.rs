@@ -58,8 +58,7 @@ impl DelayedHandshake {
     /// Returns the pair, and the time from the node's answer until it has the client's Finished.
     /// That is `None` if either side has closed the connection first.
     pub fn run(&self) -> (Pair, Option<Duration>) {
-        let mut pair = self.create_pair();
-        self.run_until_answer(&mut pair);
+        let mut pair = self.run_until_answer();
         let answered_at = pair.elapsed;
         let mut stream = None;
         while !pair.client.is_closed() && pair.server.find_close_reason().is_none() {
@@ -111,7 +110,9 @@ impl DelayedHandshake {
         pair
     }
 
-    fn run_until_answer(&self, pair: &mut Pair) {
+    /// Returns a pair whose server is about to answer.
+    pub fn run_until_answer(&self) -> Pair {
+        let mut pair = self.create_pair();
         if self.retry != Retry::Never {
             pair.server.admission = Admission::RequireRetry;
         }
@@ -125,6 +126,7 @@ impl DelayedHandshake {
         pair.run_for(next_flight_delay);
         pair.link.loss_probability = 0.0;
         pair.run_for(LINK_DELAY + self.queue_time);
+        pair
     }
 }
 

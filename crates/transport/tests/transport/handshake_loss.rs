@@ -218,3 +218,24 @@ fn initial_packet_is_acknowledged_unless_the_latest_waited_over_100_ms() {
         );
     }
 }
+
+/// The client sends its fifth flight 500 ms before its idle timeout, and no sixth.
+#[test]
+fn lost_answer_to_the_clients_last_flight_is_repeated_before_its_idle_timeout() {
+    for retry in [Retry::Never, Retry::BeforeDelay] {
+        let handshake = DelayedHandshake {
+            retry,
+            dropped_flight_count: 4,
+            queue_time: Duration::ZERO,
+            ..QUEUED_HANDSHAKE
+        };
+        let mut pair = handshake.run_until_answer();
+        let sent_count = pair.server_datagrams.len();
+        pair.link.loss_probability = 1.0;
+        pair.run_for(Duration::from_millis(100));
+        assert_eq!(pair.server_datagrams.len(), sent_count + 1);
+        pair.link.loss_probability = 0.0;
+        pair.connect();
+        pair.check_echo(b"hello");
+    }
+}
