@@ -195,11 +195,10 @@ router hashed an old ID to a third node that had failed, which the checker excus
 
 A model that did not write these two changes to the simulator reviewed them.
 
-**Bug 8 is not gone.** On commit `df59e42`, one handshake of `target-paused --seed 3` at 15,000 connections timed out, 2.5 s before the
+**Bug 8 was not gone.** On commit `df59e42`, one handshake of `target-paused --seed 3` at 15,000 connections timed out, 2.5 s before the
 drain. The node answered 1.6 s after the client began, and the client's Finished never arrived, although it sent 1-RTT packets for 30 s.
-The final ACK, after 28 s, did not help. That fits both known mechanisms, an inflated probe timeout and then a full congestion window,
-but the client's state was not recorded. The handshake code is that of `6730f8a`. An ACK after a few seconds, while the client's packet
-numbers show that little is in flight, has not been tried.
+The final ACK, after 28 s, did not help. [lost-finished.md](lost-finished.md) has the reproduction, the root cause and
+the fix, which also replaces that of bug 14.
 
 On `6730f8a`, two of 46 gateway trials stalled 344 and 317 ms with `--jobs 12`, while threads waited up to 185 ms of 250 ms for a core.
 

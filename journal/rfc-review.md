@@ -101,6 +101,9 @@ that bring new IDs went to the dead address. So the server still sends one ID to
 one, and a rotation forced its change of ID or its retirements are outstanding. It also takes a standby path's ID if the
 client retires the active path's without a new one.
 
+A later change departs from RFC 9000 §13.2.1, and was not reviewed: an Initial packet that waited over 100 ms in the site
+gets no ACK ([lost-finished.md](lost-finished.md)).
+
 One departure from prose is deliberate too. §10.1 discards a connection one idle timeout after the first unanswered packet.
 After an unanswered liveness test the server waits until twice the idle timeout, up to 44% of it longer by default, because
 a client with a full window answers only at its next probe timeout.
