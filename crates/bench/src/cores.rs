@@ -1,23 +1,18 @@
-//! Gives each thread of a run its own core, and measures the time that a hypervisor takes away.
+//! Gives each thread of a run its own core.
 //!
 //! Clients and servers share the machine. When they nearly fill it, the kernel often queues a woken
 //! thread behind a busy one until its next tick, and those waits would decide the stall
 //! (`journal/drain-stall.md`).
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
-use procfs::process::Process;
-use procfs::{CurrentSI, KernelStats};
 use quic_handoff_cluster::Cluster;
 use quic_handoff_config::ReplyMode;
 use rustix::io::Errno;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::Scenario;
+use crate::threads::{Role, Thread, list_threads};
 
-/// The names of the threads that handle packets start with one of these.
-const THREAD_NAME_PREFIXES: [&str; 3] = ["load-", "router-", "worker-"];
 /// The shares below are fractions of this number.
 const SHARE_COUNT: usize = 32;
 const GENERATOR_SHARE: usize = 13;
@@ -84,44 +79,29 @@ impl Scenario {
 pub(crate) fn pin_threads(cluster: &Cluster) -> Result<()> {
     let allowed_cores = sched_getaffinity(None)?;
     let mut free_cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core));
-    let members = cluster.routers.iter().chain(&cluster.nodes);
-    let own_pid = std::process::id();
-    for pid in std::iter::once(own_pid).chain(members.filter_map(|member| member.pid())) {
-        // A thread that serves one admin request can end at any time.
-        let (busy_threads, other_threads): (Vec<_>, Vec<_>) = Process::new(pid.try_into()?)?
-            .tasks()?
-            .flat_map(|task| task?.stat())
-            .partition(|thread| {
-                THREAD_NAME_PREFIXES
-                    .iter()
-                    .any(|it| thread.comm.starts_with(it))
-            });
+    for threads in list_threads(cluster)? {
+        let (busy_threads, other_threads): (Vec<_>, Vec<_>) =
+            threads.into_iter().partition(Thread::handles_packets);
         let mut process_cores = CpuSet::new();
         for thread in busy_threads {
-            let name = &thread.comm;
+            let name = &thread.name;
             let core =
                 (free_cores.next()).with_context(|| format!("no core is left for {name}"))?;
             let mut thread_cores = CpuSet::new();
             thread_cores.set(core);
             process_cores.set(core);
-            sched_setaffinity(Pid::from_raw(thread.pid), &thread_cores)
+            sched_setaffinity(Pid::from_raw(thread.task.tid), &thread_cores)
                 .with_context(|| format!("cannot pin {name} to core {core}"))?;
         }
         // The next run's processes inherit the affinity of this process's main thread.
-        for thread in other_threads.iter().filter(|_| pid != own_pid) {
-            match sched_setaffinity(Pid::from_raw(thread.pid), &process_cores) {
+        for thread in other_threads.iter().filter(|it| it.role != Role::Generator) {
+            match sched_setaffinity(Pid::from_raw(thread.task.tid), &process_cores) {
                 Err(Errno::SRCH) => {}
-                result => result.with_context(|| format!("cannot pin {}", thread.comm))?,
+                result => result.with_context(|| format!("cannot pin {}", thread.name))?,
             }
         }
     }
     Ok(())
-}
-
-/// The time since boot for which the machine's cores were runnable, but its host did not run them.
-pub(crate) fn read_steal_time() -> Result<Duration> {
-    let total = KernelStats::current()?.total;
-    Ok(total.steal_duration().unwrap_or_default())
 }
 
 #[cfg(test)]

@@ -12,6 +12,8 @@ mod results;
 mod scenario;
 mod server;
 mod site;
+mod threads;
+mod utilization;
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
@@ -23,6 +25,8 @@ pub use scenario::{
     FULL_CONNECTION_COUNT, Scenario, ScenarioReport, Stage, run_scenario, run_scenario_on,
 };
 pub use site::SiteOptions;
+pub use threads::Role;
+pub use utilization::{ThreadUtilization, Utilization};
 
 /// A temporary directory for one run's credentials, configuration files and logs.
 fn create_directory() -> Result<TempDir> {

@@ -11,6 +11,7 @@ use crate::comparison::Comparison;
 use crate::fault::FAULTY_TARGET;
 use crate::gateway::{GatewayResult, GatewayRun};
 use crate::measurements::{HandshakeResult, SteadyResult};
+use crate::threads::Role;
 
 /// Each list has one entry for each repetition.
 #[derive(Debug, Default, Serialize)]
@@ -154,7 +155,17 @@ fn write_scenario(
     )?;
     write_delivery(formatter, &pool_reports([&source, &peers]))?;
     let stolen_cores = Series::collect(runs, |run| run.stolen_cores);
-    write_row!(formatter, "stolen by the host, cores", "{stolen_cores:.2}")
+    write_row!(formatter, "stolen by the host, cores", "{stolen_cores:.2}")?;
+    let stolen_ms = Series::collect(runs, |run| run.utilization.find_max_stolen_ms() as f64);
+    write_row!(formatter, "  from one core at a time, ms", "{stolen_ms:.0}")?;
+    let peaks = [Role::Router, Role::Source, Role::Peer]
+        .map(|role| Series::collect(runs, |run| run.utilization.find_peak_percent(role) as f64));
+    let [router, source, peer] = peaks;
+    write_row!(
+        formatter,
+        "busiest thread in 100 ms, %",
+        "router {router:.0}, source {source:.0}, peers {peer:.0}"
+    )
 }
 
 fn write_target_fault(

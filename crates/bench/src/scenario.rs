@@ -14,9 +14,10 @@ use quic_handoff_history::read_wall_clock;
 use quic_handoff_load::{Generator, GeneratorOptions, Report, Workload, count_cores};
 use serde::Serialize;
 
-use crate::cores::{pin_threads, read_steal_time};
+use crate::cores::pin_threads;
 use crate::fault::{Fault, Flood, TargetFault};
 use crate::site::{SiteOptions, load_tls_options};
+use crate::utilization::{Sampler, Utilization};
 
 /// The connections on the source in the full-size benchmark.
 pub const FULL_CONNECTION_COUNT: usize = 15_000;
@@ -123,6 +124,8 @@ pub struct ScenarioReport {
     pub flood_rate: Option<f64>,
     /// The CPU time that a virtual machine's host took away during the window, in cores.
     pub stolen_cores: f64,
+    /// How busy each thread was during the window.
+    pub utilization: Utilization,
     /// The thread counts of the run, as text.
     pub threads: String,
 }
@@ -208,7 +211,7 @@ pub fn run_scenario_on(
     peer_load.iter_mut().for_each(Generator::open_window);
     let (start, start_unix_ms) = (Instant::now(), read_wall_clock() / 1000);
     let initial_reply_count = source_load.get_progress().reply_count;
-    let initial_steal_time = read_steal_time()?;
+    let sampler = Sampler::start(&cluster)?;
     let mut drain = None;
     if scenario.drains {
         drain = Some(drain_source(&mut cluster, scenario.fault, report_stage)?);
@@ -221,8 +224,7 @@ pub fn run_scenario_on(
     peer_load.iter().for_each(Generator::close_window);
     let reply_count = source_load.get_progress().reply_count - initial_reply_count;
     let reply_rate = reply_count as f64 / start.elapsed().as_secs_f64();
-    let steal_time = read_steal_time()?.saturating_sub(initial_steal_time);
-    let stolen_cores = steal_time.div_duration_f64(start.elapsed());
+    let utilization = sampler.stop()?;
     let resident_bytes = (
         initial_resident_bytes,
         measure_resident_bytes(&mut cluster)?,
@@ -245,7 +247,8 @@ pub fn run_scenario_on(
         reply_rate,
         resident_bytes,
         flood_rate,
-        stolen_cores,
+        stolen_cores: utilization.compute_stolen_cores(),
+        utilization,
         threads: scenario.describe_threads(),
     })
 }
@@ -463,7 +466,11 @@ impl fmt::Display for ScenarioReport {
         write_row("load generator's lag", &all.lag)?;
         write_row(
             "stolen by the host",
-            &format_args!("{:.2} cores", self.stolen_cores),
+            &format_args!(
+                "{:.2} cores, and up to {} ms from one core at a time",
+                self.stolen_cores,
+                self.utilization.find_max_stolen_ms()
+            ),
         )
     }
 }
