@@ -28,6 +28,13 @@ pub struct SendCounters {
     pub error_drops: u64,
 }
 
+impl SendCounters {
+    /// The datagrams that were not sent, for either reason.
+    pub fn count_drops(&self) -> u64 {
+        self.overflow_drops + self.error_drops
+    }
+}
+
 /// A bounded, ordered queue of datagrams for one socket.
 ///
 /// Consecutive datagrams of one size to one destination leave as a GSO train, whose last datagram

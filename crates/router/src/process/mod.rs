@@ -2,6 +2,7 @@
 
 mod control;
 mod fair_queue;
+mod reply_queue;
 mod shared;
 mod worker;
 
@@ -33,7 +34,7 @@ pub fn run_router(config: &RouterConfig) -> anyhow::Result<()> {
         worker_count: u8::try_from(config.workers)
             .with_context(|| format!("workers is {}, but the maximum is 255", config.workers))?,
     };
-    let shared = Arc::new(Shared::new(keyrings.clone(), config.workers));
+    let shared = Arc::new(Shared::new(keyrings.clone(), config));
     // The site address is exclusive, so a second copy of this router fails before it can take a
     // share of the service port.
     let control = ControlThread::bind(config, &keyrings, endpoint, shared.clone(), &mut random)?;

@@ -8,11 +8,12 @@ use prometheus_client::metrics::counter::Counter as CounterMetric;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use quic_handoff_config::RoutingKeyrings;
+use quic_handoff_config::{RouterConfig, RoutingKeyrings};
 use quic_handoff_io::{Monitored, read_clock};
 use quic_handoff_routing::{MemberState, MemberTable};
 use quic_handoff_types::Instant;
 
+use super::reply_queue::{SharedBatches, create_shared_batches};
 use crate::{Counter, Counters};
 
 /// A worker that has not reported for this long fails the liveness check.
@@ -37,12 +38,14 @@ pub(super) struct Shared {
     /// Rises with each change of `settings`, so that workers need no lock to check for one.
     settings_version: AtomicU64,
     reports: Mutex<Vec<WorkerReport>>,
+    /// One element for each service address.
+    pub reply_batches: Vec<SharedBatches>,
     pub is_ready: AtomicBool,
     pub should_stop: AtomicBool,
 }
 
 impl Shared {
-    pub(super) fn new(keyrings: RoutingKeyrings, worker_count: usize) -> Self {
+    pub(super) fn new(keyrings: RoutingKeyrings, config: &RouterConfig) -> Self {
         let report = WorkerReport {
             time: read_clock(),
             counters: Counters::default(),
@@ -53,7 +56,10 @@ impl Shared {
                 keyrings,
             }),
             settings_version: AtomicU64::new(0),
-            reports: Mutex::new(vec![report; worker_count]),
+            reports: Mutex::new(vec![report; config.workers]),
+            reply_batches: (config.service.addresses.iter())
+                .map(|_| create_shared_batches(config.workers))
+                .collect(),
             is_ready: AtomicBool::new(false),
             should_stop: AtomicBool::new(false),
         }

@@ -14,6 +14,7 @@ use quic_handoff_routing::{Channel, Incarnation};
 use quic_handoff_types::{Ecn, Instant, Random};
 
 use super::fair_queue::FairQueue;
+use super::reply_queue::ReplyQueue;
 use super::shared::{Shared, WorkerReport};
 use crate::{Counter, Forwarder};
 
@@ -34,9 +35,9 @@ const HANDOFF_INDEX: usize = 0;
 const TUNNEL_INDEX: usize = 1;
 const FIRST_SERVICE_INDEX: usize = 2;
 
-struct Port {
+struct Port<Queue> {
     socket: UdpSocket,
-    queue: SendQueue,
+    queue: Queue,
 }
 
 pub(super) struct WorkerThread {
@@ -45,8 +46,10 @@ pub(super) struct WorkerThread {
     keyrings: RoutingKeyrings,
     shared: Arc<Shared>,
     settings_version: u64,
-    /// The handoff socket, the tunnel socket, and one socket for each service address.
-    ports: Vec<Port>,
+    /// The handoff socket and the tunnel socket.
+    site_ports: [Port<SendQueue>; 2],
+    /// One socket for each service address.
+    service_ports: Vec<Port<ReplyQueue>>,
     /// False until the first table with a node. Until then the kernel buffers client datagrams.
     is_serving: bool,
     poller: Poller,
@@ -71,23 +74,22 @@ impl WorkerThread {
             dont_fragment: true,
             ..SocketOptions::default()
         };
-        let site_sockets = [Channel::Handoff, Channel::Tunnel].map(|channel| {
-            (
-                channel.get_address(config.site.address, index),
-                SocketOptions::default(),
-            )
-        });
-        let service_sockets = config
-            .service
-            .addresses
-            .iter()
-            .map(|&address| (address, service_options));
-        let mut ports = Vec::new();
-        for (address, options) in site_sockets.into_iter().chain(service_sockets) {
-            let socket = UdpSocket::bind(address, &options)?;
-            ports.push(Port {
-                socket,
+        let bind_site_port = |channel: Channel| {
+            let address = channel.get_address(config.site.address, index);
+            io::Result::Ok(Port {
+                socket: UdpSocket::bind(address, &SocketOptions::default())?,
                 queue: SendQueue::new(SEND_QUEUE_CAPACITY),
+            })
+        };
+        let site_ports = [
+            bind_site_port(Channel::Handoff)?,
+            bind_site_port(Channel::Tunnel)?,
+        ];
+        let mut service_ports = Vec::new();
+        for (&address, batches) in config.service.addresses.iter().zip(&shared.reply_batches) {
+            service_ports.push(Port {
+                socket: UdpSocket::bind(address, &service_options)?,
+                queue: ReplyQueue::new(index.into(), batches.clone()),
             });
         }
         let poller = Poller::new()?;
@@ -109,7 +111,8 @@ impl WorkerThread {
             keyrings: keyrings.clone(),
             shared,
             settings_version: 0,
-            ports,
+            site_ports,
+            service_ports,
             is_serving: false,
             poller,
             client_batch: ReceiveBatch::new(CLIENT_BATCH_SIZE, MAX_CLIENT_DATAGRAM_LENGTH),
@@ -129,20 +132,17 @@ impl WorkerThread {
         let mut limiter = WakeupLimiter::new(BATCHING_INTERVAL);
         loop {
             let should_stop = self.shared.should_stop.load(Ordering::Relaxed);
-            let port_count = if self.is_serving {
-                self.ports.len()
-            } else {
-                FIRST_SERVICE_INDEX
-            };
-            let sockets = self.ports[..port_count].iter().map(|port| &port.socket);
+            let service_ports = self.service_ports.iter().filter(|_| self.is_serving);
+            let sockets = (self.site_ports.iter().map(|port| &port.socket))
+                .chain(service_ports.map(|port| &port.socket));
             let ready_mask =
                 (self.poller.wait(sockets, timeout)?).fold(0_u64, |mask, index| mask | 1 << index);
             let now = read_clock();
             self.apply_settings()?;
             let mut has_backlog = false;
             // Client datagrams go first: replies take far longer to send than the tunnel does.
-            for port_index in FIRST_SERVICE_INDEX..self.ports.len() {
-                if ready_mask & 1 << port_index != 0 {
+            for port_index in 0..self.service_ports.len() {
+                if ready_mask & 1 << (FIRST_SERVICE_INDEX + port_index) != 0 {
                     has_backlog |= self.receive_client_datagrams(port_index)?;
                 }
             }
@@ -155,7 +155,7 @@ impl WorkerThread {
                     has_backlog |= self.serve_site_socket(now, port_index, channel)?;
                 }
             }
-            let is_flushed = self.flush_output(now);
+            let is_flushed = self.flush_output(now, has_backlog);
             timeout = if !self.tunnel_queue.is_empty() {
                 Duration::ZERO
             } else if is_flushed {
@@ -172,7 +172,10 @@ impl WorkerThread {
                 return Ok(());
             }
             let next_start = limiter.record_iteration(now);
-            if !has_backlog && self.forwarder.recent_connections.should_batch() {
+            if !has_backlog
+                && !self.send_offered_replies()
+                && self.forwarder.recent_connections.should_batch()
+            {
                 std::thread::sleep(next_start - read_clock());
             }
         }
@@ -195,7 +198,8 @@ impl WorkerThread {
     /// Returns whether more datagrams may be waiting.
     fn receive_client_datagrams(&mut self, port_index: usize) -> io::Result<bool> {
         for _ in 0..MAX_CLIENT_BATCHES {
-            self.client_batch.receive(&self.ports[port_index].socket)?;
+            self.client_batch
+                .receive(&self.service_ports[port_index].socket)?;
             for datagram in self.client_batch.iter_mut() {
                 self.forwarder.handle_client_datagram(
                     datagram.source,
@@ -218,14 +222,13 @@ impl WorkerThread {
         port_index: usize,
         channel: Channel,
     ) -> io::Result<bool> {
-        let (site_ports, service_ports) = self.ports.split_at_mut(FIRST_SERVICE_INDEX);
         let mut handle_datagram = |datagram: &mut [u8]| {
             let mut reply_count = 0;
             let send_reply = |client_address: SocketAddr, ecn: Ecn, payload: &[u8]| {
-                let has_family = |port: &&mut Port| {
+                let has_family = |port: &&mut Port<_>| {
                     port.socket.local_address().is_ipv4() == client_address.is_ipv4()
                 };
-                if let Some(port) = service_ports.iter_mut().find(has_family) {
+                if let Some(port) = self.service_ports.iter_mut().find(has_family) {
                     port.queue.push(client_address, ecn, payload);
                     reply_count += 1;
                 }
@@ -238,7 +241,8 @@ impl WorkerThread {
             self.tunnel_queue.serve_sources([], handle_datagram);
             return Ok(true);
         }
-        self.site_batch.receive(&site_ports[port_index].socket)?;
+        self.site_batch
+            .receive(&self.site_ports[port_index].socket)?;
         let received =
             (self.site_batch.iter_mut()).map(|datagram| (datagram.source, datagram.payload));
         if is_tunnel {
@@ -251,8 +255,8 @@ impl WorkerThread {
         Ok(self.site_batch.is_full() || !self.tunnel_queue.is_empty())
     }
 
-    /// Returns false if a socket's buffer is full.
-    fn flush_output(&mut self, now: Instant) -> bool {
+    /// Returns false if output may remain.
+    fn flush_output(&mut self, now: Instant, has_backlog: bool) -> bool {
         self.forwarder.flush(now, |train| {
             let port_index = if train.channel == Channel::Handoff {
                 HANDOFF_INDEX
@@ -260,25 +264,39 @@ impl WorkerThread {
                 TUNNEL_INDEX
             };
             for datagram in train.datagrams() {
-                self.ports[port_index]
+                self.site_ports[port_index]
                     .queue
                     .push(train.address, Ecn::NotEct, datagram);
             }
         });
         let mut is_flushed = true;
-        for port in &mut self.ports {
+        for port in &mut self.site_ports {
             is_flushed &= port.queue.flush(&port.socket);
+        }
+        for port in &mut self.service_ports {
+            is_flushed &= port.queue.flush(&port.socket, has_backlog);
         }
         is_flushed
     }
 
+    /// Returns whether another worker had offered any.
+    fn send_offered_replies(&self) -> bool {
+        (self.service_ports.iter()).any(|port| port.queue.send_offered_batch(&port.socket))
+    }
+
     fn report_counters(&self, time: Instant) -> io::Result<()> {
         let mut counters = self.forwarder.counters();
-        for port in &self.ports {
-            let send_counters = port.queue.counters();
-            counters[Counter::DroppedOnSend] +=
-                send_counters.overflow_drops + send_counters.error_drops;
-            counters[Counter::DroppedOnReceive] += port.socket.count_receive_drops()?;
+        let site_ports = self
+            .site_ports
+            .iter()
+            .map(|it| (&it.socket, it.queue.counters().count_drops()));
+        let service_ports = self
+            .service_ports
+            .iter()
+            .map(|it| (&it.socket, it.queue.count_drops()));
+        for (socket, send_drop_count) in site_ports.chain(service_ports) {
+            counters[Counter::DroppedOnSend] += send_drop_count;
+            counters[Counter::DroppedOnReceive] += socket.count_receive_drops()?;
         }
         self.shared
             .store_report(self.index, WorkerReport { time, counters });
