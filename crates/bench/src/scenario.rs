@@ -362,6 +362,10 @@ pub(crate) fn start_generator(
     report_count: &mut dyn FnMut(u64, u64),
 ) -> Result<Generator> {
     let connection_count = options.connection_count as u64;
+    let options = GeneratorOptions {
+        balances_threads: true,
+        ..options
+    };
     let generator = Generator::start_beside(options, other)?;
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     loop {

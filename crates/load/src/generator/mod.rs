@@ -1,5 +1,6 @@
 //! Runs many clients on threads and UDP sockets.
 
+mod assignment;
 mod sockets;
 mod thread;
 mod wheel;
@@ -46,6 +47,10 @@ pub struct GeneratorOptions {
     pub connection_count: usize,
     /// The number of threads.
     pub thread_count: usize,
+    /// Whether each thread gets the same mix of classes, instead of a random one. Set it when the
+    /// threads are nearly saturated, because the busiest one then decides the measured stall
+    /// (`journal/load-generator.md`). Without it, a client's class does not depend on `thread_count`.
+    pub balances_threads: bool,
     /// The number of UDP sockets, and so of client ports. Each thread has at least 2.
     pub socket_count: usize,
     /// The most handshakes a second.
@@ -79,6 +84,7 @@ impl GeneratorOptions {
             thread_count: connection_count
                 .div_ceil(CONNECTIONS_PER_THREAD)
                 .clamp(1, max_thread_count),
+            balances_threads: false,
             socket_count: 256,
             handshake_rate: 8000,
             seed: 1,
@@ -147,19 +153,16 @@ impl Generator {
             options.tls.key_log = Some(Arc::new(key_log));
         }
         let thread_count = options.thread_count;
-        let profiles = options
-            .workload
-            .plan_clients(options.connection_count, options.seed);
+        let thread_profiles = assignment::assign_clients(&options);
         let shared = Arc::new(Shared {
             connector: Connector::new(&options.workload, &options.tls, options.server_address)?,
             options,
             wall_clock_offset_us: read_wall_clock().saturating_sub(read_clock().as_micros()),
         });
         let (result_sender, results) = mpsc::channel();
-        let start_worker = |index| {
+        let start_worker = |(index, profiles)| {
             let poller = Poller::new()?;
             let waker = poller.waker();
-            let profiles = profiles.iter().skip(index).step_by(thread_count).cloned();
             let (commands, receiver) = mpsc::channel();
             let worker = Worker::new(shared.clone(), index, profiles, poller, receiver)?;
             let progress = worker.published_progress.clone();
@@ -176,7 +179,7 @@ impl Generator {
                 thread,
             })
         };
-        let workers = (0..thread_count)
+        let workers = (thread_profiles.into_iter().enumerate())
             .map(start_worker)
             .collect::<io::Result<_>>();
         Ok(Self {

@@ -90,7 +90,7 @@ impl Worker {
     pub fn new(
         shared: Arc<Shared>,
         thread_index: usize,
-        profiles: impl Iterator<Item = ClientProfile>,
+        profiles: Vec<ClientProfile>,
         poller: Poller,
         commands: Receiver<Command>,
     ) -> io::Result<Self> {
@@ -103,7 +103,7 @@ impl Worker {
             has_moved: false,
             is_settled: false,
         };
-        let slots: Vec<_> = profiles.map(create_slot).collect();
+        let slots: Vec<_> = profiles.into_iter().map(create_slot).collect();
         let options = &shared.options;
         // Rebinding needs a second socket.
         let socket_count = (options.socket_count / options.thread_count)
