@@ -152,7 +152,6 @@ impl Generator {
             let key_log = KeyLogFile::create(&directory.join(KEY_LOG_FILE_NAME))?;
             options.tls.key_log = Some(Arc::new(key_log));
         }
-        let thread_count = options.thread_count;
         let thread_profiles = assignment::assign_clients(&options);
         let shared = Arc::new(Shared {
             connector: Connector::new(&options.workload, &options.tls, options.server_address)?,
