@@ -59,17 +59,16 @@ impl ReplyQueue {
 
     #[inline]
     pub(super) fn push(&mut self, client_address: SocketAddr, ecn: Ecn, payload: &[u8]) {
-        let queue = match FxBuildHasher.hash_one(client_address) % 2 {
-            0 => &mut self.private,
-            _ => &mut self.pending,
+        let queue = if is_shareable(client_address) {
+            &mut self.pending
+        } else {
+            &mut self.private
         };
         queue.push(client_address, ecn, payload);
     }
 
-    /// Sends the replies, and offers half of them to other workers if `is_behind` is set. Returns
-    /// false if some may remain.
-    pub(super) fn flush(&mut self, socket: &UdpSocket, is_behind: bool) -> bool {
-        self.publish_batch(is_behind);
+    /// Sends the replies that no other worker has taken. Returns false if some may remain.
+    pub(super) fn flush(&mut self, socket: &UdpSocket) -> bool {
         let is_flushed = self.private.flush(socket);
         let Ok(mut queue) = self.batches[self.worker_index].queue.try_lock() else {
             return false;
@@ -79,10 +78,10 @@ impl ReplyQueue {
         is_flushed && is_shared_half_flushed
     }
 
-    fn publish_batch(&mut self, is_behind: bool) {
+    /// Lets another worker take the shareable half while the next flush sends the private one.
+    pub(super) fn offer_batch(&mut self) {
         let batch = &self.batches[self.worker_index];
-        if is_behind
-            && self.pending.count_sendable_messages() <= MAX_OFFERED_MESSAGES
+        if self.pending.count_sendable_messages() <= MAX_OFFERED_MESSAGES
             && let Ok(mut queue) = batch.queue.try_lock()
             && queue.is_empty()
         {
@@ -114,5 +113,98 @@ impl ReplyQueue {
         self.private.counters().count_drops()
             + self.pending.counters().count_drops()
             + self.shared_drop_count
+    }
+}
+
+fn is_shareable(client_address: SocketAddr) -> bool {
+    FxBuildHasher.hash_one(client_address) % 2 == 1
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use quic_handoff_io::SocketOptions;
+
+    use super::*;
+
+    struct Fixture {
+        owner: ReplyQueue,
+        other: ReplyQueue,
+        socket: UdpSocket,
+        /// A client whose replies can be shared.
+        client: std::net::UdpSocket,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let address = SocketAddr::from(([127, 0, 0, 1], 0));
+            let client = std::iter::repeat_with(|| std::net::UdpSocket::bind(address).unwrap())
+                .find(|client| is_shareable(client.local_addr().unwrap()))
+                .unwrap();
+            (client.set_read_timeout(Some(Duration::from_secs(10)))).unwrap();
+            let batches = create_shared_batches(2);
+            Self {
+                owner: ReplyQueue::new(0, batches.clone()),
+                other: ReplyQueue::new(1, batches),
+                socket: UdpSocket::bind(address, &SocketOptions::default()).unwrap(),
+                client,
+            }
+        }
+
+        fn push_reply(&mut self, number: u8) {
+            (self.owner).push(self.client.local_addr().unwrap(), Ecn::NotEct, &[number]);
+        }
+
+        fn receive_reply(&self) -> u8 {
+            let mut payload = [0];
+            self.client.recv(&mut payload).unwrap();
+            payload[0]
+        }
+    }
+
+    #[test]
+    fn offered_batch_is_sent_once_by_whichever_worker_comes_first() {
+        let mut fixture = Fixture::new();
+        fixture.push_reply(1);
+        fixture.owner.offer_batch();
+        assert!(fixture.other.send_offered_batch(&fixture.socket));
+        assert_eq!(fixture.receive_reply(), 1);
+        fixture.push_reply(2);
+        fixture.owner.offer_batch();
+        assert!(fixture.owner.flush(&fixture.socket));
+        assert!(!fixture.other.send_offered_batch(&fixture.socket));
+        assert_eq!(fixture.receive_reply(), 2);
+    }
+
+    #[test]
+    fn later_replies_wait_for_the_worker_that_holds_the_batch() {
+        let mut fixture = Fixture::new();
+        fixture.push_reply(1);
+        fixture.owner.offer_batch();
+        let batches = fixture.other.batches.clone();
+        let guard = batches[0].queue.lock().unwrap();
+        fixture.push_reply(2);
+        fixture.owner.offer_batch();
+        assert!(!fixture.owner.flush(&fixture.socket));
+        drop(guard);
+        fixture.push_reply(3);
+        fixture.owner.offer_batch();
+        assert!(fixture.owner.flush(&fixture.socket));
+        assert_eq!([(); 3].map(|()| fixture.receive_reply()), [1, 2, 3]);
+    }
+
+    #[test]
+    fn refused_reply_is_counted_once_by_its_owner() {
+        let mut fixture = Fixture::new();
+        let client_address = fixture.client.local_addr().unwrap();
+        for expected_count in 1..=3 {
+            (fixture.owner).push(client_address, Ecn::NotEct, &[0; 70_000]);
+            fixture.owner.offer_batch();
+            assert!(fixture.other.send_offered_batch(&fixture.socket));
+            assert!(fixture.owner.flush(&fixture.socket));
+            assert_eq!(fixture.owner.count_drops(), expected_count);
+            assert_eq!(fixture.other.count_drops(), 0);
+        }
     }
 }

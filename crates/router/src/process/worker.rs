@@ -274,7 +274,10 @@ impl WorkerThread {
             is_flushed &= port.queue.flush(&port.socket);
         }
         for port in &mut self.service_ports {
-            is_flushed &= port.queue.flush(&port.socket, has_backlog);
+            if has_backlog {
+                port.queue.offer_batch();
+            }
+            is_flushed &= port.queue.flush(&port.socket);
         }
         is_flushed
     }
