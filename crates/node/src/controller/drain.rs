@@ -180,7 +180,7 @@ impl Drain {
             Stage::Deferred | Stage::Emptied | Stage::Finished(_) => {}
         }
         if now >= self.deadline && !self.phase().is_finished() {
-            self.handle_deadline(now, site, workers);
+            self.handle_deadline(now, unmet_condition, site, workers);
         }
     }
 
@@ -283,7 +283,13 @@ impl Drain {
         }
     }
 
-    fn handle_deadline(&mut self, now: Instant, site: &mut SiteView, workers: &mut Workers) {
+    fn handle_deadline(
+        &mut self,
+        now: Instant,
+        unmet_condition: Option<&str>,
+        site: &mut SiteView,
+        workers: &mut Workers,
+    ) {
         let may_close = self.options.on_timeout == TimeoutAction::Close
             && self.is_full()
             && self.closed_count.is_none();
@@ -306,13 +312,10 @@ impl Drain {
         }
         let (state, mut reasons) = match self.stage {
             Stage::Moving { .. } => (MemberState::Cordoned, self.describe_remaining(now, workers)),
-            Stage::Emptied => {
-                let reason = (self.stop_conditions).poll_unmet_condition(now, site, workers);
-                (
-                    MemberState::Cordoned,
-                    reason.map(str::to_owned).into_iter().collect(),
-                )
-            }
+            Stage::Emptied => (
+                MemberState::Cordoned,
+                Vec::from_iter(unmet_condition.map(str::to_owned)),
+            ),
             _ => (
                 self.initial_state,
                 vec!["the other nodes had not answered yet".to_owned()],

@@ -129,11 +129,14 @@ impl Egress {
             Route::Direct if is_cut => self.select_relay(worker, 0, channel),
             Route::Direct => None,
         };
-        if let Some(relay) = relay {
+        if let Some((source_channel, relay)) = relay {
             let relay_to = Some(worker);
-            return self
-                .sender
-                .push(&relay, RecordHeader { kind, relay_to }, payload);
+            return self.sender.push_from_channel(
+                source_channel,
+                &relay,
+                RecordHeader { kind, relay_to },
+                payload,
+            );
         }
         self.send_record_directly(worker, channel, kind, payload)
     }
@@ -155,25 +158,28 @@ impl Egress {
             })
     }
 
-    /// Successive attempts go through the routers, then through the other nodes.
+    /// Successive attempts go through the routers, then through the other nodes. Also returns the
+    /// channel to send from: only records for a router share a socket with replies.
     fn select_relay(
         &self,
         worker: WorkerId,
         attempt: u32,
         channel: Channel,
-    ) -> Option<Destination> {
+    ) -> Option<(Channel, Destination)> {
         let third_nodes = (self.members.nodes().iter())
             .filter(|node| node.is_reachable)
             // A drained node can be stopped at any moment. Only handoff messages are repeated.
             .filter(|node| node.state != MemberState::Drained || channel == Channel::Handoff)
             .filter(|node| ![self.id.server_id, worker.server_id].contains(&node.server_id))
-            .map(|node| &node.endpoint);
-        let relays = self.members.routers().iter().chain(third_nodes);
+            .map(|node| (Channel::Handoff, &node.endpoint));
+        let routers = self.members.routers().iter();
+        let relays = routers.map(|router| (channel, router)).chain(third_nodes);
         let relay_count = relays.clone().count();
-        let relay = relays
+        let (source_channel, relay) = relays
             .clone()
             .nth((attempt as usize).checked_rem(relay_count)?)?;
-        Some(relay.get_destination(worker.index % relay.worker_count, channel))
+        let destination = relay.get_destination(worker.index % relay.worker_count, channel);
+        Some((source_channel, destination))
     }
 
     /// Passes every queued record to `output`.

@@ -82,10 +82,10 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
 
     fn freeze(&mut self, key: ConnectionKey, target: ServerId) -> Result<Snapshot, Refusal> {
         let slot = self.core.table.find_by_key(key).ok_or(Refusal::Unknown)?;
+        // The link can have ended since the target granted its credit.
+        let version = *(self.core.snapshot_versions.get(&target)).ok_or(Refusal::NoTarget)?;
         let mut snapshot = self.core.freeze_connection(self.now, slot, self.output)?;
-        if let Some(&version) = self.core.snapshot_versions.get(&target) {
-            snapshot.format_version = version;
-        }
+        snapshot.format_version = version;
         // This follows the freeze, because the connection's last output can issue IDs.
         self.core.transport.issuer.0.start_generation();
         Ok(Snapshot {
