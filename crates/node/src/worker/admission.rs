@@ -49,7 +49,7 @@ impl<A: Application> Worker<A> {
         if is_overloaded && self.accepts_new_connections {
             return;
         }
-        while let Some(packets) = self.queued_initials.pop(now) {
+        while let Some(packets) = self.queued_initials.pop() {
             for mut packet in packets {
                 self.handle_initial(now, packet.as_packet(now), output);
             }

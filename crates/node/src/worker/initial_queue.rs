@@ -1,7 +1,6 @@
 //! Initial packets that wait for CPU time.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_types::{ConnectionId, Instant};
@@ -15,19 +14,21 @@ const MAX_PACKETS_PER_HANDSHAKE: usize = 32;
 /// has been probed yet.
 const MAX_PACKET_SIZE: usize = 9_000;
 /// Without this limit, an overloaded worker spends its time on clients that have timed out.
-const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
-/// While the oldest handshake has waited longer, the newest is served first. Its client then gets
-/// a short first RTT sample, before its probe timeout has backed off.
-const MAX_ORDERED_TIME: Duration = Duration::from_millis(100);
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
+/// A packet that follows the first of its handshake by more than this is a retransmission.
+const MAX_FLIGHT_TIME: Duration = Duration::from_millis(100);
+/// From this length on, retransmissions are dropped, so that they cannot displace other handshakes.
+const MAX_PACKET_COUNT_FOR_RETRANSMISSIONS: usize = MAX_PACKET_COUNT / 4;
 
-/// A queue in which the packets with one destination connection ID share one position.
+/// A first-in, first-out queue in which the packets with one destination connection ID share one
+/// position.
 ///
 /// A retransmission with a position of its own could be served after its handshake has completed,
 /// and would then start a second one.
 #[derive(Default)]
 pub(super) struct InitialQueue {
-    /// `None` is an ID too long for QUIC version 1. An entry is stale unless its time is in `packets`.
-    order: VecDeque<(Instant, Option<ConnectionId>)>,
+    /// The keys of `packets`. `None` is an ID too long for QUIC version 1.
+    order: VecDeque<Option<ConnectionId>>,
     packets: HashMap<Option<ConnectionId>, (Instant, Vec<HeldPacket>)>,
     packet_count: usize,
 }
@@ -53,41 +54,24 @@ impl InitialQueue {
             return false;
         }
         let id = ConnectionId::new(destination_id);
-        let (queued_at, packets) = self.packets.entry(id).or_default();
-        if packets.len() == MAX_PACKETS_PER_HANDSHAKE {
+        let (queued_at, packets) = self.packets.entry(id).or_insert_with(|| {
+            self.order.push_back(id);
+            (now, Vec::new())
+        });
+        let is_retransmission = now - *queued_at > MAX_FLIGHT_TIME;
+        if packets.len() == MAX_PACKETS_PER_HANDSHAKE
+            || is_retransmission && self.packet_count >= MAX_PACKET_COUNT_FOR_RETRANSMISSIONS
+        {
             return false;
-        }
-        // A retransmission gives an RTT sample of its own, so the handshake is new again.
-        if packets.is_empty() || now - *queued_at > MAX_ORDERED_TIME {
-            *queued_at = now;
-            self.order.push_back((now, id));
         }
         packets.push(HeldPacket::new(now, packet));
         self.packet_count += 1;
         true
     }
 
-    /// Removes the packets of the handshake to serve next.
-    pub(super) fn pop(&mut self, now: Instant) -> Option<Vec<HeldPacket>> {
-        loop {
-            let entry = match now - self.order.front()?.0 > MAX_ORDERED_TIME {
-                true => self.order.pop_back(),
-                false => self.order.pop_front(),
-            };
-            if let Some(packets) = self.remove_packets(entry?) {
-                return Some(packets);
-            }
-        }
-    }
-
-    fn remove_packets(
-        &mut self,
-        (queued_at, id): (Instant, Option<ConnectionId>),
-    ) -> Option<Vec<HeldPacket>> {
-        let (_, packets) = match self.packets.entry(id) {
-            Entry::Occupied(entry) if entry.get().0 == queued_at => entry.remove(),
-            _ => return None,
-        };
+    /// Removes the packets of the oldest handshake.
+    pub(super) fn pop(&mut self) -> Option<Vec<HeldPacket>> {
+        let (_, packets) = self.packets.remove(&self.order.pop_front()?)?;
         self.packet_count -= packets.len();
         Some(packets)
     }
@@ -95,11 +79,10 @@ impl InitialQueue {
     /// Drops the handshakes that have waited too long, and returns the number of their packets.
     pub(super) fn drop_expired(&mut self, now: Instant) -> usize {
         let previous_count = self.packet_count;
-        while let Some(entry) = self
-            .order
-            .pop_front_if(|(queued_at, _)| now - *queued_at > MAX_QUEUE_TIME)
+        while let Some(id) = self.order.front()
+            && now - self.packets[id].0 > MAX_QUEUE_TIME
         {
-            self.remove_packets(entry);
+            self.pop();
         }
         previous_count - self.packet_count
     }
@@ -130,21 +113,28 @@ mod tests {
         for id in [1, 2, 1] {
             assert!(push_packet(&mut queue, 0, id));
         }
-        let counts: Vec<_> =
-            std::iter::from_fn(|| Some(queue.pop(Instant::default())?.len())).collect();
+        let counts: Vec<_> = std::iter::from_fn(|| Some(queue.pop()?.len())).collect();
         assert_eq!((counts, queue.len()), (vec![2, 1], 0));
     }
 
     #[test]
-    fn overloaded_queue_serves_the_latest_packet_first() {
+    fn overloaded_queue_keeps_the_order_of_first_packets() {
         let mut queue = InitialQueue::default();
         for (time_ms, id) in [(0, 1), (500, 2), (600, 3), (600, 3), (600, 3), (999, 1)] {
             push_packet(&mut queue, time_ms, id);
         }
-        let now = Instant::from_micros(1_010_000);
-        assert_eq!(queue.drop_expired(now), 0);
-        let counts: Vec<_> = std::iter::from_fn(|| Some(queue.pop(now)?.len())).collect();
-        assert_eq!(counts, [2, 3, 1]);
+        let counts: Vec<_> = std::iter::from_fn(|| Some(queue.pop()?.len())).collect();
+        assert_eq!(counts, [2, 1, 3]);
+    }
+
+    #[test]
+    fn long_queue_takes_whole_first_flights_but_no_retransmission() {
+        let mut queue = InitialQueue::default();
+        for index in 0..MAX_PACKET_COUNT_FOR_RETRANSMISSIONS {
+            assert!(push_packet(&mut queue, 0, (index % 200) as u8));
+        }
+        assert!(!push_packet(&mut queue, 300, 0));
+        assert!(push_packet(&mut queue, 300, 200) && push_packet(&mut queue, 310, 200));
     }
 
     #[test]
@@ -153,7 +143,7 @@ mod tests {
         for (time_ms, id) in [(0, 1), (50, 1), (500, 2)] {
             push_packet(&mut queue, time_ms, id);
         }
-        assert_eq!(queue.drop_expired(Instant::from_micros(1_200_000)), 2);
+        assert_eq!(queue.drop_expired(Instant::from_micros(2_200_000)), 2);
         assert_eq!(queue.len(), 1);
     }
 
