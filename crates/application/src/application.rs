@@ -67,6 +67,10 @@ pub trait Application: 'static {
         Instant::NEVER
     }
 
+    /// Called before packets leave the node, and before a handoff commits. An application that
+    /// logs events can write them here in one batch, before any client sees them acknowledged.
+    fn flush(&mut self) {}
+
     /// A descriptor, such as an epoll instance, that wakes the worker while it is readable.
     fn wake_descriptor(&self) -> Option<BorrowedFd<'_>> {
         None

@@ -73,11 +73,7 @@ fn create_probe(settings: &ProbeSettings) -> Result<Probe, ApplicationError> {
     let Some(directory) = &settings.history_directory else {
         return Ok(Probe::default());
     };
-    let mut writer = HistoryWriter::create_in::<ApplicationRecord>(directory)
+    let writer = HistoryWriter::create_in::<ApplicationRecord>(directory)
         .with_context(|| format!("cannot write to history_directory {}", directory.display()))?;
-    Ok(Probe::with_history(move |record| {
-        writer
-            .append(&record)
-            .expect("a history with a gap cannot be checked");
-    }))
+    Ok(Probe::with_history_writer(writer.into_buffered()))
 }

@@ -42,7 +42,7 @@ impl HistoryWriter<File> {
         Ok(Self::new(file))
     }
 
-    /// Buffers the records until [`HistoryWriter::flush`], for a process that is not killed.
+    /// Buffers the records until [`HistoryWriter::flush`]. SIGKILL loses those in the buffer.
     pub fn into_buffered(self) -> HistoryWriter<BufWriter<File>> {
         HistoryWriter::new(BufWriter::with_capacity(1 << 18, self.output))
     }

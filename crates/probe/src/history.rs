@@ -1,11 +1,37 @@
 //! The optional record of what the application got, which `quic-handoff check` reads.
 
+use std::io::Write;
+
 use quic_handoff_application::{Connection, Incoming, StreamId};
-use quic_handoff_history::ApplicationRecord;
+use quic_handoff_history::{ApplicationRecord, HistoryWriter};
+
+const WRITE_ERROR: &str = "a history with a gap cannot be checked";
+
+pub(crate) trait Sink: Send {
+    fn add_record(&mut self, record: ApplicationRecord);
+
+    fn flush_records(&mut self) {}
+}
+
+impl<F: FnMut(ApplicationRecord) + Send> Sink for F {
+    fn add_record(&mut self, record: ApplicationRecord) {
+        self(record);
+    }
+}
+
+impl<W: Write + Send> Sink for HistoryWriter<W> {
+    fn add_record(&mut self, record: ApplicationRecord) {
+        self.append(&record).expect(WRITE_ERROR);
+    }
+
+    fn flush_records(&mut self) {
+        self.flush().expect(WRITE_ERROR);
+    }
+}
 
 /// Where records go, if anywhere.
 #[derive(Default)]
-pub(crate) struct History(pub(crate) Option<Box<dyn FnMut(ApplicationRecord) + Send>>);
+pub(crate) struct History(pub(crate) Option<Box<dyn Sink>>);
 
 impl History {
     /// Records the next `length` unconsumed bytes of `stream`, which start at `offset`.
@@ -21,7 +47,7 @@ impl History {
         let (server_id, key) = (connection.server_id().0, connection.key().to_bits());
         if let Incoming::Data(bytes) = connection.peek(stream) {
             let data = &bytes[..length];
-            sink(ApplicationRecord::from_data(
+            sink.add_record(ApplicationRecord::from_data(
                 server_id, key, stream.0, offset, data,
             ));
         }
@@ -35,7 +61,7 @@ impl History {
         offset: u64,
     ) {
         if let Some(sink) = &mut self.0 {
-            sink(ApplicationRecord::Finished {
+            sink.add_record(ApplicationRecord::Finished {
                 server_id: connection.server_id().0,
                 connection_key: connection.key().to_bits(),
                 stream: stream.0,

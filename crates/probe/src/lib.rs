@@ -9,7 +9,7 @@ mod subscription;
 use quic_handoff_application::{
     Application, Connection, Descriptor, Event, Incoming, RestoreError, StreamId,
 };
-use quic_handoff_history::ApplicationRecord;
+use quic_handoff_history::{ApplicationRecord, HistoryWriter};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -91,6 +91,12 @@ impl Application for Probe {
         }
         Ok(state)
     }
+
+    fn flush(&mut self) {
+        if let Some(sink) = &mut self.history.0 {
+            sink.flush_records();
+        }
+    }
 }
 
 impl Probe {
@@ -98,6 +104,15 @@ impl Probe {
     pub fn with_history(sink: impl FnMut(ApplicationRecord) + Send + 'static) -> Self {
         Self {
             history: History(Some(Box::new(sink))),
+        }
+    }
+
+    /// Like [`Self::with_history`], with a `writer` that [`Application::flush`] flushes.
+    pub fn with_history_writer(
+        writer: HistoryWriter<impl std::io::Write + Send + 'static>,
+    ) -> Self {
+        Self {
+            history: History(Some(Box::new(writer))),
         }
     }
 

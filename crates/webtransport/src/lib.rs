@@ -192,6 +192,10 @@ impl<A: Application> Application for WebTransport<A> {
         self.0.poll(&mut Sessions(connections))
     }
 
+    fn flush(&mut self) {
+        self.0.flush();
+    }
+
     fn wake_descriptor(&self) -> Option<BorrowedFd<'_>> {
         self.0.wake_descriptor()
     }

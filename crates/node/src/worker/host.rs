@@ -100,6 +100,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn flush_transmit_queue(&mut self) -> bool {
+        self.core.application.flush();
         self.core.egress.flush(self.now, self.output);
         self.output.flush_transmit_queue()
     }
