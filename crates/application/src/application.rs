@@ -67,7 +67,7 @@ pub trait Application: 'static {
         Instant::NEVER
     }
 
-    /// Called before packets leave the node, and before a handoff commits. An application that
+    /// Called before packets leave for clients, and at each step of a handoff. An application that
     /// logs events can write them here in one batch, before any client sees them acknowledged.
     fn flush(&mut self) {}
 

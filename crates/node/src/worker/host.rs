@@ -38,6 +38,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn reach_step(&mut self, step: Step) {
+        self.core.application.flush();
         self.core.egress.flush(self.now, self.output);
         self.output.reach_step(step);
     }

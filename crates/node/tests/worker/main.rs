@@ -1,6 +1,7 @@
 //! Tests of one worker with many quinn clients, in memory and in virtual time.
 
 mod admission;
+mod application;
 mod isolation;
 mod resets;
 mod support;

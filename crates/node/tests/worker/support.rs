@@ -19,10 +19,15 @@ use quinn_proto::{
 use rand::SeedableRng;
 
 const PROTOCOL: &[u8] = b"echo";
-const STEP: Duration = Duration::from_millis(1);
+pub const STEP: Duration = Duration::from_millis(1);
 
 /// Echoes datagrams, and panics at the datagram `panic`.
-pub struct Echo;
+#[derive(Default)]
+pub struct Echo {
+    datagram_count: usize,
+    /// The value of `datagram_count` at the latest flush.
+    pub flushed_count: usize,
+}
 
 impl Application for Echo {
     type State = ();
@@ -37,7 +42,12 @@ impl Application for Echo {
         if let Event::Datagram(payload) = event {
             assert_ne!(payload, b"panic");
             connection.send_datagram(&[payload]).unwrap();
+            self.datagram_count += 1;
         }
+    }
+
+    fn flush(&mut self) {
+        self.flushed_count = self.datagram_count;
     }
 
     fn save(&self, (): &(), _: &mut Vec<u8>) {}
@@ -139,7 +149,12 @@ impl Fixture {
         };
         edit_limits(&mut config.limits);
         let network = Network::default();
-        let mut worker = Worker::new(network.now, config, Echo, Random::seed_from_u64(1));
+        let mut worker = Worker::new(
+            network.now,
+            config,
+            Echo::default(),
+            Random::seed_from_u64(1),
+        );
         worker.handle_command(
             network.now,
             Command::SetAccepting {
