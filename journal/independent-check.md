@@ -99,6 +99,9 @@ The model that maintains `audit/`, which wrote none of these changes, judged whe
 | `9610a84` | In the simulator, a crash lasts for the rest of any router's pause, and packets that a cut link drops are recorded | Slightly wider. The checker is unchanged, and both changes describe real routes. The longer crash also covers clients of a router that was not paused. Seed 457600 still stalls for 403 ms, and passes under a new limit of P5 |
 | `0132e1e` | A finishing client with over 1,000 pending requests loses its injected delay | Slightly weaker, in every test that uses the load generator's clients: the 30 s finish timeout is less likely to reveal a slow recovery on a long path. Every reply is still verified, and a stall excludes only the delay that was really injected |
 | `24066d8`, `61cadd7`, `88adf60` | The benchmark pins its threads, and its two load generators share theirs | As strict. The flood test pins nothing, and keeps its limits, load and total thread count |
+| `4aadf67` | The benchmark gives its generator threads the same mix of classes | As strict. Only the benchmark sets `balances_threads`. In `chaos` and `load`, each thread gets the same clients in the same order |
+| `251f28e` | The Initial queue is first in, first out, and its unit test asserts the new order | As strict. The bounds on packets and bytes are the same. The longest wait, and its test, go from 1 s to 2 s |
+| `53b5463`, `69ed669` | The probe buffers its history until `Application::flush` | Slightly weaker for P1. A kill between handoff steps hides each worker's reads since its last flush, at most one iteration's, so a wrong or repeated read among them goes unseen. No ACK, reply or COMMIT that follows them has left the node. `53b5463` alone also hid reads before a kill at a step; `69ed669` flushes there |
 
 Reading the changes to `ownership`, `routing` and `node` found two defects:
 
@@ -129,3 +132,30 @@ Reading the changes found no violation of a promise, and two small weaknesses. N
   An older target would refuse it, so the connection stays on the source. The oldest format would be the safer default.
 - A forwarded packet that joins a relayed record for the same destination now leaves from the tunnel socket, not the handoff
   socket. If that peer's link is slow, such packets can delay a COMMIT to another peer.
+
+`c9bebce` addresses both.
+
+## The check of `69ed669`
+
+P1 to P6 are unchanged since `018e1d6`. These promises and behaviours are new or changed:
+
+| Promise | Checked by |
+|---|---|
+| `Application::flush` precedes packets to clients and each handoff step | A worker test for replies, and reading for the steps. `audit/` does not use the probe's history, so its own check of P1 is unchanged |
+| Router workers send each other's replies, and lose none | The router's unit tests, and the `relay` runs' checks of P1, P5 and P6. No counter shows how many replies were shared in them |
+| An Initial packet that waited over 100 ms gets no ACK, and a late client's lost flight is repeated after 240 ms | The transport's and the worker's tests. `audit/` requires only that no handshake fails outside an outage |
+| An Initial packet waits at most 2 s, and P6 no longer excludes one that took over 200 ms to forward | The queue's unit tests, for the wait. No plan floods a node or slows a peer link |
+
+All 10 runs passed at the first attempt, and the judge reported all 14 mutations. The host took 188 s of CPU time during the 543 s
+of `audit/run`, and 36 s during the 146 s of the mixed run. The large `maintenance` run had 82% of its echoes timed. The runs on
+separate machines were not repeated. On `88adf60`, the slowest timed echo had taken 68 ms.
+
+Reading the changes found no violation of a promise, and these weaknesses. None was reproduced:
+
+- A router passes one client's replies to the kernel in order, but from several sockets and cores. A network card with several
+  transmit queues may reorder them.
+- A router worker that is preempted while it sends another's batch delays half of that worker's clients. If the router stops at that
+  moment, their pending replies are dropped and not counted.
+- Under sustained overload, each Initial packet can wait 2 s, so a client that gets a Retry can wait 4 s.
+- A panic in `Application::flush` is not confined to one connection. The probe panics there if its history's disk is full.
+- The changes of `c9bebce` have no test of their own.
