@@ -214,8 +214,57 @@ had been accepted twice. [A patch](../experiments/handshake-bound.patch) tried t
 The last two meet the target, and failed nobody here. But they end the handshake of a real client that is unreachable for 1.3 to
 4 s, which P4 and its checker do not allow. The wait stalls no client, and costs a weekly drain 3.4 s, so the bound stays.
 
-## Separate machines with quieter hosts
+## Outliers with pinned threads
 
-The series in `docs/performance.md` had a load generator that lost half of its CPU time, even after 11 machines had been replaced.
-The same series on commit `6730f8a` had a stall of 46 ms at p99.9 and 47 at most, against 45 and 47 without a drain, and 21 ms with 1%
-loss. Its freeze time at p99.9 was 20 ms.
+On `88adf60`, one drain on a quiet host stalled 66 ms, and one of 30,000 connections 511 ms. Neither had a profile, so `bench` now
+samples each thread. The 511 ms did not return in 36 drains of that size, but smaller outliers did, and they have three causes.
+
+- **A saturated server thread.** Six drains of 30,000 under `perf` stalled 78 to 187 ms. In the first, one router thread was 99% busy
+  for 1.6 s, with delays of up to 134 ms, while the others were about 75% busy. Before the drain, one source worker did the same.
+  An overload of 10% for 5 s would give 500 ms, and a router's queue would delay the peers' clients too, as in the 511 ms run.
+- **A late generator thread.** Stalls of 70 and 105 ms on a quiet host came with a generator lag of 35 and 63 ms, while no server
+  thread was over 73% busy. A request and its reply each wait once. See [load-generator.md](load-generator.md#balanced-threads).
+- **The host.** `perf` shows gaps of up to 34 ms in which a running core took no sample.
+
+The source's exit after SIGKILL takes 46 to 72 ms, but on its own cores. Huge page faults in the generator were a wrong guess.
+
+### Router workers share replies: kept
+
+The kernel's hash gives router workers unequal shares of the clients, and a virtual machine's cores differ in speed. Any worker can
+send any reply, so one that is behind now offers those of half of its clients to the others. Feedback that moves connections
+between router workers would need a protocol change, and was not built.
+
+| setting | largest stall of each drain without sharing, ms | with it |
+|---|---|---|
+| 10,000 connections, 3 router workers at about 95%, idle cores | 24, 25, 59, 141, 12 | 8, 10, 26, 35, 11 |
+| 15,000, pinned | 16, 70, 12, 9 | 50, 7, 12, 6 |
+| 30,000, pinned | 27, 23, 15, 24 | 30, 6, 18, 105 |
+
+It helps where the router is the bottleneck, and changes nothing elsewhere. The 70 and 105 are the generator's, and the host took
+two to three cores in the runs with 50 and 30. CPU time for a message in `relay` mode stayed at 2.1 times less than quinn's.
+
+### Three paces for a busy source: dropped
+
+The source is busiest in the first 100 ms, when it serves every connection and also drains at the full pace.
+[A patch](../experiments/drain-pace.patch) tried three remedies on one worker with 5,000 connections, which is about 97% busy then.
+
+| pace | largest stall of each drain, ms | all moved, s |
+|---|---|---|
+| **Constant, and slower from 20 ms behind** | 4, 26, 19, 145, 15 | 0.60-0.86 |
+| Start at half of the pace, and accelerate | 6, 3, 62, 10 | 0.74-0.83 |
+| Slow down in proportion, from 1 to 4 ms behind | 12, 9, 21, 11 | 0.70-0.85 |
+| A sixth of the pace from 3 ms behind | 397, 7, 5, 19, 5 | 0.63-1.36 |
+
+Two further runs gave no result; a repetition at 5,600 connections failed because the worker was too busy to accept its last clients.
+Each remedy lowers the median, but the ranges overlap, and the first two showed no gain in 12 full-size runs each. A source that is
+overloaded by itself is also cured only by the drain, so yielding can make it worse.
+
+## Separate machines
+
+The hosts decide these figures more than the code does. Each row is 20 drains and 20 runs without one.
+
+| commit | hosts | stall p99.9 and max, ms | without a drain | with 1% loss | freeze p99.9, ms |
+|---|---|---|---|---|---|
+| `6730f8a` | | 46, 47 | 45, 47 | 21 | 20 |
+| `88adf60` | One generator lost half of its CPU time | 305, 332 | 287, 324 | 147 | 19 |
+| `69ed669` | No machine lost over 6% | 32, 32 | 70, 72 | 21 | 12 |

@@ -60,6 +60,20 @@ Three `demo` runs with all of this alternated with `baseline` on an idle machine
 median, and the generator's largest lag was higher: 10 to 24 ms against 6 to 15. The ten further threads may be the cause: with
 eight of them, the generator's threads waited for a core for 1.8 to 2.1 s in each second, instead of 1.3 to 1.4.
 
+## Balanced threads
+
+A trace of iterations of 6 ms or more found 141 of 167 on one of 15 threads. They held no slow step, only 300 to 400 timers.
+Clients went to threads at random, and a sentinel sends 50 times the mean rate. The benchmark now deals each class out evenly.
+Fault trials keep their random assignment, so that their seeds still give the same clients.
+
+| host | largest stall with a random assignment, ms | balanced |
+|---|---|---|
+| Generator threads 90% busy, two seeds | 41, 36 | 27, 18 |
+| About 80% busy, eight seeds | 6 to 19, median 9 | 6 to 20, median 10 |
+
+So it helps only near saturation. Lags of 11 to 54 ms remain in about a quarter of the runs on a quiet host, some while no generator thread
+is over 90% busy in its 100 ms sample. Their cause inside the generator is not known.
+
 ## Less CPU time
 
 Variants of one row ran at the same time, except in the first. Figures are cores.

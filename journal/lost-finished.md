@@ -85,10 +85,27 @@ A handshake whose first packet has a number of 4 or more now starts with a probe
 `lost_answer_to_the_clients_last_flight_is_repeated_before_its_idle_timeout`. That trial then passed twice, and the sweep's totals
 did not change. With both fixes, simulation seeds 0 to 49,999 and 600,000 to 649,999 passed, and so did the interoperability suite.
 
+## The order of the queue
+
+A queue that was over 100 ms behind served its newest handshake first, to keep the RTT sample short. A saturated worker could
+therefore miss all five flights of a client. The wait no longer reaches the RTT, so the queue is now first in, first out. It keeps a
+handshake for 2 s instead of 1, and drops retransmissions once it is a quarter full. Each cell is one trial of
+`target-fails-before-ready` at 15,000 connections, which has about 19,700 handshakes.
+
+| order | seed | p50, p99 of the time to the first reply, s | over 4.4 s | P4 failures |
+|---|---|---|---|---|
+| Newest first | 4; 5; 5 | 0.12, 2.3; 0.14, 4.6; 0.15, 4.7 | 6; 316; 521 | 0; 0; 53 |
+| **In order** | 4; 5 | 0.14, 0.6; 0.45, 2.8 | 0; 2 | 0; 0 |
+
+The price is the median under overload, and a client that gets a Retry waits twice.
+
+The first trial with seed 5 failed P5 instead, with 735 ms, and P6. In a profile of that scenario, the only worker spent 21% of its time
+in `write`, one call for each record of the probe's history. `Application::flush` now writes those in batches. Six trials with both
+changes and seeds 3 to 6 passed, with stalls of 25 to 46 ms, where the five with only the new order had 19 to 213 ms.
+
 ## What remains
 
 - The sweep's 23 failures all have an initial RTT of 333 ms, three dropped flights, two or three lost Finished datagrams, and random
   loss besides. Such a client's backoff leaves as few as two probe timeouts in 30 s.
 - A node does not know how long a packet waited in its socket, so a paused process still inflates the sample.
-- A saturated worker serves its newest handshakes first, and can miss all five flights of a client. The wait no longer inflates the
-  RTT, so serving them in order may now be better. That needs a queue that holds one flight for each handshake, and is not tried.
+- A worker whose established connections saturate it starts no handshake, so new clients time out.
