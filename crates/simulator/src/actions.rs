@@ -231,6 +231,14 @@ impl Simulation<'_> {
             ),
         };
         if let Some(resume_time) = resume_time {
+            if kind == FaultKind::Router {
+                let world = &mut self.world;
+                // It delays the detection of each crash that is not yet waiting out the routing lag.
+                world.recorder.extend_crashes(
+                    world.now + world.scenario.routing_lag,
+                    end_time - world.now.max(*resume_time),
+                );
+            }
             *resume_time = end_time.max(*resume_time);
             self.record_fault(kind, self.compute_outage_duration(duration));
         }

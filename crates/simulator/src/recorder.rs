@@ -113,6 +113,16 @@ impl Recorder {
         });
     }
 
+    /// Adds `duration` to each recorded crash that ends after `min_end_time`.
+    pub(crate) fn extend_crashes(&mut self, min_end_time: Instant, duration: Duration) {
+        for fault in &mut self.faults {
+            if matches!(fault.kind, FaultKind::Crash(_)) && fault.end_us > min_end_time.as_micros()
+            {
+                fault.end_us += duration.as_micros() as u64;
+            }
+        }
+    }
+
     /// The latest drain of the node.
     pub(crate) fn get_drain(&mut self, server_id: u16) -> Option<&mut Drain> {
         self.drains

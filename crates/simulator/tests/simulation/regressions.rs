@@ -357,3 +357,8 @@ fn restarted_node_finds_an_owner_behind_a_cut_link() {
 fn history_shows_that_an_old_id_was_routed_to_a_failed_node() {
     run_seeds(&[450_079, 457_600]);
 }
+
+#[test]
+fn history_shows_that_a_router_pause_delayed_the_detection_of_a_crash() {
+    run_seeds(&[749_639]);
+}
