@@ -217,7 +217,7 @@ The last two meet the target, and failed nobody here. But they end the handshake
 ## Outliers with pinned threads
 
 On `88adf60`, one drain on a quiet host stalled 66 ms, and one of 30,000 connections 511 ms. Neither had a profile, so `bench` now
-samples each thread. The 511 ms did not return in 36 drains of that size, but smaller outliers did, and they have three causes.
+samples each thread. The 511 ms did not return in 36 further drains of that size, but smaller outliers did, and they have three causes.
 
 - **A saturated server thread.** Six drains of 30,000 under `perf` stalled 78 to 187 ms. In the first, one router thread was 99% busy
   for 1.6 s, with delays of up to 134 ms, while the others were about 75% busy. Before the drain, one source worker did the same.

@@ -200,6 +200,14 @@ drain. The node answered 1.6 s after the client began, and the client's Finished
 The final ACK, after 28 s, did not help. [lost-finished.md](lost-finished.md) has the reproduction, the root cause and
 the fix, which also replaces that of bug 14.
 
+**Seed 749639 failed P6**, alone among seeds 700,000 to 799,999, and also on `018e1d6`. A router paused just after a node had crashed.
+On waking, it read heartbeats in which the live nodes said that they did not hear it, so for one round trip its table held only the dead
+node, and one packet went there. The recorded crash had ended by then, because it allowed only for a pause that had begun before it. A later
+pause now extends it too. A model that did not write this change found the test wrong, but the change less strict: it excuses more for P4
+to P6 during the added time. So it now counts overlapping pauses once, and skips a node that has restarted. Before that narrowing, it
+removed 296 of 7.1 million timed replies in seeds 0 to 99,999, and changed no count of P4 or P6. The router's brief removal of live
+nodes is a stated limit. Ignoring such heartbeats just after a pause of its own would avoid it, and is not built.
+
 On `6730f8a`, two of 46 gateway trials stalled 344 and 317 ms with `--jobs 12`, while threads waited up to 185 ms of 250 ms for a core.
 
 ### Bugs in the trials

@@ -99,6 +99,10 @@ handshake for 2 s instead of 1, and drops retransmissions once it is a quarter f
 
 The price is the median under overload, and a client that gets a Retry waits twice.
 
+The full-size flood test then failed with 323 ms, on a host that took a core away. To look for a regression, it alternated with `018e1d6`
+on a quiet machine. The largest stalls were 116, 82 and 68 ms, against 249, 116 and 182 ms. In that first older run, the host took a
+core too, and the test failed for its flood's rate.
+
 The first trial with seed 5 failed P5 instead, with 735 ms, and P6. In a profile of that scenario, the only worker spent 21% of its time
 in `write`, one call for each record of the probe's history. `Application::flush` now writes those in batches. Six trials with both
 changes and seeds 3 to 6 passed, with stalls of 25 to 46 ms, where the five with only the new order had 19 to 213 ms.
