@@ -267,4 +267,4 @@ The hosts decide these figures more than the code does. Each row is 20 drains an
 |---|---|---|---|---|---|
 | `6730f8a` | | 46, 47 | 45, 47 | 21 | 20 |
 | `88adf60` | One generator lost half of its CPU time | 305, 332 | 287, 324 | 147 | 19 |
-| `69ed669` | No machine lost over 6% | 32, 32 | 70, 72 | 21 | 12 |
+| `69ed669` | No machine lost over 10% | 32, 32 | 70, 72 | 21 | 12 |
