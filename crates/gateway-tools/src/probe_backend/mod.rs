@@ -104,12 +104,8 @@ fn create_probe(history_directory: Option<&Path>) -> Result<Probe> {
     let Some(directory) = history_directory else {
         return Ok(Probe::default());
     };
-    let mut writer = HistoryWriter::create_in::<ApplicationRecord>(directory)?;
-    Ok(Probe::with_history(move |record| {
-        writer
-            .append(&record)
-            .expect("a history with a gap cannot be checked")
-    }))
+    let writer = HistoryWriter::create_in::<ApplicationRecord>(directory)?;
+    Ok(Probe::with_history_writer(writer))
 }
 
 fn answer_datagram(socket: &UdpSocket) -> Result<()> {

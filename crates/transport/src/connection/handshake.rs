@@ -43,6 +43,7 @@ const MAX_TIMEOUT_COUNT: u32 = 3;
 
 /// The RTT that a handshake with a limited deadline assumes until it has a sample. A lost flight is
 /// then repeated twice before the client repeats its Initial packet, which goes to another node.
+/// A handshake that starts at [`MIN_LATE_PACKET_NUMBER`] or later assumes it too.
 const LIMITED_INITIAL_RTT: Duration = Duration::from_millis(80);
 
 /// From this number on, the packet that starts a handshake has probably followed unanswered flights.
