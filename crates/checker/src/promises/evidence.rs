@@ -3,8 +3,10 @@
 use rangemap::RangeSet;
 
 use super::fail;
+use super::forwarding::ACKNOWLEDGMENT_TIMEOUT_US;
 use crate::connection::Connection;
-use crate::{Counts, Promise, Report, Run, Violation};
+use crate::wire::{KeyId, Trace};
+use crate::{Counts, FaultKind, Promise, Report, Run, Violation};
 
 pub(super) fn check_completeness(run: &Run, connections: &[Connection], report: &mut Report) {
     if run.capture_drop_count > 0 {
@@ -18,35 +20,175 @@ pub(super) fn check_completeness(run: &Run, connections: &[Connection], report: 
     }
 }
 
-/// A connection that carried replies must appear on the wire, decrypted.
+/// A connection that carried replies must appear on the wire, decrypted in both directions.
 pub(super) fn check_replies_were_captured(
-    _: &Run,
+    run: &Run,
     connection: &Connection,
     _: &mut Counts,
 ) -> Result<(), Violation> {
-    match connection.client.replies.first() {
-        Some(reply) if connection.trace.acknowledged.is_empty() => fail(
-            reply.time_us,
-            "the client got a reply, but no 1-RTT acknowledgment was decrypted".into(),
-        ),
-        _ => Ok(()),
-    }
+    let Some(reply) = connection.client.replies.first() else {
+        return Ok(());
+    };
+    let trace = connection.trace;
+    let missing = if trace.received.is_empty() {
+        "1-RTT packet of the client"
+    } else if !trace.has_sent_data {
+        "STREAM or DATAGRAM frame of a node"
+    } else if trace.acknowledged.is_empty() && !can_lose_acks_before_capture(run, trace) {
+        "1-RTT acknowledgment"
+    } else {
+        return Ok(());
+    };
+    let description = format!("the client got a reply, but no {missing} was decrypted");
+    fail(reply.time_us, description)
 }
 
+/// A qdisc or firewall drops packets before they are captured, and a retransmission need not repeat
+/// their ACK frame ([RFC 9000 §13.3](https://www.rfc-editor.org/rfc/rfc9000#section-13.3)). So this
+/// requires a gap in the packet numbers, and such a fault at an owner when the first ACK was due.
+fn can_lose_acks_before_capture(run: &Run, trace: &Trace) -> bool {
+    let sent = collect_sent_numbers(trace);
+    let has_gap = sent.iter().any(|range| range.start > 0);
+    let is_owner = |server_id| trace.periods.iter().any(|it| it.server_id == server_id);
+    let first_packet = trace.received.iter().find(|it| it.is_ack_eliciting);
+    has_gap
+        && first_packet.is_some_and(|packet| {
+            run.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Degradation(id) | FaultKind::Outage(id) if is_owner(id))
+                && fault.start_us <= packet.time_us + ACKNOWLEDGMENT_TIMEOUT_US
+                && packet.time_us <= fault.end_us
+        })
+        })
+}
+
+/// Each 1-RTT packet that either side acknowledged must appear on the wire.
 pub(super) fn check_acknowledged_were_captured(
     _: &Run,
     connection: &Connection,
     _: &mut Counts,
 ) -> Result<(), Violation> {
     let trace = connection.trace;
-    let numbers = trace.received.iter().map(|packet| packet.number);
-    let received: RangeSet<u64> = numbers.map(|number| number..number + 1).collect();
-    let mut ranges = trace.acknowledged.iter();
-    match ranges.find_map(|range| received.gaps(range).next()) {
-        Some(gap) => fail(
-            connection.end.time_us,
-            format!("client packets {gap:?} were acknowledged, but never recorded at a node"),
-        ),
-        None => Ok(()),
+    let received = collect_numbers(trace.received.iter().map(|packet| packet.number));
+    let sent = collect_sent_numbers(trace);
+    for (sender, acknowledged, captured) in [
+        ("client", &trace.acknowledged, received),
+        ("server", &trace.acknowledged_by_client, sent),
+    ] {
+        if let Some(gap) = (acknowledged.iter()).find_map(|range| captured.gaps(range).next()) {
+            return fail(
+                connection.end.time_us,
+                format!("{sender} packets {gap:?} were acknowledged, but never recorded at a node"),
+            );
+        }
+    }
+    Ok(())
+}
+
+fn collect_sent_numbers(trace: &Trace) -> RangeSet<u64> {
+    let packets = trace.sent.iter().filter(|it| it.key > KeyId::Handshake);
+    collect_numbers(packets.map(|packet| packet.number))
+}
+
+fn collect_numbers(numbers: impl Iterator<Item = u64>) -> RangeSet<u64> {
+    numbers.map(|number| number..number + 1).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_history::Outcome;
+
+    use super::*;
+    use crate::Fault;
+    use crate::clients::{Client, End, Reply};
+    use crate::wire::{ReceivedPacket, SentPacket};
+
+    const REQUEST_US: u64 = 1_000_000;
+
+    /// Before `edit`, node 1's qdisc has dropped packet 0 with the only ACK frame, and packet 1
+    /// repeats the reply.
+    fn check_lost_ack(edit: fn(&mut Fault, &mut Trace)) -> Result<(), String> {
+        let mut fault = Fault {
+            kind: FaultKind::Degradation(1),
+            start_us: 0,
+            end_us: 2 * REQUEST_US,
+            is_before_ready: false,
+        };
+        let mut trace = Trace {
+            received: vec![ReceivedPacket {
+                time_us: REQUEST_US,
+                number: 0,
+                key: KeyId::OneRtt(0),
+                server_id: 1,
+                is_ack_eliciting: true,
+            }],
+            sent: vec![SentPacket {
+                time_us: REQUEST_US + 100_000,
+                number: 1,
+                key: KeyId::OneRtt(0),
+                server_id: 1,
+                length: 100,
+            }],
+            has_sent_data: true,
+            ..Trace::default()
+        };
+        edit(&mut fault, &mut trace);
+        trace.finish();
+        let time_us = REQUEST_US + 150_000;
+        let connection = Connection {
+            client: &Client {
+                replies: vec![Reply {
+                    time_us,
+                    delay_us: 0,
+                    server_id: 1,
+                    request_count: Some(1),
+                }],
+                ..Client::default()
+            },
+            end: End {
+                time_us,
+                outcome: Outcome::Completed,
+                detail: "",
+            },
+            key: None,
+            deliveries: Vec::new(),
+            trace: &trace,
+        };
+        let run = Run {
+            faults: vec![fault],
+            ..Run::default()
+        };
+        check_replies_were_captured(&run, &connection, &mut Counts::default())
+            .map_err(|violation| violation.description)
+    }
+
+    #[track_caller]
+    fn assert_missing(expected: &str, edit: fn(&mut Fault, &mut Trace)) {
+        let description = check_lost_ack(edit).unwrap_err();
+        assert!(description.contains(expected), "{description}");
+    }
+
+    #[test]
+    fn qdisc_may_drop_the_only_ack() {
+        assert_eq!(check_lost_ack(|_, _| {}), Ok(()));
+    }
+
+    #[test]
+    fn missing_ack_needs_a_gap_and_a_fault_at_the_owner_at_that_time() {
+        let edits: [fn(&mut Fault, &mut Trace); 5] = [
+            |_, trace| trace.sent[0].number = 0,
+            |fault, _| fault.kind = FaultKind::Degradation(2),
+            |fault, _| fault.kind = FaultKind::PeerLink(1, 2),
+            |fault, _| fault.end_us = REQUEST_US - 1,
+            |fault, _| fault.start_us = REQUEST_US + ACKNOWLEDGMENT_TIMEOUT_US + 1,
+        ];
+        for edit in edits {
+            assert_missing("acknowledgment", edit);
+        }
+    }
+
+    #[test]
+    fn fault_excuses_neither_a_missing_request_nor_a_missing_reply() {
+        assert_missing("packet of the client", |_, trace| trace.received.clear());
+        assert_missing("STREAM", |_, trace| trace.has_sent_data = false);
     }
 }

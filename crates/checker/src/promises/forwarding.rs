@@ -11,7 +11,7 @@ use crate::{Counts, Fault, FaultKind, Promise, Report, Run, Violation};
 
 /// A packet counts as dropped if the owner sends for this long after its arrival, and no ACK frame
 /// ever covers it.
-const ACKNOWLEDGMENT_TIMEOUT_US: u64 = 400_000;
+pub(super) const ACKNOWLEDGMENT_TIMEOUT_US: u64 = 400_000;
 
 /// A QUIC packet is never retransmitted, so an ACK frame proves that this very packet was processed.
 pub(super) fn check_acknowledgments(

@@ -267,6 +267,10 @@ impl Decoder {
             (Frame::AckRange(range), ToClient, KeyId::OneRtt(_)) => {
                 trace.acknowledged.insert(range)
             }
+            (Frame::AckRange(range), FromClient, KeyId::OneRtt(_)) => {
+                trace.acknowledged_by_client.insert(range)
+            }
+            (Frame::Stream { .. } | Frame::Datagram, ToClient, _) => trace.has_sent_data = true,
             (Frame::Stream { stream, range }, FromClient, _) if !range.is_empty() => {
                 trace.stream_frames.push(StreamFrame {
                     packet_number,

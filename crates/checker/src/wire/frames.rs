@@ -17,6 +17,7 @@ pub(super) enum Frame<'a> {
         stream: u64,
         range: Range<u64>,
     },
+    Datagram,
     /// RESET_STREAM or STOP_SENDING.
     StreamAbort(u64),
     NewConnectionId {
@@ -62,7 +63,7 @@ fn parse_frame<'a>(
             offset: reader.read_varint()?,
             data: reader.read_varint_prefixed()?,
         }),
-        0x07 | 0x31 => drop(reader.read_varint_prefixed()?),
+        0x07 => drop(reader.read_varint_prefixed()?),
         0x08..=0x0f => {
             let stream = reader.read_varint()?;
             let offset = match frame_type & 0x04 {
@@ -95,7 +96,14 @@ fn parse_frame<'a>(
         // IMMEDIATE_ACK and ACK_FREQUENCY, of draft-ietf-quic-ack-frequency.
         0x1f => {}
         0xaf => reader.skip_varints(4)?,
-        0x30 => drop(reader.read_rest()),
+        0x30 => {
+            reader.read_rest();
+            visit(Frame::Datagram);
+        }
+        0x31 => {
+            reader.read_varint_prefixed()?;
+            visit(Frame::Datagram);
+        }
         _ => return None,
     }
     Some(())

@@ -65,6 +65,10 @@ pub(crate) struct Trace {
     pub aborted_streams: Vec<u64>,
     /// The client's 1-RTT packet numbers that any node acknowledged.
     pub acknowledged: RangeSet<u64>,
+    /// The nodes' 1-RTT packet numbers that the client acknowledged.
+    pub acknowledged_by_client: RangeSet<u64>,
+    /// Whether a STREAM or DATAGRAM frame left a node.
+    pub has_sent_data: bool,
     /// The nodes that got or sent a long header packet.
     pub handshake_server_ids: Vec<u16>,
     /// The negotiated idle timeout, if there is one.
@@ -80,7 +84,7 @@ pub(crate) struct Trace {
 
 impl Trace {
     /// Orders the packets, and derives the sending periods.
-    pub(super) fn finish(&mut self) {
+    pub(crate) fn finish(&mut self) {
         self.sent.sort_by_key(|packet| packet.time_us);
         self.received.sort_by_key(|packet| packet.time_us);
         // Two nodes may answer one Initial packet, but only one of them gets Handshake keys that

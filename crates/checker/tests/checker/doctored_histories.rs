@@ -321,7 +321,7 @@ fn unfinished_planned_drain_violates_p5() {
 
 #[test]
 fn unacknowledged_packet_at_old_owner_violates_p6() {
-    assert_violates(&[P6], "never acknowledged", |histories| {
+    assert_violates(&[P6, Evidence], "never acknowledged", |histories| {
         for record in &mut histories.wire {
             if record.direction == Direction::FromClient {
                 record.server_id = 1;
@@ -345,7 +345,7 @@ fn stateless_reset_of_live_connection_violates_p6() {
 
 #[test]
 fn undecryptable_datagram_violates_p6() {
-    assert_violates(&[P6], "no key decrypts", |histories| {
+    assert_violates(&[P6, Evidence], "no key decrypts", |histories| {
         let index = find_sent_index(histories, 2_000_000);
         let mut datagram = histories.wire[index].datagram.to_vec();
         *datagram.last_mut().unwrap() ^= 1;
@@ -384,5 +384,8 @@ fn incomplete_histories_do_not_pass() {
         histories.wire.retain(|record| {
             record.direction == Direction::ToClient || record.time_us != 2_000_000
         });
+    });
+    assert_violates(&[Evidence], "server packets", |histories| {
+        histories.wire.remove(find_sent_index(histories, 2_000_000));
     });
 }

@@ -231,8 +231,10 @@ pub fn record_histories(options: Options) -> Histories<'static> {
             record_datagram(Direction::ToClient, datagram);
         }
         if let Some(connection) = server.get_established() {
-            if time_us == 1_200_000 {
-                connection.force_key_update();
+            match time_us {
+                100_000 => drop(connection.send_stream(stream).write(MESSAGE).unwrap()),
+                1_200_000 => connection.force_key_update(),
+                _ => {}
             }
             if let Ok(mut chunks) = connection.recv_stream(stream).read(true) {
                 while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
