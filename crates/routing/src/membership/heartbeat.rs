@@ -58,7 +58,7 @@ impl Membership {
             if is_discovery {
                 self.answer_discovery(&info);
             } else {
-                self.handle_heartbeat(info, state_version, heartbeat);
+                self.handle_heartbeat(now, info, state_version, heartbeat);
             }
         }
         self.advance_join();
@@ -86,13 +86,24 @@ impl Membership {
         }
     }
 
-    fn handle_heartbeat(&mut self, info: MemberInfo, state_version: u32, heartbeat: Heartbeat) {
+    fn handle_heartbeat(
+        &mut self,
+        now: Instant,
+        info: MemberInfo,
+        state_version: u32,
+        heartbeat: Heartbeat,
+    ) {
+        let follows_local_pause = self.was_tick_late || self.is_tick_late(now);
         let address = info.endpoint.site_address;
         let Some(peer) = self.admit_peer(&info, true) else {
             return;
         };
         let (summary, was_heard) = (peer.summarize(), peer.is_heard());
-        peer.record_heartbeat(heartbeat.interval_ticks, heartbeat.hears_receiver);
+        peer.record_heartbeat(
+            heartbeat.interval_ticks,
+            heartbeat.hears_receiver,
+            follows_local_pause,
+        );
         peer.record_announcement(info, state_version);
         peer.acknowledged_version = peer.acknowledged_version.max(heartbeat.applied_version);
         self.is_table_stale |= peer.summarize() != summary;

@@ -24,6 +24,9 @@ use peer::Peer;
 use publication::PendingTable;
 
 const TICK: Duration = Duration::from_millis(100);
+/// A tick that is this late shows a local pause, in which other members may have stopped hearing
+/// the local one.
+const MIN_PAUSE: Duration = Duration::from_millis(300);
 /// How many ticks a joining member waits for a seed before it forms a site of its own.
 const JOIN_TIMEOUT_TICKS: u64 = 5;
 /// The tick at which a member that has heard nobody logs a warning.
@@ -83,6 +86,8 @@ pub struct Membership {
     requests: BTreeMap<SocketAddr, Request>,
     start_time: Instant,
     next_tick: Instant,
+    /// Whether the latest tick was late by [`MIN_PAUSE`].
+    was_tick_late: bool,
     tick_count: u64,
     next_member_request_tick: u64,
     member_digest: u64,
@@ -119,6 +124,7 @@ impl Membership {
             requests: BTreeMap::new(),
             start_time: now,
             next_tick: now,
+            was_tick_late: false,
             tick_count: 0,
             next_member_request_tick: 0,
             member_digest: 0,
@@ -228,6 +234,7 @@ impl Membership {
         if now < self.next_tick {
             return;
         }
+        self.was_tick_late = self.is_tick_late(now);
         self.next_tick = now + TICK;
         if matches!(self.join_status, JoinStatus::Duplicate { .. }) {
             return;
@@ -250,6 +257,10 @@ impl Membership {
             self.counters.sent_bytes += train.bytes.len() as u64;
             send_train(train);
         });
+    }
+
+    fn is_tick_late(&self, now: Instant) -> bool {
+        now >= self.next_tick + MIN_PAUSE
     }
 
     fn is_state_acknowledged(&self, includes_role: impl Fn(Role) -> bool) -> bool {

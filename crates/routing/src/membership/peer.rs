@@ -20,6 +20,9 @@ const PROBE_LIMIT_TICKS: i32 = 20;
 const EXPIRY_TICKS: i32 = 36_000;
 /// How long another member's confirmation keeps an unreachable node in the table.
 const CONFIRMATION_TICKS: u32 = 5;
+/// How long a router that was paused keeps a node that has stopped hearing it. The first of these
+/// ticks can run at once.
+const RESUME_GRACE_TICKS: u32 = 2;
 
 pub(super) struct Peer {
     pub info: MemberInfo,
@@ -42,6 +45,7 @@ pub(super) struct Peer {
     silent_ticks: Option<u32>,
     hears_local: bool,
     confirmation_ticks_left: u32,
+    grace_ticks_left: u32,
 }
 
 /// The part of a peer's state that the member table depends on.
@@ -50,6 +54,7 @@ pub(super) struct PeerSummary {
     incarnation: Incarnation,
     state_version: u32,
     is_reachable: bool,
+    is_routable: bool,
     is_live: bool,
     is_preferred_router: bool,
 }
@@ -70,14 +75,24 @@ impl Peer {
             silent_ticks: None,
             hears_local: false,
             confirmation_ticks_left: 0,
+            grace_ticks_left: 0,
         }
     }
 
-    pub(super) fn record_heartbeat(&mut self, interval_ticks: u32, hears_local: bool) {
+    /// With `follows_local_pause`, a false `hears_local` is probably the effect of that pause.
+    pub(super) fn record_heartbeat(
+        &mut self,
+        interval_ticks: u32,
+        hears_local: bool,
+        follows_local_pause: bool,
+    ) {
         // A link that has failed in one direction gives no earlier warning, so the other members
         // have not been asked yet.
         if self.is_reachable() && !hears_local {
             self.record_confirmation();
+            if follows_local_pause {
+                self.grace_ticks_left = RESUME_GRACE_TICKS;
+            }
         }
         self.interval_ticks = interval_ticks.clamp(1, EXPIRY_TICKS as u32);
         self.overdue_ticks = -(self.interval_ticks as i32);
@@ -101,6 +116,7 @@ impl Peer {
         self.overdue_ticks += 1;
         self.silent_ticks = self.silent_ticks.map(|ticks| ticks + 1);
         self.confirmation_ticks_left = self.confirmation_ticks_left.saturating_sub(1);
+        self.grace_ticks_left = self.grace_ticks_left.saturating_sub(1);
         self.ticks_until_heartbeat = self.ticks_until_heartbeat.saturating_sub(1);
     }
 
@@ -124,6 +140,11 @@ impl Peer {
     /// Whether heartbeats arrive in both directions.
     pub(super) fn is_reachable(&self) -> bool {
         self.is_heard() && self.hears_local
+    }
+
+    /// Whether a router sends packets to the peer.
+    pub(super) fn is_routable(&self) -> bool {
+        self.is_reachable() || self.grace_ticks_left > 0
     }
 
     /// Whether the peer is reachable, directly or according to another member.
@@ -192,6 +213,7 @@ impl Peer {
             incarnation: self.info.endpoint.incarnation,
             state_version: self.state_version,
             is_reachable: self.is_reachable(),
+            is_routable: self.is_routable(),
             is_live: self.is_live(),
             is_preferred_router: self.is_preferred_router(),
         }

@@ -72,7 +72,7 @@ impl Membership {
         // A router sends only directly. It hashes the IDs of a node that it cannot reach, and the
         // node that gets those packets forwards them.
         let is_included = |peer: &&Peer| match self.local.role {
-            Role::Router => peer.has_joined() && peer.is_reachable(),
+            Role::Router => peer.has_joined() && peer.is_routable(),
             Role::Node(_) => peer.has_joined() && peer.is_live(),
         };
         let mut peers: Vec<_> = self.peers.values().filter(is_included).collect();

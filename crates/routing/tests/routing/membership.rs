@@ -71,6 +71,38 @@ fn pause_of_the_whole_machine_removes_no_node() {
 }
 
 #[test]
+fn router_removes_no_node_after_its_own_pause() {
+    for pause_ms in [650, 1_000, 5_000, 60_000] {
+        let mut site = VirtualSite::start(4, 1, Duration::ZERO);
+        site.run_while_asserting(SECOND, |_| true);
+        site.pause_member(4, Duration::from_millis(pause_ms));
+        site.run_while_asserting(SECOND, |site| site.members[4].table().nodes().len() == 4);
+    }
+}
+
+#[test]
+fn router_removes_a_node_whose_link_was_cut_during_its_pause() {
+    let mut site = VirtualSite::start(4, 1, Duration::ZERO);
+    site.cut_links.insert((4, 2));
+    site.pause_member(4, SECOND);
+    site.run_until(Duration::from_millis(105), |site| {
+        site.get_entry(4, 2).is_none()
+    });
+    assert_eq!(site.members[4].table().nodes().len(), 3);
+}
+
+#[test]
+fn repeated_pauses_do_not_keep_a_node_that_cannot_hear_the_router() {
+    let mut site = VirtualSite::start(4, 1, Duration::ZERO);
+    site.cut_links.insert((4, 2));
+    for _ in 0..2 {
+        site.pause_member(4, SECOND);
+        site.run_step();
+    }
+    assert!(site.get_entry(4, 2).is_none());
+}
+
+#[test]
 fn nodes_avoid_a_dead_router_within_300_ms_but_keep_the_last_one() {
     let mut site = VirtualSite::start(3, 2, Duration::ZERO);
     site.stopped.insert(3);

@@ -127,6 +127,19 @@ impl VirtualSite {
         }
     }
 
+    /// Stops member `index` for `duration`. Its datagrams wait for it, as in a socket buffer.
+    pub fn pause_member(&mut self, index: usize, duration: Duration) {
+        let (end_time, mut buffered) = (self.now + duration, VecDeque::new());
+        self.stopped.insert(index);
+        while self.now < end_time {
+            buffered.extend(self.in_flight.iter().filter(|it| it.0 == index).cloned());
+            self.run_step();
+        }
+        self.stopped.remove(&index);
+        buffered.append(&mut self.in_flight);
+        self.in_flight = buffered;
+    }
+
     pub fn run_step(&mut self) {
         self.now += STEP;
         for (index, mut datagram) in std::mem::take(&mut self.in_flight) {
