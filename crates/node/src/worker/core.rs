@@ -14,7 +14,7 @@ use super::quota::HandshakeBudget;
 use super::table::{ConnectionTable, Slot};
 use super::timer_wheel::TimerWheel;
 use super::unacknowledged::UnacknowledgedPackets;
-use super::{Counters, WorkerLimits};
+use super::{Counters, Output, WorkerLimits};
 
 pub(crate) struct Core<A: Application> {
     pub(crate) id: WorkerId,
@@ -41,6 +41,15 @@ pub(crate) struct Core<A: Application> {
     pub(crate) event_count: u64,
     pub(crate) counters: Counters,
     pub(crate) last_commit: Option<Instant>,
+}
+
+impl<A: Application> Core<A> {
+    /// Passes the queued records to `output`, after the application has written what they
+    /// acknowledge.
+    pub(crate) fn flush_output(&mut self, now: Instant, output: &mut impl Output) {
+        self.application.flush();
+        self.egress.flush(now, output);
+    }
 }
 
 /// What all of a worker's connections share.

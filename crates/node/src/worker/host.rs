@@ -38,8 +38,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn reach_step(&mut self, step: Step) {
-        self.core.application.flush();
-        self.core.egress.flush(self.now, self.output);
+        self.core.flush_output(self.now, self.output);
         self.output.reach_step(step);
     }
 
@@ -101,8 +100,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn flush_transmit_queue(&mut self) -> bool {
-        self.core.application.flush();
-        self.core.egress.flush(self.now, self.output);
+        self.core.flush_output(self.now, self.output);
         self.output.flush_transmit_queue()
     }
 

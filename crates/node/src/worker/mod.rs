@@ -290,8 +290,7 @@ impl<A: Application> Worker<A> {
         let application_deadline = core.poll_application(now, is_descriptor_readable);
         let event_count = core.event_count;
         core.serve_scheduled(now, output);
-        core.application.flush();
-        core.egress.flush(now, output);
+        core.flush_output(now, output);
         // An event that came after the application's poll may have given it more work.
         if !self.queued_initials.is_empty() || core.event_count != event_count {
             return now;

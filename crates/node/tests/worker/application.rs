@@ -10,5 +10,5 @@ fn application_is_flushed_in_the_iteration_that_replies() {
     datagrams.send("a".into(), false).unwrap();
     fixture.run_for(STEP);
     assert!(fixture.clients[0].connection.datagrams().recv().is_some());
-    assert_eq!(fixture.worker.application().flushed_count, 1);
+    assert_eq!(fixture.network.flushed_count.get(), 1);
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod application;
+mod handoffs;
 mod isolation;
 mod resets;
 mod support;

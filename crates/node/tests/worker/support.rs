@@ -1,6 +1,8 @@
 //! A worker and its clients, joined without delay or loss. No socket is opened.
 
+use std::cell::Cell;
 use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,11 +24,10 @@ const PROTOCOL: &[u8] = b"echo";
 pub const STEP: Duration = Duration::from_millis(1);
 
 /// Echoes datagrams, and panics at the datagram `panic`.
-#[derive(Default)]
 pub struct Echo {
     datagram_count: usize,
     /// The value of `datagram_count` at the latest flush.
-    pub flushed_count: usize,
+    flushed_count: Rc<Cell<usize>>,
 }
 
 impl Application for Echo {
@@ -47,7 +48,7 @@ impl Application for Echo {
     }
 
     fn flush(&mut self) {
-        self.flushed_count = self.datagram_count;
+        self.flushed_count.set(self.datagram_count);
     }
 
     fn save(&self, (): &(), _: &mut Vec<u8>) {}
@@ -71,6 +72,12 @@ pub struct Client {
 pub struct Network {
     pub now: Instant,
     pub replies: Vec<(SocketAddr, Vec<u8>)>,
+    /// The source channel, the destination and the bytes of each datagram for another member.
+    pub site_datagrams: Vec<(Channel, SocketAddr, Vec<u8>)>,
+    /// How many datagrams the application has flushed.
+    pub flushed_count: Rc<Cell<usize>>,
+    /// Each handoff step, with the value of `flushed_count` at that time.
+    pub steps: Vec<(Step, usize)>,
 }
 
 impl Output for Network {
@@ -82,7 +89,10 @@ impl Output for Network {
         self.replies.push((destination, datagram.to_vec()));
     }
 
-    fn send_to_site(&mut self, _: Channel, _: SocketAddr, _: &[u8]) {}
+    fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]) {
+        self.site_datagrams
+            .push((channel, destination, datagram.to_vec()));
+    }
 
     fn count_unsent_bytes(&mut self) -> usize {
         0
@@ -92,7 +102,9 @@ impl Output for Network {
         true
     }
 
-    fn reach_step(&mut self, _: Step) {}
+    fn reach_step(&mut self, step: Step) {
+        self.steps.push((step, self.flushed_count.get()));
+    }
 }
 
 pub struct Fixture {
@@ -104,11 +116,16 @@ pub struct Fixture {
     pub client_tls: rustls::ClientConfig,
     /// The first datagram that any client sent, with its source.
     pub first_datagram: Option<(SocketAddr, Vec<u8>)>,
-    client_now: std::time::Instant,
+    pub client_now: std::time::Instant,
 }
 
 impl Fixture {
     pub fn new(edit_limits: impl FnOnce(&mut WorkerLimits)) -> Self {
+        Self::with_server_id(1, edit_limits)
+    }
+
+    /// The worker's incarnation is `server_id` too.
+    pub fn with_server_id(server_id: u16, edit_limits: impl FnOnce(&mut WorkerLimits)) -> Self {
         let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let mut roots = rustls::RootCertStore::empty();
         roots.add(certified.cert.der().clone()).unwrap();
@@ -133,10 +150,10 @@ impl Fixture {
         let id_config = IdConfig::new(0, IdFormat::Encrypted, &[1; 16]).unwrap();
         let mut config = WorkerConfig {
             id: WorkerId {
-                server_id: ServerId(1),
+                server_id: ServerId(server_id),
                 index: 0,
             },
-            incarnation: Incarnation(1),
+            incarnation: Incarnation(server_id.into()),
             reply_mode: ReplyMode::Direct,
             site_mtu: DEFAULT_SITE_MTU,
             limits: WorkerLimits::default(),
@@ -152,7 +169,10 @@ impl Fixture {
         let mut worker = Worker::new(
             network.now,
             config,
-            Echo::default(),
+            Echo {
+                datagram_count: 0,
+                flushed_count: network.flushed_count.clone(),
+            },
             Random::seed_from_u64(1),
         );
         worker.handle_command(
