@@ -45,19 +45,34 @@ pub(super) fn check_replies_were_captured(
 
 /// A qdisc or firewall drops packets before they are captured, and a retransmission need not repeat
 /// their ACK frame ([RFC 9000 §13.3](https://www.rfc-editor.org/rfc/rfc9000#section-13.3)). So this
-/// requires a gap in the packet numbers, and such a fault at an owner when the first ACK was due.
+/// requires such a fault at an owner whenever an ACK was due, and a gap in the packet numbers then.
 fn can_lose_acks_before_capture(run: &Run, trace: &Trace) -> bool {
-    let sent = collect_sent_numbers(trace);
-    let has_gap = sent.iter().any(|range| range.start > 0);
     let is_owner = |server_id| trace.periods.iter().any(|it| it.server_id == server_id);
-    let first_packet = trace.received.iter().find(|it| it.is_ack_eliciting);
-    has_gap
-        && first_packet.is_some_and(|packet| {
-            run.faults.iter().any(|fault| {
+    let has_fault_at = |time_us: u64| {
+        run.faults.iter().any(|fault| {
             matches!(fault.kind, FaultKind::Degradation(id) | FaultKind::Outage(id) if is_owner(id))
-                && fault.start_us <= packet.time_us + ACKNOWLEDGMENT_TIMEOUT_US
-                && packet.time_us <= fault.end_us
+                && fault.start_us <= time_us + ACKNOWLEDGMENT_TIMEOUT_US
+                && time_us <= fault.end_us
         })
+    };
+    let mut eliciting = trace.received.iter().filter(|it| it.is_ack_eliciting);
+    let (Some(first), Some(last_period)) = (eliciting.next(), trace.periods.last()) else {
+        return false;
+    };
+    // The first ACK was in a packet after all those that had left when `first` arrived.
+    let (mut next_number, mut previous_us, mut has_gap) = (0, first.time_us, false);
+    for packet in trace.sent.iter().filter(|it| it.key > KeyId::Handshake) {
+        if packet.time_us >= first.time_us {
+            has_gap |= packet.number > next_number && has_fault_at(previous_us);
+            previous_us = packet.time_us;
+        }
+        next_number = packet.number + 1;
+    }
+    has_gap
+        && has_fault_at(first.time_us)
+        && eliciting.all(|packet| {
+            has_fault_at(packet.time_us)
+                || last_period.last_us < packet.time_us + ACKNOWLEDGMENT_TIMEOUT_US
         })
 }
 
@@ -190,5 +205,38 @@ mod tests {
     fn fault_excuses_neither_a_missing_request_nor_a_missing_reply() {
         assert_missing("packet of the client", |_, trace| trace.received.clear());
         assert_missing("STREAM", |_, trace| trace.has_sent_data = false);
+    }
+
+    /// Packet 0 was captured without an ACK frame. The only gap is a number that the node skipped.
+    #[test]
+    fn skipped_number_after_the_fault_excuses_no_missing_ack() {
+        assert_missing("acknowledgment", |_, trace| {
+            let numbers = (0..300).filter(|&number| number != 100);
+            trace.sent = Vec::from_iter(numbers.map(|number| SentPacket {
+                time_us: REQUEST_US + number * 100_000,
+                number,
+                ..trace.sent[0]
+            }));
+        });
+    }
+
+    /// The node acknowledges none of the requests of the 29 s after the fault.
+    #[test]
+    fn fault_excuses_no_missing_ack_of_later_packets() {
+        assert_missing("acknowledgment", |_, trace| {
+            for number in 2..300 {
+                let time_us = REQUEST_US + number * 100_000;
+                trace.received.push(ReceivedPacket {
+                    time_us,
+                    number,
+                    ..trace.received[0]
+                });
+                trace.sent.push(SentPacket {
+                    time_us,
+                    number,
+                    ..trace.sent[0]
+                });
+            }
+        });
     }
 }
