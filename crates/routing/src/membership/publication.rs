@@ -82,11 +82,12 @@ impl Membership {
             .collect();
         // If two nodes joined with one server ID during a partition, the older process keeps it.
         peers.sort_by_key(|peer| (peer.info.role.server_id(), Reverse(peer.info.uptime)));
+        let is_direct = |peer: &Peer| self.local.role == Role::Router || peer.is_reachable();
         let nodes = (self.local.to_node_entry(true).into_iter())
             .chain(
                 peers
                     .iter()
-                    .filter_map(|peer| peer.info.to_node_entry(peer.is_reachable())),
+                    .filter_map(|peer| peer.info.to_node_entry(is_direct(peer))),
             )
             .collect();
         PendingTable {

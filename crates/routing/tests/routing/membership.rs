@@ -1,9 +1,11 @@
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use quic_handoff_routing::{JoinStatus, MemberState, Role};
-use quic_handoff_types::ServerId;
+use quic_handoff_routing::{Channel, JoinStatus, MemberState, RecordKind, Role, SiteSender};
+use quic_handoff_types::{Ecn, ServerId};
 
 use crate::virtual_site::{VirtualSite, get_address};
+use crate::{create_random, create_site_keyring, create_worker_id};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -240,4 +242,36 @@ fn partitioned_site_merges_again() {
     site.run_while_asserting(30 * SECOND, |_| true);
     site.cut_links.clear();
     site.run_until(2 * SECOND, |site| is_complete(site, 20));
+}
+
+/// Where member `index` sends a client's packet for node 0.
+fn find_next_hop(site: &VirtualSite, index: usize) -> Option<SocketAddr> {
+    let keyring = create_site_keyring(0, &[]);
+    let mut sender = SiteSender::new(keyring, 1500, &mut create_random(1));
+    let kind = RecordKind::Client {
+        client_address: get_address(999),
+        ecn: Ecn::NotEct,
+        held_for: Duration::ZERO,
+        hop_count: 0,
+        is_routed: true,
+        tag: None,
+    };
+    let (table, worker) = (site.members[index].table(), create_worker_id(0, 0));
+    sender.push_to_worker(table, worker, Channel::Tunnel, kind, b"packet");
+    let mut next_hop = None;
+    sender.flush(site.now, |train| next_hop = Some(train.address));
+    next_hop
+}
+
+#[test]
+fn resumed_router_sends_directly_although_it_knows_a_dead_router() {
+    let mut site = VirtualSite::start(4, 2, Duration::ZERO);
+    site.stopped.insert(5);
+    site.run_while_asserting(5 * SECOND, |_| true);
+    let expected = find_next_hop(&site, 4);
+    site.pause_member(4, SECOND);
+    for _ in 0..300 {
+        site.run_step();
+        assert_eq!(find_next_hop(&site, 4), expected);
+    }
 }
