@@ -175,6 +175,12 @@ impl Simulation<'_> {
         }
     }
 
+    /// The time until no router is paused.
+    fn compute_remaining_router_pause(&self) -> Duration {
+        let resume_times = self.routers.iter().flatten().map(|it| it.resume_time);
+        resume_times.max().unwrap_or_default() - self.world.now
+    }
+
     fn kill_member(&mut self, member: Member, restart_after: Option<Duration>) {
         let now = self.world.now;
         match member {
@@ -189,11 +195,9 @@ impl Simulation<'_> {
                 }
                 if process.controller.get_state() != NodeState::Drained {
                     // A paused router starts to detect the crash only when it resumes.
-                    let pauses =
-                        (self.routers.iter().flatten()).map(|router| router.resume_time - now);
                     self.record_fault(
                         FaultKind::Crash(node),
-                        pauses.max().unwrap_or_default()
+                        self.compute_remaining_router_pause()
                             + DETECTION_TIME
                             + self.world.scenario.routing_lag,
                     );
@@ -216,6 +220,17 @@ impl Simulation<'_> {
 
     fn pause_member(&mut self, member: Member, duration: Duration) {
         let end_time = self.world.now + duration;
+        if let Member::Router(index) = member
+            && self.routers[usize::from(index)].is_some()
+        {
+            // It delays the detection of each crash that is not yet waiting out the routing lag.
+            let added_pause = duration.saturating_sub(self.compute_remaining_router_pause());
+            self.world.recorder.extend_crashes(
+                |node| !self.nodes.contains_key(&node),
+                self.world.now + self.world.scenario.routing_lag,
+                added_pause,
+            );
+        }
         let (resume_time, kind) = match member {
             Member::Node(node) => (
                 self.nodes

@@ -113,6 +113,22 @@ impl Recorder {
         });
     }
 
+    /// Adds `duration` to each crash that ends after `min_end_time`, if its node `is_stopped`.
+    pub(crate) fn extend_crashes(
+        &mut self,
+        is_stopped: impl Fn(u16) -> bool,
+        min_end_time: Instant,
+        duration: Duration,
+    ) {
+        for fault in &mut self.faults {
+            if matches!(fault.kind, FaultKind::Crash(node) if is_stopped(node))
+                && fault.end_us > min_end_time.as_micros()
+            {
+                fault.end_us += duration.as_micros() as u64;
+            }
+        }
+    }
+
     /// The latest drain of the node.
     pub(crate) fn get_drain(&mut self, server_id: u16) -> Option<&mut Drain> {
         self.drains

@@ -359,6 +359,6 @@ fn history_shows_that_an_old_id_was_routed_to_a_failed_node() {
 }
 
 #[test]
-fn resumed_router_keeps_the_nodes_that_stopped_hearing_it() {
-    run_seeds(&[749_639]);
+fn history_shows_that_a_router_pause_delayed_the_detection_of_a_crash() {
+    run_seeds(&[749_639, 944_388]);
 }
