@@ -6,7 +6,10 @@ use super::fail;
 use super::forwarding::ACKNOWLEDGMENT_TIMEOUT_US;
 use crate::connection::Connection;
 use crate::wire::{KeyId, Trace};
-use crate::{Counts, FaultKind, Promise, Report, Run, Violation};
+use crate::{Counts, Fault, FaultKind, Promise, Report, Run, Violation};
+
+/// From this packet number on, a node skips single numbers on purpose.
+const MIN_SKIPPED_NUMBER: u64 = 64;
 
 pub(super) fn check_completeness(run: &Run, connections: &[Connection], report: &mut Report) {
     if run.capture_drop_count > 0 {
@@ -45,35 +48,39 @@ pub(super) fn check_replies_were_captured(
 
 /// A qdisc or firewall drops packets before they are captured, and a retransmission need not repeat
 /// their ACK frame ([RFC 9000 §13.3](https://www.rfc-editor.org/rfc/rfc9000#section-13.3)). So this
-/// requires such a fault at an owner whenever an ACK was due, and a gap in the packet numbers then.
+/// requires a dropped packet for the first ACK, and for each later one that was due.
 fn can_lose_acks_before_capture(run: &Run, trace: &Trace) -> bool {
-    let is_owner = |server_id| trace.periods.iter().any(|it| it.server_id == server_id);
-    let has_fault_at = |time_us: u64| {
-        run.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::Degradation(id) | FaultKind::Outage(id) if is_owner(id))
-                && fault.start_us <= time_us + ACKNOWLEDGMENT_TIMEOUT_US
-                && time_us <= fault.end_us
-        })
-    };
+    let last_sent_us = trace.periods.last().map_or(0, |period| period.last_us);
     let mut eliciting = trace.received.iter().filter(|it| it.is_ack_eliciting);
-    let (Some(first), Some(last_period)) = (eliciting.next(), trace.periods.last()) else {
-        return false;
-    };
-    // The first ACK was in a packet after all those that had left when `first` arrived.
-    let (mut next_number, mut previous_us, mut has_gap) = (0, first.time_us, false);
+    (eliciting.next()).is_some_and(|first| has_drop_after(run, trace, first.time_us))
+        && eliciting
+            .filter(|packet| packet.time_us + ACKNOWLEDGMENT_TIMEOUT_US <= last_sent_us)
+            .all(|packet| has_drop_after(run, trace, packet.time_us))
+}
+
+/// Whether the owner's packet numbers have a gap within [`ACKNOWLEDGMENT_TIMEOUT_US`] of
+/// `arrival_us`, while its link to the routers had a fault.
+fn has_drop_after(run: &Run, trace: &Trace, arrival_us: u64) -> bool {
+    let owner_id = trace.find_period(arrival_us).map(|period| period.server_id);
+    let mut next_number = 0;
     for packet in trace.sent.iter().filter(|it| it.key > KeyId::Handshake) {
-        if packet.time_us >= first.time_us {
-            has_gap |= packet.number > next_number && has_fault_at(previous_us);
-            previous_us = packet.time_us;
+        let has_gap = packet.number > next_number + u64::from(next_number >= MIN_SKIPPED_NUMBER);
+        let can_cause_gap = |fault: &Fault| {
+            let (FaultKind::Degradation(id) | FaultKind::Outage(id)) = fault.kind else {
+                return false;
+            };
+            (id == packet.server_id || Some(id) == owner_id)
+                && fault.start_us.max(arrival_us) <= fault.end_us.min(packet.time_us)
+        };
+        if has_gap && run.faults.iter().any(can_cause_gap) {
+            return true;
+        }
+        if packet.time_us > arrival_us + ACKNOWLEDGMENT_TIMEOUT_US {
+            break;
         }
         next_number = packet.number + 1;
     }
-    has_gap
-        && has_fault_at(first.time_us)
-        && eliciting.all(|packet| {
-            has_fault_at(packet.time_us)
-                || last_period.last_us < packet.time_us + ACKNOWLEDGMENT_TIMEOUT_US
-        })
+    false
 }
 
 /// Each 1-RTT packet that either side acknowledged must appear on the wire.
@@ -113,7 +120,6 @@ mod tests {
     use quic_handoff_history::Outcome;
 
     use super::*;
-    use crate::Fault;
     use crate::clients::{Client, End, Reply};
     use crate::wire::{ReceivedPacket, SentPacket};
 
@@ -194,7 +200,7 @@ mod tests {
             |fault, _| fault.kind = FaultKind::Degradation(2),
             |fault, _| fault.kind = FaultKind::PeerLink(1, 2),
             |fault, _| fault.end_us = REQUEST_US - 1,
-            |fault, _| fault.start_us = REQUEST_US + ACKNOWLEDGMENT_TIMEOUT_US + 1,
+            |fault, trace| fault.start_us = trace.sent[0].time_us + 1,
         ];
         for edit in edits {
             assert_missing("acknowledgment", edit);
@@ -207,23 +213,21 @@ mod tests {
         assert_missing("STREAM", |_, trace| trace.has_sent_data = false);
     }
 
-    /// Packet 0 was captured without an ACK frame. The only gap is a number that the node skipped.
     #[test]
-    fn skipped_number_after_the_fault_excuses_no_missing_ack() {
+    fn skipped_number_excuses_no_missing_ack() {
         assert_missing("acknowledgment", |_, trace| {
             let numbers = (0..300).filter(|&number| number != 100);
             trace.sent = Vec::from_iter(numbers.map(|number| SentPacket {
-                time_us: REQUEST_US + number * 100_000,
                 number,
                 ..trace.sent[0]
             }));
         });
     }
 
-    /// The node acknowledges none of the requests of the 29 s after the fault.
     #[test]
-    fn fault_excuses_no_missing_ack_of_later_packets() {
-        assert_missing("acknowledgment", |_, trace| {
+    fn one_drop_excuses_no_missing_ack_of_later_packets() {
+        assert_missing("acknowledgment", |fault, trace| {
+            fault.end_us = 60 * REQUEST_US;
             for number in 2..300 {
                 let time_us = REQUEST_US + number * 100_000;
                 trace.received.push(ReceivedPacket {
@@ -234,6 +238,21 @@ mod tests {
                 trace.sent.push(SentPacket {
                     time_us,
                     number,
+                    ..trace.sent[0]
+                });
+            }
+        });
+    }
+
+    #[test]
+    fn fault_of_a_former_owner_excuses_no_missing_ack() {
+        assert_missing("acknowledgment", |_, trace| {
+            (trace.sent[0].server_id, trace.sent[0].number) = (2, 3);
+            for (number, server_id) in [(0, 1), (1, 2)] {
+                trace.sent.push(SentPacket {
+                    time_us: number,
+                    number,
+                    server_id,
                     ..trace.sent[0]
                 });
             }
