@@ -259,6 +259,12 @@ Two further runs gave no result; a repetition at 5,600 connections failed becaus
 Each remedy lowers the median, but the ranges overlap, and the first two showed no gain in 12 full-size runs each. A source that is
 overloaded by itself is also cured only by the drain, so yielding can make it worse.
 
+## A faster machine
+
+The same handoff code met every drain target on a quiet Intel Xeon machine, where no server thread was over 53% busy and the generator was
+never over 9.3 ms late. That supports the causes above, and is no gain of the code. In the other direction, an EPYC host that took 0.6 to
+1.8 cores away gave five drains of `88adf60` a freeze p99.9 of 8.4 ms (5.9-29).
+
 ## Separate machines
 
 The hosts decide these figures more than the code does. Each row is 20 drains and 20 runs without one.

@@ -205,8 +205,22 @@ On waking, it read heartbeats in which the live nodes said that they did not hea
 node, and one packet went there. The recorded crash had ended by then, because it allowed only for a pause that had begun before it. A later
 pause now extends it too. A model that did not write this change found the test wrong, but the change less strict: it excuses more for P4
 to P6 during the added time. So it now counts overlapping pauses once, and skips a node that has restarted. Before that narrowing, it
-removed 296 of 7.1 million timed replies in seeds 0 to 99,999, and changed no count of P4 or P6. The router's brief removal of live
-nodes is a stated limit. Ignoring such heartbeats just after a pause of its own would avoid it, and is not built.
+removed 296 of 7.1 million timed replies in seeds 0 to 99,999, and changed no count of P4 or P6.
+
+**A resumed router removed its live nodes**, as that seed showed. A router whose tick is 300 ms late now keeps such a node for two ticks.
+In 1,024 virtual pauses, 233 removed a live node without that, and none with it. A node that died during the pause can stay 100 ms longer.
+Review found two mistakes in the first version:
+
+- The table marked the node as unreachable, so its packets went to another router, which could be dead or send them back. With two paused
+  routers and one cut link, about 11,000 packets were dropped, against 300 before the change and 0 to 124 now.
+- Seed 749639 passed, so we took the longer crash record out again. Seed 944388 then failed, because the pause does delay the detection.
+
+**Two of seeds 900,000 to 999,999 fail**, also on `018e1d6`. No node can prevent either, and we left the checks as they are.
+
+- 900860, P5: of three nodes behind ECMP, one is dead, one has drained and the last gets SIGTERM. The balancer fails open, and sends
+  packets to the stopped node for its routing lag, 485 ms.
+- 979954, P4: the owner pauses for 1.45 s while its client changes its port. The client's 3% loss takes three of its four remaining probes,
+  the fourth comes while the routers have removed the owner, and the idle timeout follows.
 
 On `6730f8a`, two of 46 gateway trials stalled 344 and 317 ms with `--jobs 12`, while threads waited up to 185 ms of 250 ms for a core.
 
@@ -226,6 +240,22 @@ A model that wrote none of these changes reviewed those to the trials and the ch
   missed its start time, because a client of the previous trial was still running.
 - **The checker lost a connection's ID length** when another node refused its handshake late (simulation seed 85897).
   It also took a second handshake's Initial packet as proof that a connection was not in doubt (seed 238774).
+
+### A reply without an ACK
+
+`backed-up-queue --seed 0` failed once in CI: a client had a reply, but the capture had no 1-RTT ACK. That history was not kept, and 96
+repetitions passed. But the seed gives that connection 0.4 s and two requests, at about the time when the qdisc drops packets. With a mean
+lifetime of 400 ms for all clients, 107 of 144 trials failed like that. In each timeline that we read, the packet with the ACK was dropped
+before the capture, the retransmission had only data, and the client closed before its own probe timeout.
+
+| option | result |
+|---|---|
+| Repeat the ACK when its packet is lost | Not built. RFC 9000 §13.3 does not ask for it, and warns that it inflates the client's RTT, as in [lost-finished.md](lost-finished.md). That packet can be lost too |
+| Excuse a connection with a fault and any gap in its packet numbers | Two reviews by models that had not written it found six wrong histories that it or its successor accepted, such as a gap that is only a skipped number |
+| **Require a drop at the faulty owner for each ACK that was due** | Accepts the 107 trials, and has a test for each kind of wrong history |
+
+The check is also stricter than before. It requires the client's packet, a node's data, and every packet that the client acknowledged.
+The old one passed a capture that lacked any number of a node's packets.
 
 ### A stricter checker
 

@@ -37,3 +37,13 @@ lost, where it had been 21,074-75,052. The two changes were not measured apart, 
 
 Three later runs of `29a5360` on an otherwise idle machine kept P5 at 15,000 connections, with largest stalls of 68, 171
 and 173 ms in the drain. [docs/performance.md](../docs/performance.md#gateway) has the current figures.
+
+## Overload, not a regression
+
+On AMD EPYC, drains of `88adf60` had stalled 115 to 164 ms, and three of `8204447` stalled 370 to 618 ms. Six alternating runs then gave
+420 to 2,177 ms for `018e1d6` and 247 to 984 ms for `c10d9b6`, while the host took up to 8.5 cores. A source worker was runnable all the time
+in each run of `c10d9b6`. At half of the rate, or on a faster machine, the stall is 40 ms or less.
+
+Those overloaded drains lost 2 to 206 and 1 to 10 datagrams, for a reason that we did not find. One guess is that a datagram that the source
+returns falls behind later ones, so that the generator does not attribute its injected loss. We could not test it: on an Intel Xeon, twice
+the rate, or only 10 cores, stalled up to 193 ms and lost no datagram in 12 drains, with or without injected loss.
