@@ -51,31 +51,51 @@ pub(super) fn check_replies_were_captured(
 /// requires a dropped packet for the first ACK, and for each later one that was due.
 fn can_lose_acks_before_capture(run: &Run, trace: &Trace) -> bool {
     let last_sent_us = trace.periods.last().map_or(0, |period| period.last_us);
-    let mut eliciting = trace.received.iter().filter(|it| it.is_ack_eliciting);
-    (eliciting.next()).is_some_and(|first| has_drop_after(run, trace, first.time_us))
-        && eliciting
-            .filter(|packet| packet.time_us + ACKNOWLEDGMENT_TIMEOUT_US <= last_sent_us)
-            .all(|packet| has_drop_after(run, trace, packet.time_us))
+    let eliciting = trace.received.iter().filter(|it| it.is_ack_eliciting);
+    let mut arrival_times: Vec<u64> = (eliciting.enumerate())
+        .filter(|(index, it)| *index == 0 || it.time_us + ACKNOWLEDGMENT_TIMEOUT_US <= last_sent_us)
+        .map(|(_, packet)| packet.time_us)
+        .collect();
+    let sent = collect_sent_numbers(trace);
+    let has_drops =
+        (arrival_times.iter()).all(|&time_us| has_drop_after(run, trace, &sent, time_us));
+    // One ACK can cover only the packets of one timeout.
+    arrival_times.dedup_by(|later, earlier| *later <= *earlier + ACKNOWLEDGMENT_TIMEOUT_US);
+    let used_numbers = 0..sent.last().map_or(0, |range| range.end);
+    let missing_count: u64 = sent
+        .gaps(&used_numbers)
+        .map(|gap| gap.end - gap.start)
+        .sum();
+    has_drops && (1..=missing_count).contains(&(arrival_times.len() as u64))
 }
 
 /// Whether the owner's packet numbers have a gap within [`ACKNOWLEDGMENT_TIMEOUT_US`] of
 /// `arrival_us`, while its link to the routers had a fault.
-fn has_drop_after(run: &Run, trace: &Trace, arrival_us: u64) -> bool {
-    let owner_id = trace.find_period(arrival_us).map(|period| period.server_id);
+fn has_drop_after(run: &Run, trace: &Trace, sent: &RangeSet<u64>, arrival_us: u64) -> bool {
+    let owner = trace.find_period(arrival_us).filter(|period| {
+        !run.drains.iter().any(|drain| {
+            drain.server_id == period.server_id
+                && drain.is_safe_to_stop
+                && (period.last_us..arrival_us).contains(&drain.end_us)
+        })
+    });
+    let deadline_us = arrival_us + ACKNOWLEDGMENT_TIMEOUT_US;
     let mut next_number = 0;
     for packet in trace.sent.iter().filter(|it| it.key > KeyId::Handshake) {
-        let has_gap = packet.number > next_number + u64::from(next_number >= MIN_SKIPPED_NUMBER);
+        let has_gap = packet.number > next_number + u64::from(next_number >= MIN_SKIPPED_NUMBER)
+            && !sent.contains(&next_number);
         let can_cause_gap = |fault: &Fault| {
             let (FaultKind::Degradation(id) | FaultKind::Outage(id)) = fault.kind else {
                 return false;
             };
-            (id == packet.server_id || Some(id) == owner_id)
-                && fault.start_us.max(arrival_us) <= fault.end_us.min(packet.time_us)
+            (id == packet.server_id || owner.is_some_and(|it| it.server_id == id))
+                && fault.start_us.max(arrival_us)
+                    <= fault.end_us.min(packet.time_us).min(deadline_us)
         };
         if has_gap && run.faults.iter().any(can_cause_gap) {
             return true;
         }
-        if packet.time_us > arrival_us + ACKNOWLEDGMENT_TIMEOUT_US {
+        if packet.time_us > deadline_us {
             break;
         }
         next_number = packet.number + 1;
@@ -195,7 +215,24 @@ mod tests {
 
     #[test]
     fn missing_ack_needs_a_gap_and_a_fault_at_the_owner_at_that_time() {
-        let edits: [fn(&mut Fault, &mut Trace); 5] = [
+        let edits: [fn(&mut Fault, &mut Trace); 8] = [
+            |fault, trace| {
+                (fault.start_us, trace.sent[0].time_us) = (REQUEST_US + 500_000, fault.end_us);
+            },
+            |_, trace| {
+                trace.sent.push(SentPacket {
+                    number: 0,
+                    ..trace.sent[0]
+                })
+            },
+            |fault, trace| {
+                trace.sent[0].time_us = fault.end_us;
+                trace.received.push(ReceivedPacket {
+                    time_us: REQUEST_US + 500_000,
+                    number: 1,
+                    ..trace.received[0]
+                });
+            },
             |_, trace| trace.sent[0].number = 0,
             |fault, _| fault.kind = FaultKind::Degradation(2),
             |fault, _| fault.kind = FaultKind::PeerLink(1, 2),
