@@ -251,11 +251,16 @@ before the capture, the retransmission had only data, and the client closed befo
 | option | result |
 |---|---|
 | Repeat the ACK when its packet is lost | Not built. RFC 9000 §13.3 does not ask for it, and warns that it inflates the client's RTT, as in [lost-finished.md](lost-finished.md). That packet can be lost too |
-| Excuse a connection with a fault and any gap in its packet numbers | Two reviews by models that had not written it found six wrong histories that it or its successor accepted, such as a gap that is only a skipped number |
-| **Require a drop at the faulty owner for each ACK that was due** | Accepts the 107 trials, and has a test for each kind of wrong history |
+| Excuse a connection with a fault and any gap in its packet numbers | Three reviews by models that had not written it found ten wrong histories that it or its successors accepted, such as a gap that is only a skipped number |
+| **Require a drop at the faulty owner for each ACK that was due** | Accepts the 107 trials |
 
 The check is also stricter than before. It requires the client's packet, a node's data, and every packet that the client acknowledged.
 The old one passed a capture that lacked any number of a node's packets.
+
+Repeating each of CI's eight trials 30 times found a second wrong test. `target-killed --seed 2` once injected no fault, because it waits
+for node 2's second batch, and the source draws each batch's target at random. For the 13 or more batches of 200 connections, the chance of
+that is up to 4%. The trial now has 600 connections, with the same seed and assertions. A deterministic choice of targets would also
+balance small drains better (that one gave 16, 96 and 91), and is not built.
 
 ### A stricter checker
 

@@ -161,8 +161,11 @@ mod quick {
             assert_nothing_is_lost(one_small_trial!("--scenario source-paused --seed 12"));
         target_paused_after_release_loses_nothing:
             assert_nothing_is_lost(one_small_trial!("--scenario target-paused --seed 11"));
-        target_killed_after_ready_breaks_no_promise:
-            assert_handoffs_keep_promises(one_small_trial!("--scenario target-killed --seed 2"));
+        // The kill needs a second batch for one of three random targets. That target gets none with
+        // a probability of up to 4% for 200 connections, and 0.0004% for 600.
+        target_killed_after_ready_breaks_no_promise: assert_handoffs_keep_promises(
+            "--connections 600 --rate-scale 0.5 --trials 1 --scenario target-killed --seed 2"
+        );
         link_cut_before_commit_loses_nothing:
             assert_nothing_is_lost(one_small_trial!("--scenario peer-link-cut --seed 31"));
     }
