@@ -140,6 +140,7 @@ mod tests {
     use quic_handoff_history::Outcome;
 
     use super::*;
+    use crate::Drain;
     use crate::clients::{Client, End, Reply};
     use crate::wire::{ReceivedPacket, SentPacket};
 
@@ -148,6 +149,13 @@ mod tests {
     /// Before `edit`, node 1's qdisc has dropped packet 0 with the only ACK frame, and packet 1
     /// repeats the reply.
     fn check_lost_ack(edit: fn(&mut Fault, &mut Trace)) -> Result<(), String> {
+        check_lost_ack_with_drains(Vec::new(), edit)
+    }
+
+    fn check_lost_ack_with_drains(
+        drains: Vec<Drain>,
+        edit: fn(&mut Fault, &mut Trace),
+    ) -> Result<(), String> {
         let mut fault = Fault {
             kind: FaultKind::Degradation(1),
             start_us: 0,
@@ -195,6 +203,7 @@ mod tests {
             trace: &trace,
         };
         let run = Run {
+            drains,
             faults: vec![fault],
             ..Run::default()
         };
@@ -290,6 +299,40 @@ mod tests {
                     time_us: number,
                     number,
                     server_id,
+                    ..trace.sent[0]
+                });
+            }
+        });
+    }
+
+    #[test]
+    fn fault_of_the_last_sender_excuses_no_missing_ack_after_its_drain() {
+        for (end_us, is_excused) in [(REQUEST_US - 1, false), (REQUEST_US + 1, true)] {
+            let drain = Drain {
+                server_id: 1,
+                end_us,
+                is_safe_to_stop: true,
+                ..Drain::default()
+            };
+            let result = check_lost_ack_with_drains(vec![drain], |_, trace| {
+                trace.sent.push(SentPacket {
+                    time_us: 0,
+                    number: 0,
+                    ..trace.sent[0]
+                });
+                (trace.sent[0].server_id, trace.sent[0].number) = (2, 2);
+            });
+            assert_eq!(result.is_ok(), is_excused);
+        }
+    }
+
+    #[test]
+    fn reordering_and_a_later_drop_excuse_no_missing_ack() {
+        assert_missing("acknowledgment", |_, trace| {
+            for (delay_us, number) in [(200_000, 0), (500_000, 2), (900_000, 4)] {
+                trace.sent.push(SentPacket {
+                    time_us: REQUEST_US + delay_us,
+                    number,
                     ..trace.sent[0]
                 });
             }
