@@ -43,11 +43,14 @@ class Machine:
         self.end_time = start_time + self.settings.duration_s + CLIENT_GRACE_S
 
     @contextmanager
-    def capture_packets(self, name: str, selector: str) -> Iterator[None]:
+    def capture_packets(
+        self, name: str, direction: str, selector: str
+    ) -> Iterator[None]:
         path = self.directory / f"{name}.pcap"
-        arguments = f"tcpdump -i {self.interface} -Z root -B 131072 -w".split()
+        # With `outbound` in the selector instead of -Q, the first second is missing.
+        command = f"tcpdump -i {self.interface} -Q {direction} -Z root -B 131072 -w"
         log_path = path.with_suffix(".tcpdump")
-        with run_in_background([*arguments, path, selector], log_path):
+        with run_in_background([*command.split(), path, selector], log_path):
             wait_until("tcpdump", lambda: "listening on" in log_path.read_text())
             yield
 
@@ -62,7 +65,7 @@ class Machine:
 
     def run_node(self, name: str) -> None:
         ports = f"port {SERVICE_PORT} or portrange 7000-7199 or port {CONNECTOR_PORT}"
-        with self.capture_packets(name, f"outbound and ({ports})"):
+        with self.capture_packets(name, "out", ports):
             self.run_member(name)
 
     def run_routers(self) -> None:
@@ -82,7 +85,9 @@ class Machine:
         with ExitStack() as stack:
             # Full-sized packets would double the size of this capture, which the judge does not read.
             stack.enter_context(
-                self.capture_packets("clients", f"port {SERVICE_PORT} and len < 1400")
+                self.capture_packets(
+                    "clients", "inout", f"port {SERVICE_PORT} and len < 1400"
+                )
             )
             if settings.has_gateway:
                 arguments.append(f"--backend={settings.client_ip}:{BACKEND_PORT}")

@@ -259,8 +259,13 @@ The old one passed a capture that lacked any number of a node's packets.
 
 Repeating each of CI's eight trials 30 times found a second wrong test. `target-killed --seed 2` once injected no fault, because it waits
 for node 2's second batch, and the source draws each batch's target at random. For the 13 or more batches of 200 connections, the chance of
-that is up to 4%. The trial now has 600 connections, with the same seed and assertions. A deterministic choice of targets would also
+that is up to 4%. The trial now has 600 connections, with the same seed and assertions, and passed 60 of 60 runs. At the campaign's 400
+connections, each such trial still has a chance of up to 0.05%. A deterministic choice of targets would remove that, and
 balance small drains better (that one gave 16, 96 and 91), and is not built.
+
+`audit/run` then failed for incomplete evidence: the first connections of two plans had no handshake in the nodes' captures. With `outbound`
+in its filter, tcpdump 4.99.3 omits the first second after it reports that it is listening, and counts no drop. Clients normally start later
+than that, but this time tcpdump took 1.9 s to start. The captures now use `-Q out`, and the judge is unchanged.
 
 ### A stricter checker
 
