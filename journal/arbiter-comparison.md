@@ -15,7 +15,7 @@ connections that saves, and what it costs under other faults.
 | Store | The same register, as a compare-and-swap in a store such as etcd | Directly, until membership notices a cut |
 
 `experiments/arbiter/arbiter.patch` adds both arbiters to the production ownership code, and has the command. All three
-ran in the [simulator](../docs/simulation.md), with the real transport and quinn-proto clients.
+ran in the [simulator](../tools/simulator/README.md), with the real transport and quinn-proto clients.
 
 ## Method
 

@@ -110,3 +110,50 @@ workers have 33% of the samples, generators 33%, the router 19% and control thre
 | The feed of changes, on a busy machine | No report within 95 s |
 | Also no `fork`, the routers' cache and the squared weights, on a quiet machine | 1.9 s, 3.2 s, 4.0 s |
 | The idle nodes together get one node's share of handshakes, and the loaded threads are pinned (`experiments/large-site-crash.patch`), on a machine with a load of 27 from other work | 1.2 s, 7.8 s, 3.7 s |
+
+The 396 further nodes stand for other machines, so they now get 9 of the 32 cores, and the measured nodes, the router and the generator are pinned to the rest.
+The workload and the weights are unchanged. One run each, beside other work that was only partly paused:
+
+| change | told, served, other clients' stall | generator's lag |
+|---|---|---|
+| Separate cores | 1.06 s, 1.22 s, 15 ms | 14 ms |
+| No scan of all peers for a router at each wake-up, which was 10% of the control threads' samples. 6 router threads instead of 7 | 0.94 s, 1.09 s, 86 ms | 58 ms |
+| Routers repeat the headers within 64 ms instead of 128 | 0.92 s, 1.11 s, 75 ms; under `perf` 1.17 s, 1.33 s, 35 ms | 72, 32 ms |
+| 7 router threads again, because 6 were 85% busy. The choice of a coordinator looks up 3 peers instead of all, and no sleep precedes a report | 0.95 s, 1.18 s, 146 ms, while the host took 1.9 cores | 55 ms |
+| The same at `d2f2ddf`, twice. Without the crash the stall was 71 ms. The second run has no profile, and its cause is unknown | 0.94 s, 1.18 s, 95 ms; 1.22 s, 1.51 s, 742 ms | 28, 144 ms |
+
+For 400 ms after the crash those 9 cores run almost only control threads, about 7 ms for each node, which is what the site's size adds to the time until a
+client is told. Afterwards workers have 5.5 cores and control threads 3, of which 37% is in the kernel and no function has over 8%. The timeline has stalls of 25 to 66 ms before
+the crash too, so this machine cannot resolve the target of 20 ms.
+
+## A drained node's IDs
+
+A client that was offline during a drain, or was moved just before the crash, has IDs that the dead process never issued. Only the source's record of its commits
+covered those, and the source is usually off by then.
+
+| option | verdict |
+|---|---|
+| Directory workers report the keys that were registered by the dead process | Misses the first 150 ms after a handoff, and the keys whose directory worker died |
+| A census of keys whose lookup fails | Needs another census for each client that returns later |
+| A census of every drained process after each crash | After a rollout, 400 verdicts of 48 kB for each of 400 members |
+| **A census of the ID's issuer, once a lookup fails after a crash** | Chosen |
+
+A drained process is not dead, and may serve again inside a partition. So it announces the index of its next ID with `drained`, all its workers skip to that
+index, and the verdict covers only lower ones. The first version also applied the keys that had been committed to the subject, as after a crash. A generated
+gateway scenario showed that this resets live connections of a node that serves again. The independent check then found that no member knew the issuer after a
+rollout without a router, so a leaving node passes its drained processes to the oldest serving one. That message is not repeated.
+
+## A census during a rollout
+
+The logs of the run on 40 machines showed that the changing set of processes was only one cause of the 30 s.
+
+| cause | change |
+|---|---|
+| A node reported only once its workers had applied every command. One slow node never had, and most censuses ended together when it stopped | It waits only for the survey's own command |
+| Each round waited for drained nodes that had just been killed, until their heartbeats timed out | It waits two ticks, as for routers |
+| Two rounds needed the same processes | A version counts all arrivals since the start, so a newcomer at 0 changes nothing. A process that drains must still report. The model check has a mutation for each |
+| A member that had missed a drain named a stopped node, and those that knew better had already reported | They are asked again |
+| Such a member took a restart for a crash, and the others joined its census | A member that saw the drain ends it |
+
+One silent node still withholds the resets that need a census. For the other members, "the dead node never drained" and "it drained to the silent node inside a
+partition" are the same history. Telling them apart needs a disk, whose old copy would reset live connections, or a rule that refuses such drains, which loses them.

@@ -61,3 +61,44 @@ batches a second, and its tunnel takes 78% of a core.
 One of three reference drains stalled 424 ms, and one router's clients lost 383 datagrams. That stall began 0.7 s after the source was killed, on a peer
 whose host had taken 53% of its CPU time just before. Where the datagrams were dropped is not known. The script also refused up to 36 replaced connections while it
 placed the clients, because no node served for an instant. It now overlaps the nodes' slots.
+[Later runs](datagram-losses.md) account for such losses.
+
+## Spreading over the routing lag
+
+On a newer EPYC processor, the transfer took 0.29 s and the node was safe to stop after 0.6 s, because routers need 0.5. The burst gained nothing, and kept the router's active threads 99% busy.
+Each row is one run with 1,000 lobby connections on each peer. The delay is the range of the largest in each 20 ms of the transfer's first 0.3 s.
+
+| change | safe to stop, s | delay, ms | decision |
+|---|---|---|---|
+| None, without and with handshakes | 0.60, 0.59 | 3 to 12, 3 to 8.5 | |
+| The router adds half as many workers when a node starts to drain | 0.63 | 2 to 10, while other processes took a target's core | Kept, as a doubling. The busiest thread had 87% |
+| And the transfer is spread over 450 ms | 0.70 | 1.6 to 3.3, against 1.6 to 2.5 before the drain | Kept, as 85% of the measured lag |
+
+## Downloads with 15,000 connections
+
+The run had 5,000 connections. With 15,000 and the same half-used link, the first 150 ms of the drain delayed clients. Copies yielded to the link's queue, but small batches did not.
+
+| change | largest delay in the first 0.2 s, ms | largest freeze, ms | safe to stop, s |
+|---|---|---|---|
+| None | 20.5 | 10.3 | 1.36 |
+| Spreading over the lag | 16.4 | 19.1, while a target waited for its core | 1.26 |
+| And no batch while client packets have waited 1 ms for the link | 11.4, while the host took 3 cores and the delay before the drain was 3 to 5 | 10.6 | 1.44 |
+
+## A freeze of three round trips
+
+The distant run reported a freeze of 92 ms, although no client stalled over 49. The likely cause, which a model test reproduces, is that both copies of DONE share a datagram. When that was lost, the repeated DONE had no freeze time, so the source used its own, which
+included the repetition. The target now keeps the time with the outcome. Four later runs still reached 71 to 93 ms, with a generator lag of 6 to 45 ms, so that was not the only cause.
+
+## A queue beyond the machine
+
+On separate machines the source's tunnel is nearly full, and a reference drain adds 100 to 200 ms to its queue, which the node's sockets do not show. The queueing pace reacts only after four round trips of each path,
+and its slowest pace applies to each target. [A patch](../experiments/long-queue-pace.patch) jumps to that pace at 10 ms of queue, and divides it among the targets. In a model of three targets behind 5 MB/s, the
+median freeze stayed at 54 ms: requests showed a queue of only 2 to 35 ms. It was not kept, and the miss is open.
+
+## CPU time for a handoff, again
+
+It is 93 µs on the newer processor. The profile's 82 µs are 33 on the source and 48 on the targets. The kernel has 36, half of them in context switches and wake-ups, and no function of ours has over 1.5.
+Confirmations, the directory and the control threads, which are new or busier since `8a0f9d9`, take about 7. User space alone takes 46, so no change to wake-ups reaches 50.
+Confirmation timers now share their wake-ups. That was not measured by itself. With the spreading, two alternating runs took 112 and 72 µs, and `8a0f9d9` 130 and 87.
+
+Three reference drains of `1cfdf59` and `df8c8eb` were safe to stop after 0.73, 0.60 and 0.67 s. They stalled 7.2, 48 and 14 ms, with a generator lag of 3.2, 23 and 8.7 ms.

@@ -27,13 +27,13 @@ for seed in 0 100 200 300; do quic-handoff chaos --jobs 12 --seed $seed; done
 quic-handoff chaos --gateway --trials 46 --jobs 12
 ```
 
-Each [site on separate machines](../docs/fault-injection.md#separate-machines) had 6 or 8 virtual machines of 2 to 8 cores, on a
+Each [site on separate machines](../tools/chaos/README.md#separate-machines) had 6 or 8 virtual machines of 2 to 8 cores, on a
 tunnelled network with a 1,500-byte MTU and a round trip of about 3 ms. Their speeds vary. The trials at 600 connections cover
 every variant but `connector-paused`, and those at 5,000 use `--rate-scale 0.15`.
 
 The model check runs the production state machines on 3 nodes, with restarts and with lost, repeated and reordered
 messages. Its largest bound has 9,877,482 states. It finds no second sender, no reused packet number, and no connection
-lost without a fault. [simulation.md](../docs/simulation.md) covers the simulated faults, and the deliberate bugs that show that
+lost without a fault. [simulation.md](../tools/simulator/README.md) covers the simulated faults, and the deliberate bugs that show that
 the checks can fail.
 
 ## Independent check
@@ -173,7 +173,7 @@ The router has a further thread. Bulk transfer uses 1.0 cores with quinn, 1.3 in
 
 ## Flood test
 
-[docs/security.md](../docs/security.md#flood-test) describes the test. These are the ranges of three runs, with every process on one idle 32-core AMD EPYC virtual machine.
+[tests/README.md](../tests/README.md#flood-test) describes the test. These are the ranges of three runs, with every process on one idle 32-core AMD EPYC virtual machine.
 
 | Figure | Under the flood | Promise |
 |---|---|---|

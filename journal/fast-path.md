@@ -72,8 +72,60 @@ With sockets, its threads took 4.0 µs, 3.2 with sleeps, and 2.5 with one worker
 sends have 53% of their time, `ppoll` 20% and `recvmmsg` 17%. Forwarding in the kernel runs no thread, but takes 1.2 µs, and 2.7 with the second
 crossing of the virtual switch.
 
+## The misses on a newer processor
+
+On 32 EPYC vCPUs of family 26, `f22cd66` took 10.4 µs as `fast-standalone:4`, and quinn 35.9. This is its profile, in µs for a message:
+
+| Term | `fast-standalone:5` | `direct:6:3` | `relay:4:8` |
+|---|---|---|---|
+| The node's user code | 3.4, of which 0.8 in prefetches and 0.5 in AES-GCM | 3.1 | 3.2 |
+| Its system calls, without delivery | 1.8 | 5.0 | 1.4 |
+| The router's threads, without delivery | | 2.2 | 7.4 |
+| The receive softirq | 1.4, of which 0.5 in the ring's reserve and submit | 2.4 | about 2.4 |
+| Delivery by veth and the bridge | 3.2 | 4.3 | 4.9 |
+
+A message is 1.2 packets in and 1.54 out. Replies, ticks and downloads account for 1.51 of those (calculated), so no packets are left to save. One sleep of a thread
+costs 21 to 25 µs of CPU time, with `nanosleep`, `ppoll` or a periodic `timerfd` alike, and an empty `ppoll` 0.4 µs. A worker has about 13 packets in an
+iteration, and 60 between sleeps.
+
+2.5 times less than quinn is 14.4 µs. In `direct` mode the kernel alone takes 13.5, so no change to our own code reaches that on veth.
+
+Two patches ([A](../experiments/data-path/sleep-switches.patch), [B](../experiments/data-path/prefetch-switches.patch)) switch each change every 32 ms
+[within a run](data-path.md#changes-below-the-noise). A cell has each run, with standard errors of 0.5 to 1.2 points in the node, and up to 3.4 in the router. The delay
+is the thread's own estimate. **None was kept.**
+
+| Patch, bit | Change | The thread's CPU time | Delay, µs |
+|---|---|---|---|
+| A 0 | Prefetch into L2 instead of L1 | +12.0%, +13.2%, +12.3% | +69 or more |
+| A 1 | No `ppoll` while the ring has input | -0.6%, -1.4%, +0.5%, -0.9% | |
+| A 2 | Sleep after a batch of under 4 packets | -0.6%, +1.2% | +16 |
+| A 3 | Of under 8 | -0.9%, -1.6% | +40 |
+| A 4 | Send after each 1,500 bytes of input | -0.2%, -1.7%, -0.6%, +0.5% | |
+| A 5 | Prefetch groups of 32 | -0.3%, +0.2% | |
+| B 0 | An unrolled prefetch loop | -0.4% | |
+| B 10 | Prefetch three lines of the sent packets and frames | +0.8% | |
+| B 11 | Prefetch the ring's records | +0.1% | |
+| B 12 | Stagger the `AF_XDP` frames over the cache sets | +0.9% | |
+| B 13 | Prefetch again before sending | +0.2% | |
+| A, `THP=1` | Huge pages, in separate runs | -3.6%, with 8.6 kB for a connection instead of 8.3, and the first touches of 10 ms | |
+| A 6 | The `direct` router sleeps after a batch of under 12 packets | -12%, -15% | +47, +79 |
+| A 7 | Of under 24 | -19% | +67 |
+| B 6 | After an iteration of under 50 µs | -19% | +97, and +110 in the node |
+| A 8 | It sleeps half as long | +5.7%, +0.6%, +5.7% | -57, -19, -29 |
+| A 9 | It keeps no headers for [resets](crash-resets.md) | -7.0% | -37 |
+| A 6, 8 | The first and the fourth of those in `relay` mode | -4.4%; +3.1% | +88; -53 |
+
+We had expected most from the unrolled loop, because the compiler makes a state machine of the present one. The time is the memory's latency, and not the
+instructions. Three workers instead of four took 9.2 µs, or 3.9 times less than quinn, but with a median delay of 0.81 ms against its 0.66.
+
+In a profile of `fast-direct`, the router's program takes 0.4 µs and its redirect 0.6.
+
 ## What we got wrong
 
 - An empty `[fast_path]` section first meant "on". The code that saves configurations drops empty sections, so the first tests ran on sockets.
 - A node took forwarded frames for an external balancer's, and its drain waited a further second. The router now sets their hop limit to 255.
 - The first program accepted source addresses that the kernel refuses, such as loopback.
+- A router ended its trial when the node's count of steered packets rose, which another router's frames also did. With one of two routers filtered, all its
+  150 clients were lost. Heartbeats now name the source of a forwarded frame.
+- The interoperability suite's first test failed on the fast path because it ran before the namespace's loopback interface was up.
+- Its check that a case's last owner used the fast path then failed once, as far as the logs show: that node had restarted 200 ms earlier, and had no transmit queue yet.

@@ -329,3 +329,8 @@ These runs came before the first full campaign:
 | 15,000 connections | 13 | 5 | Bugs 1 and 2. In two, threads waited up to 238 ms of 250 ms for a core |
 | Separate machines, 600 connections | 146 | 9, and 6 missed their schedule | Bugs 3 and 4, the woken node's handshakes, two checker errors, two stalls on a saturated network |
 | Separate machines, 15,000 connections | 4 | 4, with stalls up to 14 s | The router's machine could not carry the traffic: its interface dropped 308,806 packets. We stopped this series, and the later one has 5,000 connections |
+
+## The campaigns of `f22cd66` and `5c78da1`
+
+Each variant of each scenario ran once on one machine, with 400 connections and up to 12 trials at a time. All 380 trials passed on both commits.
+The largest timed stall on `5c78da1` was 293 ms. Simulator seeds 0 to 99,999 passed on it too.

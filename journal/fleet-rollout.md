@@ -182,4 +182,48 @@ The control threads of 10 nodes took 15% of a core without a rollout and 18% dur
 
 In the run with faults, the census of the 10 crashed nodes ended 0.8 s after the last of them had restarted. Within 3 s, 23,000 of their 28,579 clients were reset,
 although they sent only every 40 s. Some members, probably the paused and the isolated ones, missed other nodes' drains and took their restarts for crashes. Those censuses took over 30 s,
-because two rounds rarely have the same processes at six restarts a second. That is not fixed.
+because two rounds rarely have the same processes at six restarts a second. `crash-resets.md` has the causes and the fix.
+
+## The drain of 13.7 s
+
+Its only target, the node patched before it, was on a machine whose host took 56 to 69% of the CPU time. The median freeze was 81 ms and 914 attempts aborted,
+while hundreds of other nodes had room. The next slowest drain, of 9.2 s, had its target on the same machine.
+
+`experiments/local-fleet/run.py --nodes 4 --stride 1 --connections 8000 --threads 2 --max-unavailable 1 --starve-first` stops the preferred target for 120 of every 160 ms:
+
+| rule for using further targets | safe to stop |
+|---|---|
+| Only after a refusal or a failure | 9.3 s |
+| After 64 aborted attempts | Not run: the run above had only 144, so it would act after about 4 s |
+| **When the drain is 1 s behind a pace of 5 s** | 4.5 s |
+
+## The causes of the failed runs, and their tests
+
+| cause | test |
+|---|---|
+| Replies that name suspects | `cut_links_and_loss_cause_no_storm_of_heartbeats` |
+| MTU probes of all links at once, and again after an outage | `links_are_probed_in_turns_and_not_again_after_an_outage` |
+| Every member probes a slow node | `slow_node_is_not_probed_by_every_other` |
+| A few clients fail a target | `outages_of_a_few_clients_do_not_fail_a_target_that_hundreds_confirm` |
+| A target's pace has no floor | `slowest_pace_of_a_target_takes_15_000_connections_within_5_seconds` |
+| Late clients move back and forth | `few_clients_on_congested_paths_do_not_delay_a_large_drain` |
+| One slow preferred target | `drain_adds_targets_when_its_preferred_one_is_too_slow` |
+
+The symptoms without an established cause got these local attempts. They show that a cause suffices, not that it was the one.
+
+| symptom | attempt | result |
+|---|---|---|
+| Run 2: drains time out | The starved target above | Reproduced in kind, and fixed |
+| Run 2: 48 connections lost | The generator is stopped for 4 of every 7 s: once with 100 nodes, and five times with 12 nodes and 5% loss on every path | Not reproduced: none of 120,000 lost, and no drain above 7.9 s |
+| `rollout` stops at a target whose clients do not answer | The same runs | Reproduced in one of the five with loss: 17 clients failed a healthy target. Nothing was lost. **Not fixed** |
+| Run 3: losses by reset and timeout, and drains of 12 s | The generator is stopped for 62 s, twice the idle timeout | Reproduced: 4,953 resets and 5,370 timeouts among 16,000, and a drain of 9.5 s because every client was tested |
+| Handshakes wait 16 s after a crash at peak | One of three nodes has 2,000 busy connections, and shares its core with a busy loop at a higher priority. 900 clients connect in 3 s | Reproduced twice: the handshakes hung for 17 s, until the loop ended. With the change in `admission.rs`, twice no delay was visible in counts of each second |
+
+## 400 local processes
+
+`experiments/local-fleet/run.py` on one shared machine with 32 cores, one run each:
+
+| connections | result |
+|---|---|
+| 240,000, on 16 of the nodes, at `d2f2ddf` | All 400 in 25.6 s, nothing lost, and a largest stall of 37.5 ms. The drains of 15,000 took 4.1 to 4.5 s |
+| 999,975, on 67 of the nodes | No rollout began within 240 s. The machine was 93% busy from the start, and 9,143 connections failed while the rest connected. Memory use stayed at or under 40 GB |

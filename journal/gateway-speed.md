@@ -139,7 +139,7 @@ Two runs of each, with [`gateway-ticks.patch`](../experiments/gateway-ticks.patc
 So the median delay came from having twice as many busy threads as cores. With fewer, each is 85 to 95% busy, and a drain's own work queues
 instead. The pinned row shows that a quarter of the connector's time comes from sharing sockets with another core.
 
-## Result
+## Result of changes 1 to 4
 
 Three alternating runs on the idle machine, with the same generator and backend, and the [documented thread counts](../docs/performance.md#gateway).
 The newer build also has the node's and the router's brief sleeps, and a new pace of drains.
@@ -154,3 +154,86 @@ The newer build also has the node's and the router's brief sleeps, and a new pac
 
 The CPU time fell by 17%, for about 2 ms of median delay. The application in the node got cheaper too, so the ratio is 3.3 to 3.4. **The largest stall
 in a drain did not improve.** No run has had the clients or the backend on another machine, which would show whether saturation is its only cause.
+
+## A timeline of the drain
+
+The following runs are on 32 vCPUs of a newer EPYC, with the default threads. A sampler read each thread's `schedstat` and each UDP socket's queue every
+20 ms. Cells are cores, running + waiting for a core, in one drain of `f22cd66`:
+
+| | generator and backend | router | nodes | connector | mean and largest delay, ms |
+|---|---|---|---|---|---|
+| before the drain | 10.7 + 3.0 | 2.6 + 0.2 | 2.9 + 0.5 | 4.5 + 0.6 | 4, 11 |
+| while connections move, for 0.4 s | 9.7 + 9.9 | 4.1 + 4.9 | 9.7 + 10.9 | 4.3 + 3.8 | 35, 207 |
+| a second later | 10.4 + 7.4 | 4.1 + 2.5 | 6.3 + 4.8 | 4.8 + 2.8 | 13, 81 |
+
+- **The state after the drain was already too expensive.** The nodes took twice the source's CPU time for the same traffic. Their 18 workers each woke
+  several times in a tick. Placement had also given each of them keys of every connector worker, so each wrote to 8 links: `sendto` went from 0.2 to 1.1 cores.
+- **Messages queue at the connector.** Its system calls do not get cheaper under a backlog, and a worker needs 60 to 70% of a core. Once about 25 cores are
+  busy, Linux leaves pairs of threads on one core while 7 are idle. Such pairs ran 50% and waited 50% for up to 400 ms.
+- A move itself has a flat profile. At half of the rate, where half a core suffices, the same drain stalled 30 ms against 13 before it.
+
+## Change 5: fewer wake-ups and writes, and a slower pace
+
+One drain for each row, with 0.4 stolen cores or less. Equal runs differ by a factor of two in the stall.
+
+| variant | nodes before and after the drain, cores | mean delay before it, ms | largest stall, ms | |
+|---|---|---|---|---|
+| `f22cd66` | 2.9, 6.3 | 4.3 | 207 | |
+| a node's worker sleeps until its tick, and watches only handoffs | 2.4, 4.8 | 4.9 | 92 | kept |
+| + the connector's tick is 500 µs | 2.4, 4.6 | 3.9 | 53 | kept |
+| + keys prefer their home worker | 2.3, 3.6 | 4.0 | 43 | kept |
+| + a handoff's wake-up reads no client packets | 2.2, 4.0 | 3.9 | 91 | kept; no gain shows |
+| + the drain takes 0.8 s | | 4.5 | 129 | |
+| + it takes 1.4 s | | 3.7 | 48 | kept, at 1.5 s |
+| the second row, with 1.2 s, Reno and one read of a UDP socket | 2.2, 4.6 | 4.7 | 17 | |
+
+## Change 6: threads that share a core
+
+[`gateway-scheduling.patch`](../experiments/gateway-scheduling.patch) switches variants every 500 ms within a run, so that all meet the same noise. These are
+largest delays after a drain, in seven periods each. The host took 0.8 cores.
+
+| variant | median and maximum of the periods, ms | |
+|---|---|---|
+| none | 57, 433 | |
+| each node worker has its own phase of the tick | 74, 415 | no gain |
+| + each connector worker too | 76, 175 | no gain |
+| the second row with a connector's tick of 1 ms | 119, 313 | 5% less CPU time in the connector, and 1 ms more delay |
+| the second row, and a connector worker with a backlog leaves a core of which it gets under 70% | 72, 97 | kept. Alone, in 20 periods each of another run: 36, 50 against 44, 79 |
+| the second row with the connector at niceness -5 | 47, 101 | dropped: in a whole run, the generator's threads then shared cores while 10 were idle, as a backend's would |
+
+Two more lost in whole runs. A sleep of 50 µs after every 1.5 ms of backlog left the pairs in place. Four exclusive cores for each connector worker stalled 323 and
+346 ms, beside other load.
+
+## CPU time and delay
+
+The connector takes 15 µs for a message. In its profile, 45% is the backend's side of the loopback stack, of which 21 are in notifying the backend's threads; 19% is its own
+side of the sends, 17% reads and epoll, and 13% user space. [`gateway-prefetch.patch`](../experiments/gateway-prefetch.patch) switched these within one run of 1,875 connections on a
+busy machine. Each row is the median of 20 periods.
+
+| variant | node + connector, µs | mean delay, ms |
+|---|---|---|
+| ticks of 1 ms | 12.1 + 13.1 | 6.0 |
+| + the node prefetches the connections of a link's frames | 11.7 + 13.1 | 5.9 |
+| + and their channels | 11.5 + 13.4 | 5.8 |
+| + the connector prefetches its sessions | 11.7 + 13.2 | 6.1 |
+| + it reads a UDP socket once for each event | 12.0 + 12.9 | 5.9 |
+| + its tick is 500 µs | 12.3 + 13.7 | 5.2 |
+| + 250 µs | 12.4 + 14.6 | 5.1 |
+| + the node's tick is 500 µs | 13.5 + 14.6 | 4.2 |
+
+The first four changes gain 1% together, and were dropped. Each millisecond of delay that shorter ticks save costs about 7% of CPU time, so the two targets conflict.
+
+## Result of changes 5 and 6
+
+The build with the switches, set as the product is, alternated with `f22cd66` at the full rate. There was time for only two pairs, with 0.3 to 0.7 stolen cores.
+
+| | `f22cd66` | with both changes |
+|---|---|---|
+| largest stall in a drain, ms | 189, 284 | 96, 65 |
+| mean delay in it, ms | 28, 30 | 8.5, 7.4 |
+| largest delay in the second before it, ms | 89, 103 | 29, 16 |
+| safe to stop, s | 0.77, 0.82 | 1.69, 1.65 |
+
+Three drains of `689acb6` with 0.8 to 1.7 stolen cores stalled 166, 183 and 172 ms, against 38, 21 and 75 without a drain. At half of the rate, the build with the switches stalled 23, 19 and
+47 ms, against 12 and 9. **The stall target is still missed, and so is that of CPU time**, at 3.2 to 3.8 times the application in the node. The targets still take 13 µs for a
+message after a drain, where the source took 7.5, because each of 18 workers pays for a wake-up in every tick.

@@ -83,3 +83,26 @@ then refused the way back. `drain` of the old node was accepted, because its han
 
 The two nodes of an upgrade now ignore each other's measured load, unless the new one has fewer workers. A worker that is behind still gives no credit.
 `drain` now fails for as long as the other node is live and not drained.
+
+## A drain during the start of an upgrade
+
+The independent check drained a node between the upgrade's status check and the interim node's first heartbeat. The drain reported safe to stop, and the failed upgrade then
+undrained the node. The upgrade's first request now reserves the node for as long as its admin connection is open. A timeout would have let a paused process do the same later.
+
+## The stall of each step
+
+Largest stall in ms, in one run each of an only node at the full rate, on a newer EPYC. Before the first step it was 9 to 14 ms.
+
+| build | node, twice | router | connector |
+|---|---|---|---|
+| `f22cd66` | 123, 116 | 84 | 92 |
+| with [fewer wake-ups and writes](gateway-speed.md#change-5-fewer-wake-ups-and-writes-and-a-slower-pace) | 50, 45 | 164 | 53 |
+| + drains of 1.5 s | 57, 69 | 40 | 29 |
+
+- A node's steps are drains, and stall for the same reasons.
+- A new router starts with all of its workers, which takes one more core for half a second. In the first run, two pairs of connector workers then
+  [shared a core](gateway-speed.md#change-6-threads-that-share-a-core) for 400 ms. In the second, every thread of every process was slow for 60 ms, for a reason that we did not find.
+- The connector passes its sockets for about 16 ms, with 13% of its time in the new process's descriptor table lock, and then freezes for about 12 ms.
+
+Three runs of `689acb6` stalled 133, 60 and 37 ms with four nodes, against 205, 130 and 32 without upgrades. An only node stalled 271, 121 and 76 ms, against 103, 134 and 18. The host took up to 3.6 cores
+in the first two pairs of each, and under 0.8 in the last. Only that one compares upgrades, and the only node misses the limit there by 9 ms, in its second upgrade.

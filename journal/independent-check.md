@@ -287,3 +287,84 @@ fast path were not repeated.
 
 Two more rules of the audit were widened after false alarms: Initial packets need not be decrypted after a Retry, and an isolated node's packets may be
 missing from its capture. The only later change to the product is that `rebalance` contacts only serving nodes.
+
+## The check of `5c78da1`
+
+### Findings from reading
+
+Each was reproduced, and its fix has a test.
+
+| Finding | Fix |
+|---|---|
+| A retried join started a second copy of a large connection, whose end removed what the first needed. After a RELEASE the connection was lost, against P4 | `7347b45` |
+| The first join or recall on a path used no copy, so 4 MB of state moved within the freeze | `7347b45` |
+| An upgrade that started just before a drain undrained the node after `drain` had exited with 0 | `426a874` |
+| `declare-dead` left the interim node silent, which blocked every later census | `81a1ec2` |
+| With one node off, a dry run accepted a restarted target that could not enroll. The drain then froze rooms for 30 s, and SIGTERM closed them | `aed69f2` refuses that drain. SIGTERM still closes them unless the silent node is declared dead |
+| On the fast path, one router's forwarded frames ended another's trial, although the network dropped that one's. 150 of 150 connections were lost | `8f03748` |
+
+Not fixed: a pause of the owner for 6, 10 or 13 s stalled streaming gateway clients for 15, 25 and over 31 s. Their inflated RTT sample is the likely cause, which was not verified.
+
+### Changes of the tool
+
+The plans `shutdowns`, `full-shutdown` and `paused-sources` are new. The record has each member's drop counters, and the bytes that the network lost between each pair of machines.
+
+| Rule | Direction |
+|---|---|
+| A handshake takes at most 3 s outside an outage, and no outage permits one that is never answered | Stricter |
+| Idle and unreachable clients of a crashed node must be reset, unless every node has restarted since they connected | Stricter. Without that condition, 6 clients got no reset. `d2f2ddf` addresses it, but that run was not repeated |
+| SIGTERM may close connections after 30 s, if every peer reports over 70% | Wider, for the new plan. It is the documented behaviour |
+| A voice gap that ends within 100 ms of the member's JOINED is permitted | Wider. Three members that joined during their rooms' handoff got one late frame of each speaker, but not its successor. No other member missed a frame |
+
+A second reviewer accepted both wider rules. The checker of `chaos` and the simulator did not change, and its exemptions were not measured again.
+Two tests became weaker, and follow the design: a state reaches a large site without routers in 105 ms, not 5 (`f3df4ec`), and the load that moves no connection
+between workers is lower (`6b484ce`). `restart_proves_the_interim_node_dead` kills during the move again. The other changed tests are as strict as before.
+
+### Runs
+
+`055dfe2` lacks only the backoff of `5c78da1`. Each run was made once. The load is the median and maximum that nodes report, and a paused source reports over 100%.
+The separate machines used `relay` mode and a 9,000-byte MTU, with clocks within 3 ms.
+
+| Commit, machines | Load and plan | Load, % | Timed echoes, millions | Slowest, ms | Violations |
+|---|---|---|---|---|---|
+| `055dfe2`, one | `peak`, `single-faults` | 50, 95 | 4.3 | 168 | 0 |
+| | `peak`, `crashes` | 48, 92 | 1.8 | 50 | 0 |
+| | `peak`, `paused-sources` | 41, 181 | 1.3 | 25 | 0 |
+| | `peak`, `interrupted-upgrades` | 49, 92 | 2.5 | 58 | 0 |
+| | `peak-rooms`, `single-faults` | 54, 95 | 0.2 | 168 | 0 |
+| | `peak-gateway`, 56 s of `single-faults` | 43, 72 | 1.8 | 258 | 0 |
+| | `peak`, `release-change` from and to `8a0f9d9` | 70, 96 | 3.0 | 103 | 0 |
+| `055dfe2`, seven | `peak`, `single-faults` | 69, 116 | 3.6 | **380** | **522** |
+| | `peak`, `crashes` | 78, 112 | 1.1 | **401** | **848** |
+| | `peak`, `paused-sources` | 69, 166 | 1.6 | 225 | **1**: no drain succeeded |
+| | `peak-rooms`, 56 s of `single-faults` | 61, 101 | 0.06 | **570** | **367**, and the 48 voice gaps above |
+| | `peak-gateway`, 30 s of `single-faults` | 26, 88 | 0: the clients' machine was saturated | | 0 |
+| `055dfe2`, six | `peak`, `single-faults` | 42, 89 | 3.2 | 100 | 0 |
+| | `peak`, `crashes`, two seeds | 31, 75 and 36, 88 | 1.8, 1.7 | 89, 125 | 0 |
+| | `peak`, `paused-sources` | 48, 179 | 1.3 | 54 | 0 |
+| | `peak-rooms`, 56 s of `single-faults` | 28, 51 | 0.1 | 40 | 0 |
+| | `peak`, `release-change` | 22, 38 | 0.9 | 49 | 0 |
+| `5c78da1`, one | `peak`, `single-faults`, with 1 and 8 workers | 47, 96 and 12, 36 | 4.4, 4.4 | 176, 163 | 0 |
+| | `peak`, 27 s of `single-faults` on the fast path | 57, 79 | 1.3 | 101 | 0 |
+| | `peak`, `shutdowns` | 51, 101 | 2.2 | 49 | 0 |
+| | `peak`, `interrupted-upgrades` | 57, 86 | 2.3 | 77 | 0 |
+| | `peak`, `full-shutdown` that just fitted | 80, 91 | 0.7 | 39 | 0 |
+| | `peak`, `full-shutdown` that closed 423 connections after 30 s | 88, 120 | 1.1 | 96 | 0 |
+| `5c78da1`, five | `peak`, `single-faults` | 40, 85 | 1.8 | 90 | 0 |
+| | `peak`, `full-shutdown` that fitted | 62, 89 | 0.2 | 47 | 0 |
+
+**The runs on seven machines failed, and the later ones passed at a lower load, not because of a fix.** Three nodes could hardly carry their load, and the hosts took about 10 to 80% of a
+node's CPU time during the five episodes of stalls that were examined. None broke P1 to P3, P6 or G1 to G3.
+
+| Finding | Outcome |
+|---|---|
+| A SIGTERM that nearly fitted moved about 700 connections to a starved target and back every 2 s, for 28 s | `5c78da1` backs off from such a target. The failing run was not repeated at its load. The later `full-shutdown` at 88% logged 23 recalls in 30 s, and stalled no client over 96 ms |
+| 813 echoes took 300 to 570 ms, on nodes at 85 to 116%. A pause of that source also stalled 928 connections of a concurrent drain, where 512 are allowed | Open |
+| After a crash that left the other nodes at 85 to 95%, 883 handshakes took 3 to 15 s, and one timed out. Initial packets were dropped as undeliverable, even while a restarted node was under 65% | Open. In the passing `crashes` runs, the slowest took 1.1 s |
+| 38 silent clients got no reset after that oscillating source crashed | Open, cause unknown. P4 allows the timeout |
+
+Of the three earlier open findings, the late handshakes remain, as above. A paused source overloaded no target. All 8.9 million DATAGRAM frames of these runs on separate machines
+were answered, and the network lost no site datagram, so the 14 of `78d1e89` were neither reproduced nor explained.
+
+One more `release-change` on seven machines is void, with 9,590 violations. Its routers had three service addresses, which `8a0f9d9` does not support, so handshakes failed
+before any member ran the new release. The network lost 87 kB in it, so that tunnel does drop datagrams.

@@ -159,10 +159,47 @@ not fit can then start. Credit stops it, because the error vanishes as iteration
 | A second node's SIGTERM, and a move to one peer, found no room | The trial: a site at its peak cannot lose two nodes | Those scenarios run at half of the load |
 | The source stalled 525 ms, from before its drain | The trial filled it to 90% | Smaller steps |
 
-Of 44 trials in 25 scenarios, 7 failed for those reasons, and pass since. **Three more failed, and are not fixed**: `planned`, `target-killed` and `source-paused`
+Of 44 trials in 25 scenarios, 7 failed for those reasons, and pass since. Three more failed: `planned`, `target-killed` and `source-paused`
 with seed 11 stalled 438 to 835 ms, and the last also failed 144 times under P4, first by handshakes that timed out before its drain. They ran at once, at a load average of 54, and threads waited up to 186 ms
 for a core. A worker with part of a core still announces the spare time of a whole one, so the drain overloaded even the peer at 29%, and took 726 connections back.
-One at a time, the same seeds stall 19 to 27 ms. Subtracting the time that a worker waits for its core is the next thing to try.
+One at a time, the same seeds stall 19 to 27 ms.
+
+## Part of a core
+
+A thread with a duty cycle shared one core with spinning threads. Each cell has the fractions of the time in which it ran and was queued.
+
+| Spinning threads | True share | Load 2% | 10% | 20% | 40% |
+|---|---|---|---|---|---|
+| 1 | 0.5 | 0.04, 0.01 | 0.17, 0.02 | 0.30, 0.01 | 0.46, 0.26 |
+| 3 | 0.25 | 0.04, 0.13 | 0.14, 0.43 | 0.22, 0.67 | 0.25, 0.75 |
+| 7 | 0.125 | 0.04, 0.29 | 0.11, 0.83 | 0.13, 0.87 | 0.13, 0.88 |
+
+| Estimate of the share | Result |
+|---|---|
+| The idle time in `/proc/stat` | Not built. It is zero beside idle-priority work, which takes nothing from a worker |
+| 1 less the queued time | 0.87 instead of 0.25 at a light load, so it is right only after the overload |
+| A time slice over that and the mean wait | A node beside three spinning threads announced 0.5 to 0.7 cores. Most wake-ups preempt at once, and hide the long waits |
+| **Running time over running and withheld time** | That node announces 0.28. With one competitor it is too high until the core is full, which counting each estimate twice covers |
+
+Withheld time is the run queue's, less 30 µs for each wake-up, and the rest of the wall-clock time in which the worker had work and did not run. That rest covers steal, throttling and SIGSTOP without
+reading any of them. A quota shows only once it is exceeded, so it is read from the control group, less what other processes use of it.
+
+A node with 4,000 reference connections drained to one with 700, in one run each:
+
+| Target | Before | Its own clients' median and largest delay, ms | After | The same |
+|---|---|---|---|---|
+| Shares its core with three spinning threads | Timed out with 2,903 moved | 48, 146 | Refused after 0.5 s | 2.5, 22 |
+| Has a quota of 0.35 cores | Moved all in 2.8 s | 41, 115 | Refused after 0.5 s | 0.9, 13 |
+
+## A starved source
+
+A source was stopped six times for 0.9 s, and ran only for a status call in between. Its load fell from 0.31 to between 0.02 and 0.09. There were three causes: the window averaged over the pause, each account
+decayed through it, and a lap that spanned it was charged eight times its length, which made every other connection cheap. A long lap is now bounded by the thread's CPU time. While a worker gets less time than its
+load needs, and for 2 s after, the meter's clock advances only by the time that its work accounts for. The same test then reports 0.25 before and 0.25 to 0.43 during the pauses. The backlog makes it err on the safe side.
+
+One simulator test then left a target at 98% that was behind only now and then. Above 95%, one such sample now counts as an overload.
+
+The three failed trials pass on `5c78da1` with stalls of 15 to 22 ms, but that machine was not oversubscribed.
 
 ## The first cases again
 
@@ -177,3 +214,14 @@ One run each, with unpinned threads. The first three rows are of `11876a8` on a 
 | Two of three at 56%, at once | Both refused after 0.5 s | 2.3 |
 
 That earlier build had the bound by idle time. It refused both of the first two drains, with the source at 92%, and those runs stalled 123 and 142 ms with nothing moved.
+
+## A target that overstates its capacity
+
+On separate machines, a SIGTERM whose connections nearly fitted moved about 700 of them to a starved target and back every 2 s, for 28 s, with stalls of up to 380 ms.
+After each recall the target announced spare capacity again.
+
+| Option | Verdict |
+|---|---|
+| The target gets nothing more in that drain | Not built. One burst would make a shutdown close connections that fit |
+| No recall after the second | Not built. The target's own clients would stay overloaded after the source has gone |
+| **A backoff from the second overload on, of 2 s doubling to 8 s** | Chosen. It leaves about 5 such cycles in 30 s instead of 14, by calculation, and shortens no stall. Only a controller test covers it |

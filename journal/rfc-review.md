@@ -173,7 +173,7 @@ suspended for 580 s; their inputs replay in at most 64 ms.
 
 ## Flood
 
-The figures in [docs/security.md](../docs/security.md#flood-test) are from an idle machine. On a shared one, at a load average
+The figures in [tests/README.md](../tests/README.md#flood-test) are from an idle machine. On a shared one, at a load average
 of 45 to 95, one run had a largest stall of 738 ms on the drained node and 1,569 ms on its peers, and in two others clients
 failed to connect before the flood began. The first of them also showed that the test was wrong to expect exactly 15,000
 moves: the workload replaces connections.

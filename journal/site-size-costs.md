@@ -70,3 +70,14 @@ a router does too. Each router is still told of each change, so a router beside 
 | A table merges only changed peers into the roster, and sorts by cached keys | Those functions were 12% of all samples |
 | A wake-up no longer visits every peer and the roster | 2.2% of all samples |
 | A worker finds a router's sockets on demand, in a hash table | Not measured. Each table had cost it routers², and each reply a linear search |
+
+## The feed without a router
+
+Behind ECMP every node still notified every other: 10,499 datagrams for one restart among 400, and 2,633 among 120, in virtual time.
+
+| Option | Result |
+|---|---|
+| Eight nodes publish, and each monitors only its followers | A dead node stayed in the tables beyond 1.2 s, and a slow node got 344 datagrams a second |
+| **Three nodes publish, and monitor every node as a router does** | 241 datagrams among 400, against 271 with a router. Each of the three handles 4,000 heartbeats a second |
+
+The publishers are the serving nodes with the lowest hash of their incarnation. A node follows only a lower one, so no views can form a cycle.

@@ -104,7 +104,7 @@ workers cannot be undone when they become busy. Groups already move connections 
 that in both directions. On a busy machine it gave 25.0 µs for `direct:32:32` and 15.9 for `fast-standalone:32`. `relay:32:32` took 59.8,
 when the first workers all sent to the first router worker, and 54.6 when each used all of them, against 31.2 for `relay:4:32`.
 
-It is off by default. When each packet's cost quadrupled at once in the simulator, clients stalled 174 ms before their connections had spread.
+It was off by default until [it could react to a sudden load](worker-balancing.md). When each packet's cost quadrupled at once in the simulator, clients stalled 174 ms before their connections had spread.
 Reacting to the first saturated sample left 171 ms. The cores that it saves are idle anyway, and stall comes first. Two drains of 7,500 connections
 from a concentrated node of 32 workers were safe to stop after 0.60 and 0.62 s, and lost nothing.
 

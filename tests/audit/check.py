@@ -27,6 +27,7 @@ CHECKS: dict[str, Callable[[History, Counts], Iterator[str]]] = {
     "reports": features.check_reports,
     "capacity": features.check_capacity,
     "resets": features.check_resets,
+    "handshakes": features.check_handshakes,
     "rooms": features.check_rooms,
     "commands": guarantees.check_commands,
     "gateway": guarantees.check_gateway,
@@ -51,14 +52,17 @@ def main() -> int:
     gc.disable()
     history = load_history(options.directory, options.clock_uncertainty_us)
     counts: Counts = Counter(violations=0)
+    lines = []
     for promise, check in CHECKS.items():
         violations = list(check(history, counts))
         counts["violations"] += len(violations)
+        lines += [f"{promise}: {violation}\n" for violation in violations]
         for violation in violations[:MAX_PRINTED_VIOLATIONS]:
             print(
                 f"{promise}, one of {len(violations)} violations: {violation}",
                 file=sys.stderr,
             )
+    (options.directory / "violations.txt").write_text("".join(lines))
     print(json.dumps({"run": options.directory.resolve().name, **counts}))
     return int(counts["violations"] > 0)
 

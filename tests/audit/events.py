@@ -135,9 +135,9 @@ def read_steal_time_us() -> int:
 
 
 def read_interface_drop_count() -> int:
-    """Counts the packets that the drivers of the network interfaces have dropped on transmit."""
+    """Counts the packets that the network interfaces have dropped, on receive and on transmit."""
     lines = Path("/proc/net/dev").read_text().splitlines()[2:]
-    return sum(int(line.split()[12]) for line in lines)
+    return sum(int(line.split()[column]) for line in lines for column in (4, 12))
 
 
 def read_udp_drop_count() -> int:

@@ -21,6 +21,10 @@ DRAINS = (
 )
 # Members notice a dead node or a cut link within 1.4 s.
 DETECTION_US = 1_500_000
+# The default of `drain.timeout`.
+SHUTDOWN_TIMEOUT_US = 30_000_000
+# Placement fills 85% of a worker. Below this share, a refusal for lack of capacity is wrong.
+MIN_FULL_PERCENT = 70
 
 
 def list_exempt_slots(
@@ -82,6 +86,23 @@ def find_interrupted_drain(
             if drain["member"] in owners:
                 return drain
     return None
+
+
+def list_full_shutdowns(history: History) -> list[Record]:
+    """Each SIGTERM that reached its timeout, while every other node reported that it was full."""
+    shutdowns = []
+    for sigterm in history.select_events("sigterm"):
+        deadline_us = sigterm["start_us"] + SHUTDOWN_TIMEOUT_US
+        samples = find_overlapping(
+            history.select_events("load"), deadline_us - DETECTION_US, deadline_us
+        )
+        loads = [
+            each["percent"] for each in samples if each["member"] != sigterm["member"]
+        ]
+        has_timed_out = deadline_us <= sigterm["end_us"] <= deadline_us + DETECTION_US
+        if has_timed_out and min(loads, default=0) >= MIN_FULL_PERCENT:
+            shutdowns.append(sigterm)
+    return shutdowns
 
 
 def list_permitted_overflows(history: History) -> list[Record]:

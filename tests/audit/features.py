@@ -8,23 +8,30 @@ from statistics import median
 from events import Record
 from exemptions import (
     FAULTS,
+    MIN_FULL_PERCENT,
     OUTAGES,
     extend_by_recovery,
     get_time_slots,
+    list_exempt_slots,
     list_path_outages,
     list_permitted_overflows,
     list_time_slots,
 )
-from guarantees import MAX_STALL_US, Counts, describe_connection
+from guarantees import MAX_STALL_US, Counts, describe_connection, describe_drops
 from history import History, find_overlapping
 from plan import NODES
 
 # These clients send at least every 100 ms.
 ACTIVE_WORKLOADS = ("interactive", "busy", "realtime", "rooms")
+# These may have missed a drain, and then return with the IDs of a node that has stopped.
+SILENT_WORKLOADS = ("idle", "unreachable")
 MAX_RESET_DELAY_US = 1_000_000
 JOIN_TIMEOUT_US = 5_000_000
-# Placement fills 85% of a worker. Below this share, a refusal for lack of capacity is wrong.
-MIN_FULL_PERCENT = 70
+# A client sends a frame every 40 to 60 ms, and its thread can be late.
+MAX_VOICE_INTERVAL_US = 100_000
+INITIAL_PROBE_TIMEOUT_US = 1_000_000
+# The time of the second retransmission.
+MAX_HANDSHAKE_US = 3 * INITIAL_PROBE_TIMEOUT_US
 
 
 def list_handoffs(history: History) -> Iterator[tuple[Record, Record, Record]]:
@@ -137,7 +144,7 @@ def check_capacity(history: History, counts: Counts) -> Iterator[str]:
 
 
 def check_resets(history: History, counts: Counts) -> Iterator[str]:
-    """Active clients of a crashed node are reset within 1 s of the proof of its death."""
+    """Active clients of a crashed node are reset within 1 s of the proof, and silent ones later."""
     if history.has_mixed_releases:
         return
     faults = extend_by_recovery(history.select_events(*FAULTS))
@@ -165,11 +172,22 @@ def check_resets(history: History, counts: Counts) -> Iterator[str]:
         for connection in history.connections:
             ranges = history.ranges.get(connection["id"])
             if (
-                connection["workload"] not in ACTIVE_WORKLOADS
-                or connection["outcome"] == "completed"
+                connection["outcome"] == "completed"
                 or not connection["exchanges"]
                 or not ranges
                 or ranges[-1]["member"] != crash["member"]
+            ):
+                continue
+            if (
+                connection["workload"] in SILENT_WORKLOADS
+                and ranges[-1]["last_us"] <= crash["end_us"] <= connection["ended_us"]
+                and not have_all_nodes_restarted(history, connection)
+            ):
+                counts["silent_resets_expected"] += 1
+                if connection["outcome"] != "stateless_reset":
+                    yield f"{describe_connection(connection)} got no reset after the crash at {crash['start_us']}"
+            if (
+                connection["workload"] not in ACTIVE_WORKLOADS
                 or abs(ranges[-1]["last_us"] - crash["start_us"]) > MAX_STALL_US
             ):
                 continue
@@ -179,6 +197,36 @@ def check_resets(history: History, counts: Counts) -> Iterator[str]:
             is_late = is_timed and connection["ended_us"] > deadline_us
             if is_late or connection["outcome"] != "stateless_reset":
                 yield f"{describe_connection(connection)} ended as {connection['outcome']}, {delay_ms} ms after the proof that {crash['member']} was dead"
+
+
+def have_all_nodes_restarted(history: History, connection: Record) -> bool:
+    """If so, no running node may have heard the process that issued the client's IDs."""
+    starts = find_overlapping(
+        history.select_events("start"), connection["opened_us"], connection["ended_us"]
+    )
+    return {start["member"] for start in starts} >= set(NODES)
+
+
+def check_handshakes(history: History, counts: Counts) -> Iterator[str]:
+    """Outside an outage of its own path, a handshake needs at most one retransmission."""
+    outages = list_path_outages(history)
+    periods = history.select_events("overload") + list_permitted_overflows(history)
+    for connection, untimed in list_exempt_slots(history, periods):
+        opened_us, connected_us = connection["opened_us"], connection["connected_us"]
+        if connected_us is None or connection["workload"] == "slow-handshake":
+            continue
+        delay_us = connected_us - opened_us
+        counts["max_handshake_ms"] = max(counts["max_handshake_ms"], delay_us // 1000)
+        # No record shows which node an unanswered Initial packet was routed to.
+        retransmitted_us = opened_us + INITIAL_PROBE_TIMEOUT_US
+        if (
+            delay_us > MAX_HANDSHAKE_US
+            and not find_overlapping(outages, retransmitted_us, retransmitted_us)
+            and untimed.isdisjoint(
+                get_time_slots(retransmitted_us, opened_us + MAX_HANDSHAKE_US)
+            )
+        ):
+            yield f"{describe_connection(connection)}: the handshake begun at {opened_us} took {delay_us} us"
 
 
 def check_rooms(history: History, counts: Counts) -> Iterator[str]:
@@ -223,12 +271,15 @@ def check_rooms(history: History, counts: Counts) -> Iterator[str]:
                 if crcs.setdefault((room_id, sequence), crc) != crc:
                     yield f"{name}: event {sequence} of room {room_id} differs between members"
             for start_us, end_us in membership["voice_gaps"]:
+                # A new member can get a late frame whose successors the room had already sent.
+                if end_us < answered_us + MAX_VOICE_INTERVAL_US:
+                    continue
                 # A handoff can reorder frames, and a member that has left gets no late one.
                 due_us = end_us + MAX_STALL_US
                 if due_us < left_us and lossy.isdisjoint(
                     get_time_slots(start_us, due_us)
                 ):
-                    yield f"{name}: voice frames sent between {start_us} and {end_us} were lost"
+                    yield f"{name}: voice frames sent between {start_us} and {end_us} were lost; {describe_drops(history, start_us, due_us)}"
             rooms = periods[membership["name"]]
             start_us, end_us = rooms.get(room_id, (answered_us, 0))
             rooms[room_id] = (

@@ -10,10 +10,12 @@ from exemptions import (
     DRAINS,
     FAULTS,
     OUTAGES,
+    SHUTDOWN_TIMEOUT_US,
     extend_by_recovery,
     find_interrupted_drain,
     get_time_slots,
     list_exempt_slots,
+    list_full_shutdowns,
     list_path_outages,
     list_permitted_overflows,
     list_time_slots,
@@ -102,7 +104,7 @@ def check_single_sender(history: History, counts: Counts) -> Iterator[str]:
 
 
 def check_survival(history: History, counts: Counts) -> Iterator[str]:
-    """Only a node's crash may end an established connection. A power-off after `drain` may not."""
+    """Only a crash, or the timeout of a SIGTERM in a full site, may end an established connection."""
     crashes = [
         event
         for event in history.select_events("crash")
@@ -113,9 +115,13 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
         each for each in history.select_events(*DRAINS) if each["kind"] != "upgrade"
     ]
     outages = extend_by_recovery(history.select_events(*OUTAGES))
+    shutdowns = list_full_shutdowns(history)
     in_doubt_counts: Counter[int] = Counter()
     for connection in history.connections:
         if connection["outcome"] == "completed":
+            continue
+        if any(is_closed_by(history, connection, each) for each in shutdowns):
+            counts["closed_in_full_site"] += 1
             continue
         description = f"{describe_connection(connection)} ended as {connection['outcome']} {connection['detail']!r}"
         opened_us, ranges = (
@@ -126,10 +132,18 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
         delay_us = (
             SLOW_HANDSHAKE_US if connection["workload"] == "slow-handshake" else 0
         )
-        if not has_reply and find_overlapping(
-            outages,
-            opened_us,
-            (connection["connected_us"] or opened_us + delay_us) + MAX_STALL_US,
+        # Every outage is shorter than the time for which a client repeats its Initial packet.
+        is_answered = connection["outcome"] == "closed" or history.list_ranges(
+            connection
+        )
+        if (
+            is_answered
+            and not has_reply
+            and find_overlapping(
+                outages,
+                opened_us,
+                (connection["connected_us"] or opened_us + delay_us) + MAX_STALL_US,
+            )
         ):
             counts["handshakes_lost_to_faults"] += 1
             continue
@@ -194,6 +208,22 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
             yield f"the crash of a target at {time_us} lost {count} connections of a source"
 
 
+def is_closed_by(history: History, connection: Record, sigterm: Record) -> bool:
+    """Whether the node kept the connection until the timeout, and then told its client."""
+    ranges = history.list_ranges(connection)
+    # A client that receives nothing at that moment misses the close.
+    may_miss_close = connection["workload"] in ("unreachable", "slow-handshake")
+    outcomes = ("closed", "timed_out", "unanswered") if may_miss_close else ("closed",)
+    return (
+        bool(ranges)
+        and ranges[-1]["member"] == sigterm["member"]
+        and sigterm["start_us"] + SHUTDOWN_TIMEOUT_US
+        <= ranges[-1]["last_us"]
+        <= sigterm["end_us"]
+        and connection["outcome"] in outcomes
+    )
+
+
 def check_stall(history: History, counts: Counts) -> Iterator[str]:
     """Times small echoes until 5 s after each drain or outage, unless that is on their path."""
     outages = list_path_outages(history)
@@ -237,12 +267,15 @@ def check_stall(history: History, counts: Counts) -> Iterator[str]:
         if not find_overlapping(outages, drain["start_us"], drain["end_us"]):
             duration_us = drain["end_us"] - drain["start_us"]
             counts["max_drain_ms"] = max(counts["max_drain_ms"], duration_us // 1000)
-            if duration_us > MAX_DRAIN_US:
+            if duration_us > MAX_DRAIN_US and drain not in list_full_shutdowns(history):
                 yield f"a planned drain took {duration_us} us: {drain}"
 
 
 def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
     """Datagrams are never retransmitted, so each reply shows that its packet was not dropped."""
+    counts["network_lost_bytes"] = sum(
+        event["increase"] for event in history.select_events("network-loss")
+    )
     live_periods = defaultdict(list)
     lost_ports = set()
     for connection, lossy in list_exempt_slots(
@@ -269,7 +302,7 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
                 if reply_count == 0 and not find_interrupted_drain(
                     history, connection, sent_us, due_us
                 ):
-                    yield f"{describe_connection(connection)}: no reply to the datagram sent at {sent_us}"
+                    yield f"{describe_connection(connection)}: no reply to the datagram sent at {sent_us}; {describe_drops(history, sent_us, due_us)}"
     for member, capture in history.captures.items():
         for time_us, port in capture["undecryptable"]:
             counts["undecryptable_packets"] += 1
@@ -403,6 +436,18 @@ def check_evidence(history: History, counts: Counts) -> Iterator[str]:
         for space in spaces if connection["connected_us"] else ():
             if (connection["id"], space) not in history.handshake_ranges:
                 yield f"{describe_connection(connection)}: no {space} packet was decrypted"
+
+
+def describe_drops(history: History, start_us: int, end_us: int) -> str:
+    """Names the drop counters that rose in the period. That explains a loss, and permits none."""
+    events = history.select_events(
+        "network-loss", "interface-drop", "overflow", "member-drop"
+    )
+    drops = [
+        f"{event['kind']} {event['log']} +{event['increase']}"
+        for event in find_overlapping(events, start_us, end_us)
+    ]
+    return ", ".join(drops) or "no drop counter rose"
 
 
 def describe_connection(connection: Record) -> str:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from events import Record
+from site_traffic import list_network_losses
 
 
 @dataclass
@@ -59,7 +60,10 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
     return History(
         connections=read_records(directory, "connections.jsonl"),
         events=sorted(
-            read_records(directory, "*-events.jsonl"),
+            [
+                *read_records(directory, "*-events.jsonl"),
+                *list_network_losses(read_records(directory, "*-traffic.json")),
+            ],
             key=lambda event: event["start_us"],
         ),
         backend=read_records(directory, "backend.jsonl"),

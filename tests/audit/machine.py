@@ -21,6 +21,7 @@ from settings import (
     TOOL,
     load_settings,
 )
+from site_traffic import count_site_traffic
 
 Process = subprocess.Popen[bytes]
 
@@ -199,13 +200,17 @@ def main() -> None:
         options.start_time,
         options.index,
     )
-    match options.role:
-        case "clients":
-            machine.run_clients()
-        case "routers":
+    if options.role == "clients":
+        return machine.run_clients()
+    with count_site_traffic(
+        machine.directory / f"{options.role}-{options.index}-traffic.json",
+        options.start_time,
+        machine.settings.duration_s,
+    ):
+        if options.role == "routers":
             machine.run_routers()
-        case name:
-            machine.run_node(name)
+        else:
+            machine.run_node(options.role)
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -10,12 +11,14 @@ import threading
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from events import EventLog, Record, sleep_until
+from events import EventLog, Record, read_clock_us, sleep_until
 from plan import LONG_OUTAGE_S, Step
-from settings import SERVICE_PORT
+from settings import ROUTER_METRICS_PORT, SERVICE_PORT
 
 RESTART_DELAY_S = 0.7
 UPGRADE_TIMEOUT_S = 20
@@ -24,6 +27,10 @@ INTERRUPTION_DELAY_S = 0.03
 LOSS_PERCENT = 10
 CANARY_COUNT = 10
 PORTS = "{ 4433, 7000-7799 }"
+# Late and duplicate packets are `invalid` or `discarded` all the time.
+DROP_COUNTER = re.compile(
+    r"dropped(?!_packets\.(invalid|discarded))|forward_timeout|skipped"
+)
 
 
 class Member:
@@ -105,21 +112,46 @@ class Member:
                 event["exit_status"] = None
                 previous.kill()
 
-    def record_load(self) -> None:
-        """Records the share of its CPU capacity that the node reports as used, twice a second."""
+    def record_metrics(self) -> None:
+        """Records a node's load, and each drop counter that has risen, twice a second."""
+        previous: dict[str, int] = {}
+        start_us = read_clock_us()
         while not self.is_finished.wait(0.5):
-            arguments = [
-                str(self.binary),
-                "status",
-                "--json",
-                f"--config={self.config}",
-            ]
-            output = subprocess.run(arguments, capture_output=True, check=False).stdout
-            status = json.loads(output or "{}")
-            if load := status.get("load"):
-                with self.events.record_period("load", self.name) as event:
-                    event["connection_count"] = status["connections"]
-                    event["percent"] = 100 * load["used"]["cpu"] / load["total"]["cpu"]
+            counters = (
+                self.sample_node() if self.role == "node" else self.sample_router()
+            )
+            period = {"start_us": start_us, "end_us": read_clock_us()}
+            for name in filter(DROP_COUNTER.search, counters):
+                if (increase := counters[name] - previous.get(name, 0)) > 0:
+                    fields = {"log": f"{self.name} {name}", "increase": increase}
+                    self.events.append_event(
+                        {"kind": "member-drop", **fields, **period}
+                    )
+            previous, start_us = counters, period["end_us"]
+
+    def sample_node(self) -> dict[str, int]:
+        """Records the share of its CPU capacity that the node reports as used, and returns its counters."""
+        arguments = [str(self.binary), "status", "--json", f"--config={self.config}"]
+        output = subprocess.run(arguments, capture_output=True, check=False).stdout
+        status = json.loads(output or "{}")
+        if load := status.get("load"):
+            with self.events.record_period("load", self.name) as event:
+                event["connection_count"] = status["connections"]
+                event["percent"] = 100 * load["used"]["cpu"] / load["total"]["cpu"]
+        return dict(status.get("counters", {}))
+
+    def sample_router(self) -> dict[str, int]:
+        port = ROUTER_METRICS_PORT + int(self.number)
+        try:
+            with closing(HTTPConnection("127.0.0.1", port, timeout=1)) as connection:
+                connection.request("GET", "/metrics")
+                text = connection.getresponse().read().decode()
+        except (OSError, HTTPException):  # The router is paused or restarting.
+            return {}
+        return {
+            name: int(value)
+            for name, value in re.findall(r'outcome="(\w+)"} (\d+)', text)
+        }
 
     def run_command(
         self, name: str, *options: str, kind: str = "", **fields: object
@@ -299,9 +331,10 @@ class Member:
     ) -> None:
         self.events.start_overload_monitor(lambda: [self.process.pid])
         with ThreadPoolExecutor(max_workers=len(steps) + 2) as pool:
-            monitors = [pool.submit(self.supervise_process)]
-            if self.role == "node":
-                monitors.append(pool.submit(self.record_load))
+            monitors = [
+                pool.submit(self.supervise_process),
+                pool.submit(self.record_metrics),
+            ]
             futures = []
             for step in steps:
                 sleep_until(start_time + step.time_s)

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from check import CHECKS
 from events import Record
-from exemptions import FAULTS
+from exemptions import FAULTS, SHUTDOWN_TIMEOUT_US
+from features import MAX_HANDSHAKE_US, MAX_VOICE_INTERVAL_US
 from history import History, load_history
 
 
@@ -167,6 +168,25 @@ def omit_reset(history: History) -> None:
     )
 
 
+def close_beside_idle_peers(history: History) -> None:
+    connection = find_connection(history, "interactive")
+    connection["outcome"] = "closed"
+    last = history.ranges[connection["id"]][-1]
+    period = {
+        "start_us": last["last_us"] - SHUTDOWN_TIMEOUT_US,
+        "end_us": last["last_us"],
+    }
+    history.events += [
+        {"kind": "sigterm", "member": last["member"], "exit_status": 0, **period},
+        {"kind": "load", "member": "node-5", "percent": 50, **period},
+    ]
+
+
+def delay_handshake(history: History) -> None:
+    remove_events(history, "overload", "overflow")
+    find_connection(history, "interactive")["connected_us"] += MAX_HANDSHAKE_US
+
+
 def find_membership(history: History) -> Record:
     memberships: Iterator[Record] = (
         each for connection in history.connections for each in connection["memberships"]
@@ -188,19 +208,31 @@ def alter_room_events(history: History) -> None:
 
 
 def drop_voice_frame(history: History) -> None:
-    find_membership(history)["voice_gaps"].append([0, 1])
+    remove_events(history, "overflow", *FAULTS)
+    # Nothing that the removed faults caused may remain, or the check would report that instead.
+    for connection in history.connections:
+        connection["memberships"] = [
+            each | {"voice_gaps": [], "requested_us": each["answered_us"]}
+            for each in connection["memberships"]
+            if each["room_id"] is not None
+        ]
+    membership = find_membership(history)
+    membership["voice_gaps"].append(
+        [membership["answered_us"] + it for it in (0, MAX_VOICE_INTERVAL_US)]
+    )
 
 
 MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P1": [alter_crc, repeat_request_count, skip_request_count],
     "P2": [reuse_packet_number, reuse_initial_packet_number],
     "P3": [delay_source_packet],
-    "P4": [lose_connection],
+    "P4": [lose_connection, close_beside_idle_peers],
     "P5": [delay_echo, delay_echo_during_unrelated_crash],
     "P6": [drop_datagram, send_reset],
     "reports": [overstate_confirmed, hide_muted_target],
     "capacity": [refuse_idle_site],
     "resets": [omit_reset],
+    "handshakes": [delay_handshake],
     "rooms": [split_room, skip_room_event, alter_room_events, drop_voice_frame],
     "commands": [leave_connection],
     "gateway": [truncate_backend_stream, reopen_backend_socket],

@@ -219,6 +219,35 @@ def generate_crashes(generator: random.Random, duration_s: float) -> Iterator[St
     yield Step(duration_s - 4, choose_nodes(generator, sources)[0], "drain-kill")
 
 
+def generate_shutdowns(generator: random.Random, duration_s: float) -> Iterator[Step]:
+    """SIGTERM to one node, to two and to all four at once, and an upgrade in place of all four."""
+    sources = generator.sample(NODES, len(NODES))
+    events = [("sigterm", 1), ("sigterm", 2), ("sigterm", 4), ("upgrade", 4)]
+    for time_s, (action, count) in zip(
+        range(8, int(duration_s) - 5, 10), itertools.cycle(events)
+    ):
+        for source in sources[:count]:
+            yield Step(time_s, source, action)
+        sources = sources[count:] + sources[:count]
+
+
+def generate_full_shutdown(generator: random.Random, _: float) -> Iterator[Step]:
+    """One SIGTERM, for a load that the other nodes cannot take. It lasts `drain.timeout`."""
+    yield Step(FIRST_DRAIN_S, generator.choice(NODES), "sigterm")
+
+
+def generate_paused_sources(
+    generator: random.Random, duration_s: float
+) -> Iterator[Step]:
+    """A drain every 7 s, whose source runs only briefly between pauses, and so measures no load."""
+    sources = list(NODES)
+    for time_s in range(8, int(duration_s) - 5, OUTAGE_PERIOD_S):
+        source, _ = choose_nodes(generator, sources)
+        yield Step(time_s, source, "drain-kill")
+        pause_time_s = time_s + generator.uniform(-0.5, 0.1)
+        yield Step(pause_time_s, source, "repeated-pause", MAX_SHORT_OUTAGE_S)
+
+
 def generate_release_change(
     generator: random.Random, duration_s: float
 ) -> Iterator[Step]:
@@ -237,6 +266,9 @@ PLANS = {
     "crashes": generate_crashes,
     "release-change": generate_release_change,
     "interrupted-upgrades": generate_interrupted_upgrades,
+    "shutdowns": generate_shutdowns,
+    "full-shutdown": generate_full_shutdown,
+    "paused-sources": generate_paused_sources,
     "single-faults": generate_single_faults,
     "random": generate_random_faults,
     "repeated-outages": generate_repeated_outages,

@@ -13,6 +13,7 @@ from settings import (
     CONNECTOR_PORT,
     LOADS,
     METRICS_PORT,
+    ROUTER_METRICS_PORT,
     SERVICE_PORT,
     Settings,
     save_settings,
@@ -51,6 +52,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=int, default=100)
     parser.add_argument("--mtu", type=int, default=1500, help="between the members")
+    parser.add_argument(
+        "--workers", type=int, help="of each node: by default 2, or 1 at a peak load"
+    )
     parser.add_argument("--connector-workers", type=int, default=4)
     parser.add_argument("--retry-threshold", type=int, help="of each node")
     parser.add_argument(
@@ -123,12 +127,14 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
                 f"\n[application.settings]\nevent_cost_us = {options.event_cost_us}\n"
             )
         path.write_text(text)
-    if settings.is_peak:
-        set_value(site_directory.glob("*/node.toml"), "workers", 1)
+    if settings.is_peak or options.workers:
+        set_value(site_directory.glob("*/node.toml"), "workers", options.workers or 1)
     for path in site_directory.glob("*/router.toml"):
         index = int(path.parent.name.removeprefix("router-")) - 1
         service_ip = settings.service_ips[index // len(ROUTERS)]
         set_value([path], "addresses", [f"{service_ip}:{SERVICE_PORT}"])
+        metrics_address = f"127.0.0.1:{ROUTER_METRICS_PORT + index + 1}"
+        path.write_text(f'metrics_address = "{metrics_address}"\n{path.read_text()}')
     if settings.uses_fast_path:
         role = "router" if settings.mode == "relay" else "[nr]*"
         for path in site_directory.glob(f"*/{role}.toml"):

@@ -10,6 +10,8 @@ BACKEND_PORT = 9000
 CONNECTOR_PORT = 9001
 # Among the ports that a partition blocks.
 METRICS_PORT = 7199
+# Router N serves its metrics on this loopback port plus N.
+ROUTER_METRICS_PORT = 9100
 # The concurrent connections of each workload in `src/workloads.rs`.
 LOADS = {
     "small": "interactive=40 shared-socket=500 short-lived=20 upload=1 slow-reader=2 "
@@ -52,7 +54,7 @@ class Settings:
 
     def supports_action(self, action: str) -> bool:
         if action == "upgrade":
-            return len(self.binaries) == 1 and not self.uses_fast_path
+            return len(self.binaries) == 1
         # In relay mode, no reply leaves a node from the service port.
         return action != "mute" or self.mode != "relay"
 

@@ -55,10 +55,6 @@ fn upgrade_router(arguments: &Arguments, config: &RouterConfig) -> Result<()> {
     let (reloaded_pid, note) = match RunningRouter::find(config) {
         _ if !arguments.if_needed => (None, ""),
         Ok(router) if router.is_current => (Some(router.pid), ""),
-        Ok(router) if config.fast_path.enabled => (
-            Some(router.pid),
-            "; with fast_path, an upgrade needs a restart",
-        ),
         Ok(_) => (None, ""),
         // systemd sets it for the reload of a router that cannot hand over.
         Err(error) => (

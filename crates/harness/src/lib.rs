@@ -217,6 +217,17 @@ impl<A: Application> Session<A> {
         self.get_client().is_reading = is_reading;
     }
 
+    /// Delays each message between the nodes, so that a join takes time. It needs [`Handoffs::Never`].
+    pub fn set_peer_delay(&mut self, delay: Duration) {
+        self.site.set_peer_delay(delay);
+    }
+
+    /// Drops the messages between the nodes for `duration`, from the next COMMIT on. After 150 ms the
+    /// target gives that handoff up, and the source restores the states that it has saved.
+    pub fn cut_link_at_next_commit(&mut self, duration: Duration) {
+        self.site.cut_link_at_next_commit(duration);
+    }
+
     /// What the client has got so far.
     pub fn transcript(&self) -> &Transcript {
         &self.clients[self.selected].transcript

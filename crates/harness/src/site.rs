@@ -9,6 +9,7 @@ use std::time::Duration;
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_directory::{Process, SiteNode};
 use quic_handoff_node::{Command, Output, ReplyMode, Worker, WorkerConfig, WorkerLimits};
+use quic_handoff_ownership::Step;
 use quic_handoff_routing::{
     Channel, DEFAULT_SITE_MTU, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation, MemberState,
     MemberTable, NodeEntry, SiteKey, SiteKeyring,
@@ -39,7 +40,12 @@ pub(crate) struct Site<A: Application> {
 struct Network {
     now: Instant,
     to_client: VecDeque<(usize, Vec<u8>)>,
-    to_nodes: VecDeque<(usize, Channel, Vec<u8>)>,
+    /// In the order of their arrival times.
+    to_nodes: VecDeque<(Instant, usize, Channel, Vec<u8>)>,
+    peer_delay: Duration,
+    /// For how long the next COMMIT cuts the link between the nodes, and when the latest cut ends.
+    next_cut_duration: Option<Duration>,
+    cut_end: Instant,
 }
 
 impl<A: Application> Site<A> {
@@ -117,6 +123,14 @@ impl<A: Application> Site<A> {
         self.workers.iter().map(count_moves).sum()
     }
 
+    pub(crate) fn set_peer_delay(&mut self, delay: Duration) {
+        self.network.peer_delay = delay;
+    }
+
+    pub(crate) fn cut_link_at_next_commit(&mut self, duration: Duration) {
+        self.network.next_cut_duration = Some(duration);
+    }
+
     pub(crate) fn advance_clock(&mut self, duration: Duration) {
         self.network.now += duration;
     }
@@ -163,10 +177,13 @@ impl<A: Application> Site<A> {
             for worker in &mut self.workers {
                 worker.poll(network.now, true, network);
             }
-            if network.to_nodes.is_empty() {
+            let now = network.now;
+            if network.to_nodes.front().is_none_or(|it| it.0 > now) {
                 return;
             }
-            while let Some((index, channel, mut datagram)) = network.to_nodes.pop_front() {
+            while let Some((_, index, channel, mut datagram)) =
+                network.to_nodes.pop_front_if(|it| it.0 <= now)
+            {
                 self.workers[index].handle_site_datagram(
                     network.now,
                     channel,
@@ -196,7 +213,16 @@ impl Output for Network {
 
     fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]) {
         let index = usize::from(destination.port() / PORT_STRIDE - 1);
-        self.to_nodes.push_back((index, channel, datagram.to_vec()));
+        if self.now >= self.cut_end {
+            let arrival_time = self.now + self.peer_delay;
+            (self.to_nodes).push_back((arrival_time, index, channel, datagram.to_vec()));
+        }
+    }
+
+    fn reach_step(&mut self, step: Step) {
+        if let Some(duration) = self.next_cut_duration.take_if(|_| step == Step::Committed) {
+            self.cut_end = self.now + duration;
+        }
     }
 
     fn count_unsent_bytes(&mut self) -> usize {

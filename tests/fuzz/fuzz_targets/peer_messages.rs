@@ -84,6 +84,8 @@ impl Host for PermissiveHost {
         Some(Default::default())
     }
 
+    fn require_full_size_confirmation(&mut self, _: ConnectionKey) {}
+
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {
         self.keys.contains(&key).then_some(0)
     }

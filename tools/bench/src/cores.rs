@@ -5,7 +5,7 @@
 //! (`journal/drain-stall.md`).
 
 use anyhow::{Context, Result};
-use quic_handoff_cluster::Cluster;
+use quic_handoff_cluster::{Cluster, Member};
 use quic_handoff_config::ReplyMode;
 use rustix::io::Errno;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
@@ -76,7 +76,8 @@ impl Scenario {
 
 /// Pins each worker of `cluster` and each load generator thread of this process to its own core.
 /// A member's other threads share its workers' cores, as they would on a machine of its own.
-pub(crate) fn pin_threads(cluster: &Cluster) -> Result<()> {
+/// Returns the cores that are left.
+pub(crate) fn pin_threads(cluster: &Cluster) -> Result<CpuSet> {
     let allowed_cores = sched_getaffinity(None)?;
     let mut free_cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core));
     for threads in list_threads(cluster)? {
@@ -101,7 +102,16 @@ pub(crate) fn pin_threads(cluster: &Cluster) -> Result<()> {
             }
         }
     }
-    Ok(())
+    let mut cores = CpuSet::new();
+    free_cores.for_each(|core| cores.set(core));
+    Ok(cores)
+}
+
+/// Confines the next process of `member` to `cores`.
+pub(crate) fn set_start_cores(member: &mut Member, cores: &CpuSet) {
+    let numbers = (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core));
+    let numbers: Vec<_> = numbers.map(|core| core.to_string()).collect();
+    (member.command_prefix).extend(["taskset", "-c", &numbers.join(",")].map(Into::into));
 }
 
 #[cfg(test)]

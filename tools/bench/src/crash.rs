@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quic_handoff_cluster::Cluster;
 use quic_handoff_load::{Distribution, Generator, GeneratorOptions, Report};
+use rustix::thread::{Pid, sched_getaffinity};
 use serde::Serialize;
 
 use crate::Scenario;
-use crate::cores::pin_threads;
+use crate::cores::{pin_threads, set_start_cores};
 use crate::site::load_tls_options;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -19,8 +20,8 @@ const WARM_UP_TIME: Duration = Duration::from_secs(2);
 const HANDSHAKES_PER_WORKER: u32 = 2_000;
 /// A reset names no client, so the generator passes it to every client of its socket.
 const CLIENTS_PER_SOCKET: usize = 16;
-/// The nodes that start at once. More would starve the loaded ones.
-const START_GROUP_SIZE: usize = 16;
+/// The nodes that start at once. More would starve each other.
+const START_GROUP_SIZE: usize = 50;
 
 /// The results of one run, with or without the crash.
 #[derive(Debug, Serialize)]
@@ -62,20 +63,37 @@ pub(crate) fn run_crash(
     .concat();
     let directory = crate::create_directory()?;
     let node_count = node_count.max(counts.len());
+    let mut scenario = scenario.clone();
+    if scenario.pins_threads && node_count > counts.len() {
+        // The idle nodes stand for other machines, so they get cores of their own.
+        scenario.generator_threads -= scenario.generator_threads * 3 / 8;
+        scenario.site.router_workers -= scenario.site.router_workers / 4;
+    }
+    let scenario = &scenario;
     let mut layout = (scenario.site).generate_layout(directory.path(), node_count)?;
     (layout.nodes[counts.len()..].iter_mut()).for_each(|node| node.workers = 1);
     let mut cluster = Cluster::prepare(layout)?;
     (cluster.routers.iter_mut()).try_for_each(|router| router.start())?;
     start_nodes(&mut cluster, 0..counts.len())?;
     let mut generators = connect_clients(scenario, &cluster, &counts)?;
+    if scenario.pins_threads {
+        let free_cores = pin_threads(&cluster)?;
+        let (loaded_nodes, idle_nodes) = cluster.nodes.split_at_mut(counts.len());
+        let cores = sched_getaffinity(
+            loaded_nodes[0]
+                .pid()
+                .and_then(|it| Pid::from_raw(it as i32)),
+        )?;
+        set_start_cores(&mut loaded_nodes[0], &cores);
+        if free_cores.count() > 0 {
+            (idle_nodes.iter_mut()).for_each(|node| set_start_cores(node, &free_cores));
+        }
+    }
     for start in (counts.len()..node_count).step_by(START_GROUP_SIZE) {
         start_nodes(
             &mut cluster,
             start..node_count.min(start + START_GROUP_SIZE),
         )?;
-    }
-    if scenario.pins_threads && node_count == counts.len() {
-        pin_threads(&cluster)?;
     }
     let initial_lookup_count = count_lookups(&cluster, usize::from(has_crash))?;
     sleep(WARM_UP_TIME);

@@ -18,8 +18,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::{Scenario, ScenarioReport, run_scenario};
 
-/// With this many connections, the `downloads` workload uses half of the link.
-const DOWNLOADS_CONNECTION_COUNT: usize = 5_000;
 const LINK_QDISC: &str = "tbf rate 1gbit burst 128kb latency 50ms";
 const PEER_ROUND_TRIP: Duration = Duration::from_millis(30);
 const PEER_LOSS_RATE: f64 = 0.001;
@@ -31,8 +29,6 @@ const DELAY_DEVICE: &str = "delay";
 pub(crate) fn run_downloads(scenario: &Scenario) -> Result<ScenarioReport> {
     let scenario = Scenario {
         workload: Workload::load_by_name("downloads")?,
-        connection_count: scenario.connection_count.min(DOWNLOADS_CONNECTION_COUNT),
-        background_count: scenario.background_count.min(DOWNLOADS_CONNECTION_COUNT),
         ..scenario.clone()
     };
     let network = get_network(&scenario)?;

@@ -14,10 +14,11 @@ use crate::server::{Server, ServerOptions};
 const MAX_DELAY_MS: f64 = 5.0;
 /// Rates scale, and not the connection count, so that handshakes do not decide the result.
 const CONNECTIONS_PER_THREAD: usize = 1000;
-/// Each trial aims at this share of the threads' time, by the cost of a message in the previous one.
-const UTILIZATION_STEPS: [f64; 3] = [0.8, 0.92, 0.97];
-/// A failed trial lowers the rate by this factor.
-const BACKOFF_FACTOR: f64 = 0.8;
+/// A trial within the limit raises the rate by the inverse of the threads' utilization, within this range.
+const INCREASE_FACTORS: (f64, f64) = (1.1, 2.0);
+/// A failed trial lowers the rate by at most this factor. It sets no upper bound for later trials,
+/// because one interruption by the host fails a trial at any rate.
+const BACKOFF_FACTOR: f64 = 0.88;
 const TRIAL_COUNT: usize = 5;
 
 /// The best trial within the limit.
@@ -31,8 +32,7 @@ pub(crate) struct ScaleResult {
 
 pub(crate) fn measure_scale(options: ServerOptions, scenario: &Scenario) -> Result<ScaleResult> {
     let mut result = ScaleResult::default();
-    let (mut factor, mut passed_factor, mut failed_factor) = (1.0, 0.0, f64::INFINITY);
-    let mut steps = UTILIZATION_STEPS.into_iter();
+    let (mut factor, mut passed_factor) = (1.0, 0.0);
     for _ in 0..TRIAL_COUNT {
         let trial = Scenario {
             workload: scenario.workload.clone().scale_rates(factor)?,
@@ -48,20 +48,17 @@ pub(crate) fn measure_scale(options: ServerOptions, scenario: &Scenario) -> Resu
             {
                 (result.reply_rate, result.delay_p999_ms) = (run.reply_rate, get_delay(&run));
                 passed_factor = factor;
-                // Batching lowers the cost as the load rises, so the estimate is low.
                 let utilization = run.server_core_count / options.threads as f64;
-                factor *= (steps.next().unwrap_or(1.0) / utilization).clamp(1.0, 2.0) * 1.25;
+                factor *= utilization
+                    .recip()
+                    .clamp(INCREASE_FACTORS.0, INCREASE_FACTORS.1);
             }
             run => {
                 result.is_generator_limited = run.is_some_and(|run| {
                     run.clients.lag.compute_quantile_ms(0.999) > MAX_DELAY_MS / 2.0
                 });
-                failed_factor = factor;
-                factor *= BACKOFF_FACTOR;
+                factor = f64::midpoint(passed_factor, factor).max(factor * BACKOFF_FACTOR);
             }
-        }
-        if passed_factor > 0.0 && failed_factor.is_finite() {
-            factor = (passed_factor * failed_factor).sqrt();
         }
     }
     Ok(result)

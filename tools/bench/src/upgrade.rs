@@ -11,6 +11,7 @@ use quic_handoff_config::{RouterConfig, count_site_ports};
 use quic_handoff_gateway::ConnectorConfig;
 use quic_handoff_gateway::connector::{ConnectorRequest, call_connector};
 use quic_handoff_gateway_tools::ProbeBackend;
+use quic_handoff_history::read_wall_clock;
 use quic_handoff_load::Report;
 use quic_handoff_router::RunningRouter;
 use serde::Serialize;
@@ -26,10 +27,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug, Serialize)]
 pub(crate) struct UpgradeResult {
     node_count: usize,
-    /// The time that each replacement took, in order.
-    steps_ms: Vec<(String, u64)>,
+    steps: Vec<Step>,
     upgraded: Report,
     undisturbed: Report,
+}
+
+/// The replacement of one process.
+#[derive(Debug, Serialize)]
+struct Step {
+    name: String,
+    start_unix_ms: u64,
+    duration_ms: u64,
 }
 
 /// All clients start on the first node. An only node is replaced twice, as in a rollback.
@@ -41,24 +49,24 @@ pub(crate) fn measure_upgrade(scenario: &Scenario, node_count: usize) -> Result<
     };
     // A backend cannot open the stream for its ticks.
     (scenario.workload.classes.iter_mut()).for_each(|class| class.ticks = None);
-    let mut steps_ms = Vec::new();
+    let mut steps = Vec::new();
     let upgraded = run_clients(&scenario, |cluster, backend| {
         let node_indexes = (0..node_count).chain((node_count == 1).then_some(0));
         for index in node_indexes {
             let tls = SiteTls::new(&cluster.layout.admin.load_credentials()?);
             let address = cluster.layout.nodes[index].site.local_address();
-            steps_ms.push(replace_process(&mut cluster.nodes[index], |pid| {
+            steps.push(replace_process(&mut cluster.nodes[index], |pid| {
                 let client = Client::connect(&tls, address);
                 let process = client.ok()?.get_status().ok()?.process?;
                 Some(process.pid == pid && !process.is_taking_over)
             })?);
         }
         let config = RouterConfig::load(cluster.routers[0].config_path())?;
-        steps_ms.push(replace_process(&mut cluster.routers[0], |pid| {
+        steps.push(replace_process(&mut cluster.routers[0], |pid| {
             Some(RunningRouter::find(&config).ok()?.pid == pid)
         })?);
         let config = ConnectorConfig::load(backend.connector.member.config_path())?;
-        steps_ms.push(replace_process(&mut backend.connector.member, |pid| {
+        steps.push(replace_process(&mut backend.connector.member, |pid| {
             Some(
                 call_connector(&config, ConnectorRequest::GetStatus)
                     .ok()?
@@ -68,14 +76,14 @@ pub(crate) fn measure_upgrade(scenario: &Scenario, node_count: usize) -> Result<
         })?);
         Ok(())
     })?;
-    let duration = Duration::from_millis(steps_ms.iter().map(|step| step.1).sum());
+    let duration = Duration::from_millis(steps.iter().map(|step| step.duration_ms).sum());
     let undisturbed = run_clients(&scenario, |_, _| {
         sleep(duration);
         Ok(())
     })?;
     Ok(UpgradeResult {
         node_count,
-        steps_ms,
+        steps,
         upgraded,
         undisturbed,
     })
@@ -107,11 +115,9 @@ fn run_clients(
     clients.stop()
 }
 
-/// Does what `upgrade` does. Returns the member's name, and the milliseconds that it took.
-fn replace_process(
-    member: &mut Member,
-    is_serving: impl Fn(u32) -> Option<bool>,
-) -> Result<(String, u64)> {
+/// Does what `upgrade` does.
+fn replace_process(member: &mut Member, is_serving: impl Fn(u32) -> Option<bool>) -> Result<Step> {
+    let start_unix_ms = read_wall_clock() / 1000;
     let (start_time, mut successor) = (Instant::now(), member.prepare_successor());
     successor.start()?;
     while member.is_running() || successor.pid().and_then(&is_serving) != Some(true) {
@@ -124,7 +130,11 @@ fn replace_process(
         sleep(POLL_INTERVAL);
     }
     *member = successor;
-    Ok((member.name(), start_time.elapsed().as_millis() as u64))
+    Ok(Step {
+        name: member.name(),
+        start_unix_ms,
+        duration_ms: start_time.elapsed().as_millis() as u64,
+    })
 }
 
 impl UpgradeResult {
@@ -135,8 +145,15 @@ impl UpgradeResult {
 
 impl fmt::Display for UpgradeResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let steps =
-            (self.steps_ms.iter()).map(|(name, duration_ms)| format!("{name} {duration_ms} ms"));
+        let steps = self.steps.iter().map(|step| {
+            let period = step.start_unix_ms..step.start_unix_ms + step.duration_ms;
+            let buckets = self.upgraded.timeline.0.range(period);
+            let stall_us = buckets.fold(0, |max, (_, bucket)| bucket.max_delay_us.max(max));
+            let Step {
+                name, duration_ms, ..
+            } = step;
+            format!("{name} {duration_ms} ms (stall {} ms)", stall_us / 1000)
+        });
         write!(
             formatter,
             "upgrade, {} nodes: {}",

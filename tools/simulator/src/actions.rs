@@ -60,6 +60,11 @@ impl Simulation<'_> {
                     process.machine.extra_datagram_cost = cost;
                 }
             }
+            Action::SlowDownRouter { index, cost } => {
+                if let Some(Some(process)) = self.routers.get_mut(usize::from(index)) {
+                    process.reply_cost = cost;
+                }
+            }
             Action::JumpClock { node, distance } => {
                 if let Some(process) = self.nodes.get_mut(&node) {
                     // To the node it is a pause of that length, in which its idle timers can expire.

@@ -1,6 +1,8 @@
 //! A router process.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use quic_handoff_router::Forwarder;
 use quic_handoff_routing::{Channel, IngressId, Membership};
@@ -25,6 +27,10 @@ pub(crate) struct RouterProcess {
     membership: Membership,
     forwarder: Forwarder,
     inbox: Vec<(Origin, Vec<u8>)>,
+    /// Tunnel datagrams wait here until `idle_time`, when the earlier replies have been sent.
+    tunnel_queue: VecDeque<Vec<u8>>,
+    idle_time: Instant,
+    pub reply_cost: Duration,
     timer: Timer,
     pub resume_time: Instant,
 }
@@ -49,6 +55,9 @@ impl RouterProcess {
             ),
             membership: Membership::new(config, simulation.now, &mut simulation.random),
             inbox: Vec::new(),
+            tunnel_queue: VecDeque::new(),
+            idle_time: simulation.now,
+            reply_cost: Duration::ZERO,
             timer,
             resume_time: simulation.now,
         }
@@ -71,7 +80,12 @@ impl RouterProcess {
         origin: Origin,
         bytes: Vec<u8>,
     ) {
-        self.inbox.push((origin, bytes));
+        match origin {
+            Origin::Site(Channel::Tunnel) if !self.reply_cost.is_zero() => {
+                self.tunnel_queue.push_back(bytes)
+            }
+            _ => self.inbox.push((origin, bytes)),
+        }
         self.timer.wake_by(simulation.now, &mut simulation.queue);
     }
 
@@ -83,6 +97,8 @@ impl RouterProcess {
         {
             return;
         }
+        let next = self.tunnel_queue.pop_front_if(|_| now >= self.idle_time);
+        (self.inbox).extend(next.map(|bytes| (Origin::Site(Channel::Tunnel), bytes)));
         for (origin, mut bytes) in self.inbox.drain(..) {
             match origin {
                 Origin::Client(address) => self.forwarder.handle_client_datagram(
@@ -101,6 +117,7 @@ impl RouterProcess {
                     &mut bytes,
                     |address, _, reply| {
                         simulation.send_datagram(member, address, reply.to_vec());
+                        self.idle_time = self.idle_time.max(now) + self.reply_cost;
                         true
                     },
                 ),
@@ -116,5 +133,8 @@ impl RouterProcess {
             .flush(now, |gso_batch| simulation.send_batch(member, gso_batch));
         self.timer
             .wake_by(self.membership.next_timeout(), &mut simulation.queue);
+        if !self.tunnel_queue.is_empty() {
+            (self.timer).wake_by(self.idle_time.max(now), &mut simulation.queue);
+        }
     }
 }

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub unfit_node: Option<(u16, TargetDefect)>,
     /// The most clients whose replies such a node, or [`Action::DropReplies`], drops.
     pub max_unreached_count: usize,
+    /// The length of the shortest reply that it drops.
+    pub min_dropped_length: usize,
     /// With this many handshakes in progress, a worker answers with a Retry packet.
     pub retry_threshold: usize,
     /// Whether the nodes run the gateway. [`Self::enable_gateway`] sets it.
@@ -71,6 +73,7 @@ impl Scenario {
             peer_capacity: 100_000,
             unfit_node: None,
             max_unreached_count: usize::MAX,
+            min_dropped_length: 0,
             retry_threshold: 1024,
             has_gateway: false,
             keeps_generations: false,
@@ -243,6 +246,8 @@ pub enum Action {
     },
     /// From now on each datagram takes the node `cost` more CPU time, as with a costly application.
     SlowDown { node: u16, cost: Duration },
+    /// From now on, each reply takes the router's process `cost`.
+    SlowDownRouter { index: u8, cost: Duration },
     /// The node's monotonic clock jumps forward.
     JumpClock { node: u16, distance: Duration },
     /// Impairs the link between two members.

@@ -309,6 +309,7 @@ impl Simulation<'_> {
                     if simulation.muted_nodes.contains(&server_id)
                         && index < simulation.scenario.client_count
                         && index < simulation.scenario.max_unreached_count
+                        && bytes.len() >= simulation.scenario.min_dropped_length
                     {
                         return;
                     }

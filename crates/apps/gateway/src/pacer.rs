@@ -1,20 +1,24 @@
 //! Makes a busy worker do its I/O once in each tick of the clock, so that it comes in batches.
 //!
-//! A write wakes the next process, and that costs more than a message. All workers of a machine
-//! share the ticks, so a backend's thread is woken once for all of them (`journal/gateway-speed.md`).
+//! A wake-up costs more than a message, and each write wakes the next process. All workers of a
+//! machine share the ticks, so a backend's thread is woken once for all of them
+//! (`journal/gateway-speed.md`).
 
 use std::time::Duration;
 
 use quic_handoff_application::Instant;
 
-const TICK: Duration = Duration::from_millis(1);
-/// Events are counted over this many ticks.
-const WINDOW_TICK_COUNT: u32 = 10;
-/// With fewer events in a tick, the batch is not worth its delay.
-const MIN_EVENTS_PER_TICK: u32 = 5;
+/// A request and its reply each wait for one of these in the node.
+pub const NODE_TICK: Duration = Duration::from_millis(1);
+/// The connector writes a request in one tick, and reads its reply in the next.
+pub const CONNECTOR_TICK: Duration = NODE_TICK.checked_div(2).unwrap();
+/// Events are counted over this time.
+const WINDOW: Duration = NODE_TICK.saturating_mul(10);
+/// With a longer mean time between events, the batch is not worth its delay.
+const MAX_EVENT_GAP: Duration = NODE_TICK.checked_div(5).unwrap();
 /// Pacing stays off this long if its first window was not busy. A few clients that wait for
 /// each reply are busy only while they are not paced.
-const BACKOFF: Duration = TICK.saturating_mul(20 * WINDOW_TICK_COUNT);
+const BACKOFF: Duration = WINDOW.saturating_mul(20);
 
 #[derive(Default)]
 pub struct Pacer {
@@ -33,10 +37,10 @@ impl Pacer {
     }
 
     /// Notes that the worker does its I/O at `now`.
-    pub fn record_batch(&mut self, now: Instant) {
+    pub fn record_batch(&mut self, now: Instant, tick: Duration) {
         let window = now - self.window_start;
-        if window >= TICK * WINDOW_TICK_COUNT {
-            let is_busy = TICK * self.event_count >= window * MIN_EVENTS_PER_TICK;
+        if window >= WINDOW {
+            let is_busy = MAX_EVENT_GAP * self.event_count >= window;
             if self.paced_window_count == 1 && !is_busy {
                 self.backoff_end = now + BACKOFF;
             }
@@ -47,7 +51,7 @@ impl Pacer {
             (self.window_start, self.event_count) = (now, 0);
         }
         if self.paced_window_count > 0 {
-            let micros = (now.as_micros() + 1).next_multiple_of(TICK.as_micros() as u64);
+            let micros = (now.as_micros() + 1).next_multiple_of(tick.as_micros() as u64);
             self.next_tick = Instant::from_micros(micros);
         }
     }
@@ -74,10 +78,10 @@ mod tests {
             {
                 pacer.record_events(1);
                 if now >= pacer.next_batch_time() {
-                    pacer.record_batch(now);
+                    pacer.record_batch(now, NODE_TICK);
                     batch_count += 1;
                 }
-                assert!(pacer.next_batch_time() <= now + TICK);
+                assert!(pacer.next_batch_time() <= now + NODE_TICK);
             }
             assert!(
                 expected_batch_counts.contains(&batch_count),
@@ -92,7 +96,7 @@ mod tests {
         while now < END {
             now = (now + Duration::from_micros(50)).max(pacer.next_batch_time());
             pacer.record_events(1);
-            pacer.record_batch(now);
+            pacer.record_batch(now, NODE_TICK);
             request_count += 1;
         }
         assert!(request_count >= 18_000, "{request_count} of 20,000");

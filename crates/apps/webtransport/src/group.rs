@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Address, Connection, ConnectionKey, Group, GroupError, Members, MessageId, ServerId,
+    Address, Bytes, Connection, ConnectionKey, Group, GroupError, Members, MessageId, ServerId,
     Unavailable,
 };
 
@@ -39,6 +39,10 @@ impl<State> Group<LayerState<State>> for LayerGroup<State> {
 
     fn save(&self, output: &mut Vec<u8>) {
         self.0.save(output);
+    }
+
+    fn save_pages(&self) -> Option<Vec<Bytes>> {
+        self.0.save_pages()
     }
 
     fn activate(&mut self, members: &mut dyn Members<LayerState<State>>) {

@@ -272,6 +272,15 @@ impl<A: Application> Application for WebTransport<A> {
         Ok(Box::new(LayerGroup(self.0.restore_group(version, bytes)?)))
     }
 
+    fn restore_group_pages(
+        &self,
+        version: u32,
+        bytes: Bytes,
+    ) -> Result<Box<dyn Group<Self::State>>, RestoreError> {
+        let group = self.0.restore_group_pages(version, bytes)?;
+        Ok(Box::new(LayerGroup(group)))
+    }
+
     fn handle_notice(
         &mut self,
         state: &mut Self::State,
@@ -289,6 +298,14 @@ impl<A: Application> Application for WebTransport<A> {
 
     fn wake_descriptor(&self) -> Option<BorrowedFd<'_>> {
         self.0.wake_descriptor()
+    }
+
+    fn next_batch_time(&self) -> Instant {
+        self.0.next_batch_time()
+    }
+
+    fn min_drain_duration(&self) -> std::time::Duration {
+        self.0.min_drain_duration()
     }
 }
 

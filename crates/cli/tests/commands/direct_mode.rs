@@ -8,7 +8,7 @@ use std::time::Duration;
 use quic_handoff_admin::{DrainOptions, DrainPhase, NodeState};
 use quic_handoff_cluster::{Namespace, SiteLayout, run_script};
 use quic_handoff_config::{ReplyMode, ServiceConfig, XdpConfig};
-use quic_handoff_load::Generator;
+use quic_handoff_load::{Generator, GeneratorOptions};
 
 use crate::support::{
     TestSite, connect_clients, create_client_options, fetch_http, verify_clients, wait_until,
@@ -215,10 +215,15 @@ pub fn start_site_with(
 }
 
 pub fn connect_both_families(site: &TestSite) -> [Generator; 2] {
+    create_family_options(site).map(connect_clients)
+}
+
+/// The options of one generator for each address family.
+pub fn create_family_options(site: &TestSite) -> [GeneratorOptions; 2] {
     SERVICE_ADDRESSES.map(|address| {
         let mut description = site.describe();
         description.service_address = address.parse().unwrap();
-        connect_clients(create_client_options(&description, CLIENTS_PER_FAMILY))
+        create_client_options(&description, CLIENTS_PER_FAMILY)
     })
 }
 

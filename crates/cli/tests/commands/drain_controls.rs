@@ -128,6 +128,17 @@ fn rebalance_evens_out_a_site() {
 }
 
 #[test]
+fn rebalance_skips_a_drained_node_that_is_powered_off() {
+    let mut site = TestSite::start(3);
+    let clients = site.connect_clients_to_node(0, 40);
+    site.run_on_node(2, "drain").expect_success();
+    site.nodes[2].kill().unwrap();
+    site.run_as_admin("rebalance").expect_success();
+    assert_eq!([0, 1].map(|index| site.count_connections(index)), [20; 2]);
+    assert_eq!(verify_clients(clients).moved_count, 20);
+}
+
+#[test]
 fn inspect_follows_a_connection_to_its_new_owner() {
     let site = TestSite::start(2);
     let clients = site.connect_clients_to_node(0, 3);

@@ -69,3 +69,19 @@ fn idle_tcp_connections_block_neither_a_health_check_nor_a_peer_link() {
     assert_eq!(site.drain(0).unwrap().moved, CLIENT_COUNT as u64);
     verify_clients(clients);
 }
+
+#[test]
+fn node_that_is_stopped_most_of_the_time_announces_less_than_half_of_its_cpu_time() {
+    let mut site = TestSite::start_with(1, |_| {}, |layout| layout.nodes[0].workers = 1);
+    let read_total = |site: &TestSite| site.get_status(0).unwrap().load.unwrap().total.cpu;
+    // On a starved machine, the first figure can already be the lowest that a node announces.
+    let limit = read_total(&site).max(quic_handoff_types::Cost::CORE) / 2;
+    let clients = site.connect_clients(CLIENT_COUNT);
+    wait_until("the node announces less CPU time", || {
+        site.nodes[0].pause().unwrap();
+        std::thread::sleep(Duration::from_millis(150));
+        site.nodes[0].resume().unwrap();
+        read_total(&site) < limit
+    });
+    verify_clients(clients);
+}

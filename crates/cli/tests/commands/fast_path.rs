@@ -7,10 +7,10 @@ use quic_handoff_cluster::{Namespace, SiteLayout, run_script};
 use quic_handoff_config::{FastPathConfig, ReplyMode};
 
 use crate::direct_mode::{
-    SITE_SIZE, connect_both_families, get_ipv4_address, get_ipv6_address, kill_source_and_verify,
-    route_service_addresses, run_in_new_namespace, start_site_with,
+    SITE_SIZE, connect_both_families, create_family_options, get_ipv4_address, get_ipv6_address,
+    kill_source_and_verify, route_service_addresses, run_in_new_namespace, start_site_with,
 };
-use crate::support::{TestSite, fetch_http, verify_clients, wait_until};
+use crate::support::{TestSite, connect_voice_clients, fetch_http, verify_clients, wait_until};
 
 const ROUTER_METRICS_PORT: u16 = 9465;
 
@@ -64,17 +64,43 @@ fn relay_router_bypasses_its_ip_layer_through_a_drain() {
 fn router_keeps_the_tunnel_when_the_network_drops_forwarded_frames() {
     run_in_new_namespace(|| {
         let (mut site, _namespaces) = start_site(get_ipv4_address, ReplyMode::Direct);
-        run_script(&format!(
-            "nft add table netdev switch
-             nft add chain netdev switch port '{{ type filter hook ingress device member{SITE_SIZE} priority 0 ; }}'
-             nft add rule netdev switch port udp dport 443 drop"
-        ))
-        .unwrap();
+        drop_forwarded_frames(SITE_SIZE);
         let clients = connect_both_families(&site);
         assert!(site.drain(0).unwrap().moved > 0);
         assert_eq!(count_router_packets("routed_in_kernel"), 0);
         kill_source_and_verify(&mut site, clients);
     });
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn router_keeps_the_tunnel_when_only_another_routers_frames_arrive() {
+    run_in_new_namespace(|| {
+        let (site, _namespaces) = start_site_with(2, get_ipv4_address, |layout| {
+            layout.routers[0].metrics_address = Some(get_router_metrics_address());
+            layout.enable_fast_path();
+        });
+        drop_forwarded_frames(SITE_SIZE + 1);
+        route_service_addresses(SITE_SIZE..SITE_SIZE + 1);
+        let clients = create_family_options(&site).map(connect_voice_clients);
+        wait_until("the first router's kernel forwards most packets", || {
+            count_router_packets("routed_in_kernel") > count_router_packets("routed_by_id")
+        });
+        route_service_addresses(SITE_SIZE + 1..SITE_SIZE + 2);
+        std::thread::sleep(Duration::from_secs(1));
+        for clients in clients {
+            assert_eq!(verify_clients(clients).counters.datagrams_lost, 0);
+        }
+    });
+}
+
+fn drop_forwarded_frames(member_index: usize) {
+    run_script(&format!(
+        "nft add table netdev switch
+         nft add chain netdev switch port '{{ type filter hook ingress device member{member_index} priority 0 ; }}'
+         nft add rule netdev switch port udp dport 443 drop"
+    ))
+    .unwrap();
 }
 
 #[test]
@@ -136,6 +162,40 @@ fn restarted_node_takes_its_transmit_queues_when_they_are_free() {
         assert!(site.drain(0).unwrap().moved > 0);
         kill_source_and_verify(&mut site, clients);
     });
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn direct_router_is_replaced_without_a_lost_packet() {
+    run_in_new_namespace(|| check_router_upgrade(ReplyMode::Direct, "routed_in_kernel"));
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn relay_router_is_replaced_without_a_lost_packet() {
+    run_in_new_namespace(|| check_router_upgrade(ReplyMode::Relay, "replied"));
+}
+
+fn check_router_upgrade(mode: ReplyMode, expected_outcome: &str) {
+    let (mut site, _namespaces) = start_site(get_ipv4_address, mode);
+    let clients = create_family_options(&site).map(connect_voice_clients);
+    for upgrade_count in 1..=2 {
+        let mut successor = site.routers[0].prepare_successor();
+        successor.start().unwrap();
+        wait_until("the successor has taken over", || {
+            successor.check_running().unwrap();
+            let log = std::fs::read_to_string(successor.log_path()).unwrap();
+            log.matches("the takeover is complete").count() == upgrade_count
+        });
+        assert!(site.routers[0].poll_exit().unwrap().success());
+        site.routers[0] = successor;
+        wait_until("the new router carries the traffic", || {
+            count_router_packets(expected_outcome) > 1000
+        });
+    }
+    for clients in clients {
+        assert_eq!(verify_clients(clients).counters.datagrams_lost, 0);
+    }
 }
 
 #[test]

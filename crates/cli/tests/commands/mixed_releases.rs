@@ -14,7 +14,8 @@ mod earlier_release;
 fn connections_survive_an_upgrade_and_a_rollback() {
     upgrade_and_roll_back(Workload::reference());
     // The earlier release neither sends nor takes a copy, so these large snapshots travel whole.
-    upgrade_and_roll_back(Workload::load_by_name("downloads").unwrap());
+    let downloads = Workload::load_by_name("downloads").unwrap();
+    upgrade_and_roll_back(downloads.scale_rates(3.0).unwrap());
 }
 
 fn upgrade_and_roll_back(workload: Workload) {

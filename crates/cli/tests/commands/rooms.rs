@@ -33,6 +33,16 @@ pub fn connect_members(site: &TestSite, member_count: usize, is_webtransport: bo
     connect_clients(options)
 }
 
+/// Eight rooms of five members, who stay.
+fn connect_fixed_members(site: &TestSite) -> Generator {
+    let mut options = create_client_options(&site.describe(), 40);
+    let workload = "rooms = { members = 5, chat_rate_hz = 2, chat_bytes = 40 }
+        class = [{ name = 'member' }]
+        connection = { idle_timeout = '20s' }";
+    options.workload = Workload::parse(workload).unwrap();
+    connect_clients(options)
+}
+
 pub fn verify_members(members: Generator) {
     let report = verify_clients(members);
     let counters = report.counters;
@@ -90,17 +100,35 @@ fn rebalance_moves_whole_rooms_and_a_cordoned_node_still_gets_joins() {
 fn limited_drain_moves_the_whole_rooms_that_fit_its_limit() {
     let site = start_site(2);
     site.cordon(1).unwrap();
-    let mut options = create_client_options(&site.describe(), 40);
-    let workload = "rooms = { members = 5, chat_rate_hz = 2, chat_bytes = 40 }
-        class = [{ name = 'member' }]
-        connection = { idle_timeout = '20s' }";
-    options.workload = Workload::parse(workload).unwrap();
-    let members = connect_clients(options);
+    let members = connect_fixed_members(&site);
     site.undrain(1).unwrap();
     for (limit, expected_count) in [(4, 0), (5, 5), (13, 10)] {
         let command = format!("drain --node 1 --limit {limit} --json");
         let report = site.run_as_admin(&command).expect_success().parse_json();
         assert_eq!(report["moved"], expected_count, "{report}");
     }
+    verify_members(members);
+}
+
+#[test]
+fn drain_to_a_node_that_cannot_enroll_is_refused_until_the_silent_node_is_declared_dead() {
+    let mut site = start_site(3);
+    site.cordon(0).unwrap();
+    site.cordon(2).unwrap();
+    let members = connect_fixed_members(&site);
+    site.nodes[2].kill().unwrap();
+    site.restart_node(0).unwrap();
+    for command in ["drain --target 1 --dry-run", "drain --target 1"] {
+        let outcome = site.run_on_node(1, command).expect_failure(3, &[]);
+        let output = outcome.stdout + &outcome.stderr;
+        assert!(output.contains("declare-dead"), "{output}");
+    }
+    wait_until("node 3 is declared dead", || {
+        site.run_on_node(1, "declare-dead --node 3").exit_code == Some(0)
+    });
+    wait_until("node 1 has enrolled", || {
+        site.run_on_node(1, "drain --dry-run").exit_code == Some(0)
+    });
+    assert_eq!(site.drain(1).unwrap().moved, 40);
     verify_members(members);
 }

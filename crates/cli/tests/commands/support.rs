@@ -183,6 +183,14 @@ pub fn create_client_options(
     }
 }
 
+/// Clients that send only datagrams and inject no loss, so each lost packet shows.
+pub fn connect_voice_clients(mut options: GeneratorOptions) -> Generator {
+    let workload =
+        "[[class]]\nname = 'voice'\nrtt_ms = 2\ndatagrams = { rate_hz = 50, bytes = 100 }";
+    options.workload = Workload::parse(workload).unwrap();
+    connect_clients(options)
+}
+
 pub fn connect_clients(options: GeneratorOptions) -> Generator {
     let clients = Generator::start(options).unwrap();
     if let Err(error) = clients.wait_until_connected(TIMEOUT) {

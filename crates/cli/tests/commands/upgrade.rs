@@ -286,11 +286,8 @@ fn unit_reloads_a_node_and_upgrades_it_once_the_program_has_changed() {
 #[test]
 fn only_router_is_replaced_without_a_lost_packet() {
     let mut site = UpgradableSite::start(1, |options| options.router_workers = 2);
-    let mut options = create_client_options(&site.site.describe(), CLIENT_COUNT as usize);
-    let workload =
-        "[[class]]\nname = 'voice'\nrtt_ms = 2\ndatagrams = { rate_hz = 50, bytes = 100 }";
-    options.workload = quic_handoff_load::Workload::parse(workload).unwrap();
-    let clients = connect_clients(options);
+    let options = create_client_options(&site.site.describe(), CLIENT_COUNT as usize);
+    let clients = connect_voice_clients(options);
     let config = site.site.routers[0].config_path().to_owned();
     for _ in 0..2 {
         let mut command = create_command(["upgrade", "--config"]);
@@ -417,11 +414,7 @@ fn restart_proves_the_interim_node_dead() {
     let clients = site.connect_clients_to_node(0, crate::crashes::CLIENT_COUNT);
     let mut successor = site.nodes[0].prepare_successor();
     successor.start().unwrap();
-    // A client that still uses the drained node's IDs gets no reset (`docs/crashes.md`).
-    wait_until("every client has confirmed the interim node", || {
-        let drain = site.get_status(0).unwrap().drain;
-        drain.is_some_and(|drain| drain.confirmed == crate::crashes::CLIENT_COUNT as u64)
-    });
+    wait_for_step(site, false);
     successor.kill().unwrap();
     site.nodes[0].kill().unwrap();
     site.nodes[0].start().unwrap();

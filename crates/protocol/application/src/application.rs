@@ -2,6 +2,7 @@ use std::ops::RangeInclusive;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use crate::{
     Address, Bytes, Connection, ConnectionKey, Delivery, Event, Group, GroupError, Instant,
@@ -145,6 +146,15 @@ pub trait Application: 'static {
         Err("the application has no groups".into())
     }
 
+    /// Like [`restore_pages`](Self::restore_pages), for a group's state that was copied.
+    fn restore_group_pages(
+        &self,
+        version: u32,
+        bytes: Bytes,
+    ) -> Result<Box<dyn Group<Self::State>>, RestoreError> {
+        self.restore_group(version, &bytes)
+    }
+
     /// Handles a change of the connection's group, or a message to it.
     fn handle_notice(
         &mut self,
@@ -160,6 +170,18 @@ pub trait Application: 'static {
     /// A descriptor, such as an epoll instance, that wakes the worker while it is readable.
     fn wake_descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
+    }
+
+    /// Until this time, client packets, timers and the descriptor need not wake the worker. An
+    /// application that works in ticks returns the next one, and so saves the wake-ups in between.
+    fn next_batch_time(&self) -> Instant {
+        Instant::default()
+    }
+
+    /// The lower bound of `handoff.drain_duration`. A drain otherwise follows the nodes' spare
+    /// capacity, which is too fast if each move also costs work in another process.
+    fn min_drain_duration(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use crate::{Address, Connection, ConnectionKey, GroupError, MessageId, ServerId, Unavailable};
+use crate::{
+    Address, Bytes, Connection, ConnectionKey, GroupError, MessageId, ServerId, Unavailable,
+};
 
 /// The longest name of a group, in bytes.
 pub const MAX_GROUP_NAME_LENGTH: usize = 255;
@@ -43,6 +45,12 @@ pub trait Group<State> {
     /// the timer move without being saved. As with [`Application::save`](crate::Application::save),
     /// a state of 8 KiB or more is first saved for a copy, and [`activate`](Self::activate) follows.
     fn save(&self, output: &mut Vec<u8>);
+
+    /// Like [`Application::save_pages`](crate::Application::save_pages). Its counterpart is
+    /// [`Application::restore_group_pages`](crate::Application::restore_group_pages).
+    fn save_pages(&self) -> Option<Vec<Bytes>> {
+        None
+    }
 
     /// Called when a frozen group runs again, on the target or back on the source.
     fn activate(&mut self, _members: &mut dyn Members<State>) {}

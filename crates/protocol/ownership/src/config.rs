@@ -52,6 +52,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Like `batch_cpu_time`, for the parts of a frozen connection or group, whose clients wait too.
+    pub(crate) fn compute_frozen_cpu_time(&self) -> Duration {
+        4 * self.batch_cpu_time
+    }
+
     pub(crate) fn get_limit_divisor(&self) -> u8 {
         self.limit_divisor.clamp(1, self.worker_count.into()) as u8
     }

@@ -23,6 +23,8 @@ pub(crate) struct Shared {
     pub arrivals: Arrivals,
     pub statistics: Statistics,
     pub capacity: Capacity,
+    /// A drain that ended sooner would only wait for routers.
+    pub drain_duration: Duration,
     pub listings: Listings,
 }
 

@@ -1,5 +1,7 @@
 //! The entry point of the crate.
 
+use std::time::Duration;
+
 use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId};
 
 use crate::confirmation::answer_confirmation_query;
@@ -63,6 +65,7 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
                     local.index,
                     config.worker_count,
                 ),
+                drain_duration: Duration::ZERO,
                 capacity: Capacity::new(LoadBoard::default(), local.index, config.worker_count),
                 config,
             },
@@ -141,6 +144,11 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.set_targets(targets);
     }
 
+    /// Spreads the next drain over `duration`, unless [`Config::drain_duration`] is longer.
+    pub fn set_drain_duration(&mut self, duration: Duration) {
+        self.shared.drain_duration = duration;
+    }
+
     /// Sets [`Config::limit_divisor`].
     pub fn set_limit_divisor(&mut self, divisor: usize) {
         self.shared.config.limit_divisor = divisor;
@@ -162,6 +170,7 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
     /// Freezes no more connections. Batches that are already frozen continue.
     pub fn cancel_drain(&mut self) {
         self.source.cancel_drain();
+        self.shared.drain_duration = Duration::ZERO;
         self.shared.confirmations.end_drain();
         self.request_poll();
     }
@@ -421,6 +430,11 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
     /// [`Host::forward_packet`], or is dropped if nobody answers or the buffer is full.
     pub fn hold_for_lookup(&mut self, now: Instant, key: ConnectionKey, packet: P, size: usize) {
         self.hold_for_search(now, key, Search::default(), packet, size);
+    }
+
+    /// The [`Search::id`] of some lookups that have long found no owner.
+    pub fn list_unresolved_ids(&self) -> Vec<(WorkerId, u32)> {
+        self.lookups.list_overdue_ids()
     }
 
     /// Like [`hold_for_lookup`](Self::hold_for_lookup), but `search` says whom to ask.

@@ -44,6 +44,11 @@ pub trait Host {
         None
     }
 
+    /// Whether the worker is enrolled in the directory of groups.
+    fn can_hold_groups(&mut self) -> bool {
+        false
+    }
+
     /// The key of the group that the connection `key` is in.
     fn find_group(&mut self, _key: ConnectionKey) -> Option<ConnectionKey> {
         None
@@ -103,6 +108,11 @@ pub trait Host {
     /// Drops what the source or the target has of a copy.
     fn end_copy(&mut self, _copy_id: u64) {}
 
+    /// Whether client packets wait for the machine's link.
+    fn is_link_congested(&self) -> bool {
+        false
+    }
+
     /// The bytes of peer messages that have not left the machine.
     fn count_unsent_message_bytes(&mut self) -> usize {
         0
@@ -141,6 +151,11 @@ pub trait Host {
     /// How many more connections the worker can take. Prepared connections count as taken.
     fn get_free_capacity(&mut self) -> usize;
 
+    /// Whether this node replaces `source` in an upgrade in place.
+    fn is_replacing(&self, _source: ServerId) -> bool {
+        false
+    }
+
     /// Restores a connection that cannot send, and starts to hold its input. It must refuse with
     /// [`Refusal::Duplicate`] if the worker has an entry for `key`.
     fn prepare(&mut self, key: ConnectionKey, snapshot: &[u8]) -> Result<Self::Prepared, Refusal>;
@@ -167,6 +182,10 @@ pub trait Host {
     /// What the client of a running connection has done since its activation. If it has had nothing
     /// to acknowledge yet, the worker sends it a PING.
     fn poll_client_response(&mut self, key: ConnectionKey) -> Option<ClientResponse>;
+
+    /// Makes [`Self::poll_client_response`] send and count only packets of QUIC's minimum datagram
+    /// size or more, until the connection's next handoff.
+    fn require_full_size_confirmation(&mut self, key: ConnectionKey);
 
     /// The epoch of the connection if it is running, frozen or prepared on this worker.
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64>;

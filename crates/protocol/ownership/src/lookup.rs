@@ -29,6 +29,10 @@ const MIN_PACKET_COST: usize = 256;
 /// The wait after a key's first query. It doubles after each one.
 const FIRST_QUERY_TIMEOUT: Duration = Duration::from_millis(5);
 const MAX_QUERY_COUNT: u8 = 7;
+/// A reachable owner has answered before this query.
+const OVERDUE_QUERY_COUNT: u8 = 5;
+/// Keys are random, so this many are a sample. One ID stands for all others of its issuer.
+const MAX_OVERDUE_ID_COUNT: usize = 16;
 /// The time after which a lookup fails even if the rate limit has delayed its queries.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time between rounds of queries, in which new keys accumulate.
@@ -49,6 +53,8 @@ pub struct Search {
     /// Whether the connection is unlikely to have left the ID's issuer, which has not drained. All
     /// workers of the site then share one rate limit for asking every node.
     pub is_unlikely: bool,
+    /// The issuer and the serial of the ID.
+    pub id: Option<(WorkerId, u32)>,
 }
 
 /// A live node of the site.
@@ -137,6 +143,14 @@ impl<P> Lookups<P> {
         self.members
             .binary_search_by_key(&server_id, |member| member.server_id)
             .is_ok()
+    }
+
+    pub fn list_overdue_ids(&self) -> Vec<(WorkerId, u32)> {
+        let overdue = self.pending.iter().filter(|(key, lookup)| {
+            lookup.query_count >= OVERDUE_QUERY_COUNT || self.failures.contains(**key)
+        });
+        let ids = overdue.filter_map(|(_, lookup)| lookup.search.id);
+        ids.take(MAX_OVERDUE_ID_COUNT).collect()
     }
 
     pub fn count_entries(&self) -> usize {

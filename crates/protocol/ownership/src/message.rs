@@ -54,6 +54,9 @@ pub(crate) struct Request {
     pub repeat_interval: Duration,
     /// What the connections use. An earlier release omits it.
     pub cost: Option<Cost>,
+    /// Whether they can go to no other worker.
+    pub is_directed: bool,
+    pub has_group: bool,
 }
 
 /// The CPU time that each worker of a target node can grant.
@@ -177,6 +180,8 @@ impl<'a> Message<'a> {
                 for amount in request.cost.into_iter().flat_map(Cost::to_array) {
                     buffer.put_u64(amount);
                 }
+                let flags = u8::from(request.is_directed) | u8::from(request.has_group) << 1;
+                buffer.extend(request.cost.map(|_| flags));
             }
             Self::Credit(credit) => {
                 put_header(buffer, 2, credit.handoff_id);
@@ -244,6 +249,8 @@ impl<'a> Message<'a> {
                 byte_count: bytes.try_get_u32().ok()?,
                 repeat_interval: decode_duration(&mut bytes)?,
                 cost: decode_cost(&mut bytes),
+                is_directed: bytes.first().is_some_and(|flags| flags & 1 != 0),
+                has_group: bytes.first().is_some_and(|flags| flags & 1 << 1 != 0),
             }),
             2 => Self::Credit(Credit {
                 handoff_id,

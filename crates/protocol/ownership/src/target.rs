@@ -83,8 +83,8 @@ pub(crate) struct Target<R> {
     /// Complete offers, with the time of their last fragment.
     complete_offers: VecDeque<(Instant, HandoffId)>,
     answers: BTreeMap<HandoffId, Answer>,
-    /// Outcomes, with the time to forget each.
-    outcomes: VecDeque<(Instant, HandoffId)>,
+    /// Outcomes, with the time to forget each, and the freeze time that its DONE reports.
+    outcomes: VecDeque<(Instant, HandoffId, Duration)>,
 }
 
 impl<R> Target<R> {
@@ -128,13 +128,10 @@ impl<R> Target<R> {
         let reservations = self.reservations.values().map(|r| r.expires_at);
         let answers =
             (self.answers.values()).map(|answer| answer.deadline.min(answer.retransmission.due_at));
-        let queues = [&self.complete_offers, &self.outcomes];
-        let fronts = queues
-            .into_iter()
-            .filter_map(|queue| Some(queue.front()?.0));
         reservations
             .chain(answers)
-            .chain(fronts)
+            .chain(self.complete_offers.front().map(|offer| offer.0))
+            .chain(self.outcomes.front().map(|outcome| outcome.0))
             .min()
             .unwrap_or(Instant::NEVER)
     }
@@ -147,8 +144,10 @@ impl<R> Target<R> {
         request: Request,
     ) {
         let (handoff_id, byte_count) = (request.handoff_id, request.byte_count as usize);
-        let is_overloaded =
-            context.shared.capacity.is_behind(context.now) || self.is_restoring_parts(context.now);
+        // A join has no cost and no other target, so a worker that is behind takes it too.
+        let is_join = request.is_directed && request.cost.is_some_and(|cost| cost.cpu == 0);
+        let is_overloaded = context.shared.capacity.is_behind(context.now) && !is_join
+            || self.is_restoring_parts(context.now);
         // The source repeats an unanswered request, and then prefers other targets.
         if is_overloaded || self.machine.is_known(handoff_id) {
             return;
@@ -168,7 +167,7 @@ impl<R> Target<R> {
         capacity.publish_credit(self.sum_credit(), free_capacity == 0);
         let cost = (request.cost).unwrap_or_else(|| capacity.guess_cost(request.connection_count));
         // An upgrade in place adds no load to the machine.
-        let is_upgrade = (context.shared.local.server_id).is_upgrade_pair(source.worker.server_id);
+        let is_upgrade = context.host.is_replacing(source.worker.server_id);
         let added_cost = if is_upgrade { Cost::default() } else { cost };
         let carried_count = match is_return {
             true => request.connection_count,
@@ -176,6 +175,8 @@ impl<R> Target<R> {
         };
         let grant = if self.is_refusing && !is_return {
             Err(Refusal::TargetDraining)
+        } else if request.has_group && !context.host.can_hold_groups() {
+            Err(Refusal::NotEnrolled)
         } else if let Some(reservation) = self.reservations.get(&handoff_id) {
             Ok(reservation.connection_count)
         } else if free_capacity == 0
@@ -309,15 +310,18 @@ impl<R> Target<R> {
     fn write_copies<H: Host>(&mut self, context: &mut Context<'_, H>) {
         let mut deadline = None;
         let has_frozen_chunk = self.list_frozen_copies().any(|it| it.0.has_next_chunk());
+        let slice_time = match has_frozen_chunk {
+            true => context.shared.config.compute_frozen_cpu_time(),
+            false => context.shared.config.batch_cpu_time,
+        };
         for (handoff_id, copy) in &mut self.copies {
             let transfer = (self.reservations.get(handoff_id)).and_then(|it| it.transfer.as_ref());
             if has_frozen_chunk && transfer.is_none() {
                 continue;
             }
             while let Some(data) = copy.chunks.remove(&copy.next_index) {
-                let slice_end = *deadline.get_or_insert_with(|| {
-                    context.refresh_clock() + context.shared.config.batch_cpu_time
-                });
+                let slice_end =
+                    *deadline.get_or_insert_with(|| context.refresh_clock() + slice_time);
                 context.host.write_copy(handoff_id.to_copy_id(), &data);
                 copy.next_index += 1;
                 if copy.is_complete() && transfer.is_some_and(IncomingTransfer::is_complete) {
@@ -357,9 +361,10 @@ impl<R> Target<R> {
                 ),
                 ..commit
             }),
-            // The source then uses its own bound on the freeze time.
             CommitAction::RetransmitDone => Message::Done(Decision {
-                frozen_for: Duration::MAX,
+                frozen_for: (self.outcomes.iter())
+                    .rfind(|outcome| outcome.1 == preparation.handoff_id)
+                    .map_or(Duration::MAX, |outcome| outcome.2),
                 ..commit
             }),
             CommitAction::RetransmitRelease => Message::Release {
@@ -401,10 +406,12 @@ impl<R> Target<R> {
                 .host
                 .activate(entry.key, prepared, epoch, frozen_for);
         }
-        self.outcomes
-            .push_back((context.now + timing::HANDOFF_RECORD_LIFETIME, handoff_id));
         context.host.reach_step(Step::Activated);
-        frozen_until_ready + (context.refresh_clock() - batch.ready_sent_at)
+        let frozen_for = frozen_until_ready + (context.refresh_clock() - batch.ready_sent_at);
+        let expires_at = context.now + timing::HANDOFF_RECORD_LIFETIME;
+        self.outcomes
+            .push_back((expires_at, handoff_id, frozen_for));
+        frozen_for
     }
 
     pub fn handle_abort<H: Host<Prepared = R>>(
@@ -455,8 +462,11 @@ impl<R> Target<R> {
             answer.deadline = now + idle_timeout.min(max_duration);
             answer.retransmission.due_at = now;
         }
-        self.outcomes
-            .push_back((now + timing::HANDOFF_RECORD_LIFETIME, handoff_id));
+        self.outcomes.push_back((
+            now + timing::HANDOFF_RECORD_LIFETIME,
+            handoff_id,
+            Duration::MAX,
+        ));
         context.host.reach_step(Step::Released);
     }
 
@@ -487,7 +497,8 @@ impl<R> Target<R> {
             }
             is_reserved
         });
-        while let Some((_, handoff_id)) = self.outcomes.pop_front_if(|outcome| outcome.0 <= now) {
+        while let Some((_, handoff_id, _)) = self.outcomes.pop_front_if(|outcome| outcome.0 <= now)
+        {
             self.machine.forget_outcome(handoff_id);
         }
     }

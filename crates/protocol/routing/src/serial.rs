@@ -1,11 +1,13 @@
 //! The serial of a connection ID, from which other members infer the process that issued it.
 
-use crate::table::mix_bits;
-use crate::{DecodedId, Incarnation};
+use quic_handoff_types::WorkerId;
 
-/// How many IDs the worker of `id` had issued before it, if the process `issuer` issued it.
-pub(crate) fn compute_serial_index(issuer: Incarnation, id: &DecodedId) -> u32 {
-    (id.serial).wrapping_sub(compute_first_serial(issuer, id.worker.index))
+use crate::Incarnation;
+use crate::table::mix_bits;
+
+/// How many IDs `worker` had issued before the one with `serial`, in the process `issuer`.
+pub(crate) fn compute_serial_index(issuer: Incarnation, worker: WorkerId, serial: u32) -> u32 {
+    serial.wrapping_sub(compute_first_serial(issuer, worker.index))
 }
 
 /// All releases must compute the same result.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use quic_handoff_types::{ConnectionKey, ServerId, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::route_cache::RouteCache;
@@ -138,6 +138,21 @@ impl MemberTable {
             key_hash,
             key_cache: RouteCache::default(),
         }
+    }
+
+    /// Whether these are a live node and its interim node, in either order, on one machine.
+    pub fn is_upgrade_pair(&self, first: ServerId, second: ServerId) -> bool {
+        let get_ip = |server_id| Some(self.get_node(server_id)?.endpoint.site_address.ip());
+        (first.to_interim() == Some(second) || second.to_interim() == Some(first))
+            && get_ip(first).is_some_and(|ip| Some(ip) == get_ip(second))
+    }
+
+    /// Whether `target` takes the connections of `source` whatever their load, because it carries them
+    /// no worse. An interim node must always be able to pass its connections on.
+    pub fn is_replacement(&self, source: ServerId, target: ServerId) -> bool {
+        let count_workers = |server_id| Some(self.get_node(server_id)?.endpoint.worker_count);
+        self.is_upgrade_pair(source, target)
+            && (source.is_interim() || count_workers(target) >= count_workers(source))
     }
 
     /// A table that routes client packets to the nodes for which `is_kept` is true.
@@ -290,16 +305,31 @@ impl MemberTable {
         Some(candidates[index].select_worker(hash))
     }
 
-    /// Like [`Self::route_foreign_id`], but among the nodes with the greatest weight. Returns `None`
-    /// if `busy_node` is one of them.
-    pub fn route_to_emptier_node(&self, id: &[u8], busy_node: ServerId) -> Option<WorkerId> {
-        let (_, range) = self.handshake_hash.weight_classes.last()?;
-        let (hash, candidates) = (
-            hash_bytes(id),
-            &self.handshake_hash.candidates[range.clone()],
-        );
-        let best = (candidates.iter()).max_by_key(|it| mix_bits(hash ^ it.hash_seed))?;
-        (candidates.iter().all(|it| it.server_id != busy_node)).then(|| best.select_worker(hash))
+    /// Whether another node has a greater weight for new handshakes than `server_id`.
+    pub fn has_emptier_node(&self, server_id: ServerId) -> bool {
+        (self.handshake_hash.get_heaviest().iter()).all(|it| it.server_id != server_id)
+    }
+
+    /// Like [`Self::route_foreign_id`], but among the nodes with the greatest weight, or among all
+    /// others if `busy_node` is one of those. The choice changes each second, so a client's
+    /// retransmission avoids a second busy node.
+    pub fn route_past_node(
+        &self,
+        id: &[u8],
+        busy_node: ServerId,
+        now: Instant,
+    ) -> Option<WorkerId> {
+        let candidates = match self.has_emptier_node(busy_node) {
+            true => self.handshake_hash.get_heaviest(),
+            false => &self.handshake_hash.candidates,
+        };
+        let hash = mix_bits(hash_bytes(id) ^ (now - Instant::default()).as_secs());
+        let others = candidates.iter().filter(|it| it.server_id != busy_node);
+        Some(
+            others
+                .max_by_key(|it| mix_bits(hash ^ it.hash_seed))?
+                .select_worker(hash),
+        )
     }
 
     /// The worker for a connection ID that a client chose.
@@ -339,6 +369,10 @@ impl Rendezvous {
             candidates,
             weight_classes,
         }
+    }
+
+    fn get_heaviest(&self) -> &[Candidate] {
+        (self.weight_classes.last()).map_or(&[], |(_, range)| &self.candidates[range.clone()])
     }
 
     /// The weighted score rises with the raw score, so only the best node of each weight class

@@ -38,7 +38,8 @@ impl<'a> Bundle<'a> {
         let Some(mut rest) = bytes.strip_prefix(&[MARKER]) else {
             return Ok(None);
         };
-        let header = BundleHeader::decode_length_delimited(&mut rest)?;
+        let header =
+            BundleHeader::decode_length_delimited(&mut rest).or(Err(DecodeError::Malformed))?;
         let lengths = header
             .snapshot_lengths
             .iter()

@@ -1,10 +1,9 @@
 //! Encoding, and decoding with validation of the outer message.
 
-use bytes::Bytes;
-use prost::Message;
 use quic_handoff_types::SecretBytes;
 
 use crate::prediction::xor_predictions;
+use crate::wire::{decode_message, encode_message};
 use crate::{
     FORMAT_VERSION, InvalidField, MAX_APPLICATION_NAME_LENGTH, MAX_SNAPSHOT_SIZE,
     SUPPORTED_FEATURES, Snapshot, require, require_present,
@@ -17,8 +16,8 @@ pub enum DecodeError {
     #[error("snapshot size {0} exceeds the limit of {MAX_SNAPSHOT_SIZE} bytes")]
     TooLarge(usize),
     /// The input is not a Protocol Buffers message of this schema.
-    #[error("malformed snapshot: {0}")]
-    Malformed(#[from] prost::DecodeError),
+    #[error("malformed snapshot: not a Protocol Buffers message of this schema")]
+    Malformed,
     /// The format version is not [`FORMAT_VERSION`].
     #[error("snapshot format_version {0} is not the supported version {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
@@ -31,11 +30,10 @@ pub enum DecodeError {
 }
 
 impl Snapshot {
-    /// Encodes the snapshot into a buffer that is zeroized on drop. The
-    /// buffer is allocated once at its final size, so no reallocation leaves a copy of the keys behind.
+    /// Encodes the snapshot into a buffer that is zeroized on drop.
     pub fn encode(mut self) -> SecretBytes {
         self.toggle_predictions();
-        SecretBytes::from(self.encode_to_vec())
+        encode_message(&self)
     }
 
     /// Decodes `bytes`, and checks the size, the version, the features and the outer fields.
@@ -43,7 +41,7 @@ impl Snapshot {
         if bytes.len() > MAX_SNAPSHOT_SIZE {
             return Err(DecodeError::TooLarge(bytes.len()));
         }
-        let mut snapshot: Self = decode_with_secrets(bytes)?;
+        let mut snapshot: Self = decode_message(bytes).ok_or(DecodeError::Malformed)?;
         snapshot.validate()?;
         snapshot.toggle_predictions();
         Ok(snapshot)
@@ -83,31 +81,24 @@ impl Snapshot {
 impl crate::Keys {
     /// Encodes the keys alone, for a copy before the freeze.
     pub fn encode_copy(&self) -> SecretBytes {
-        self.encode_to_vec().into()
+        encode_message(self)
     }
 
     /// The inverse of [`Self::encode_copy`].
     pub fn decode_copy(bytes: &[u8]) -> Result<Self, DecodeError> {
-        decode_with_secrets(bytes)
+        decode_message(bytes).ok_or(DecodeError::Malformed)
     }
-}
-
-/// From a slice, prost copies each `bytes` field through a temporary allocation that is not
-/// zeroized. From `Bytes`, it copies directly into the field.
-fn decode_with_secrets<M: Message + Default>(bytes: &[u8]) -> Result<M, DecodeError> {
-    let input = Bytes::from_owner(SecretBytes::from(bytes.to_vec()));
-    Ok(M::decode(input)?)
 }
 
 impl crate::Streams {
     /// Encodes a segment of a connection's streams. It has no keys.
     pub fn encode_segment(&self) -> Vec<u8> {
-        self.encode_to_vec()
+        std::mem::take(&mut encode_message(self))
     }
 
     /// The inverse of [`Self::encode_segment`].
     pub fn decode_segment(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Ok(Self::decode(bytes)?)
+        decode_message(bytes).ok_or(DecodeError::Malformed)
     }
 }
 
@@ -149,7 +140,7 @@ mod tests {
         );
         assert!(matches!(
             Snapshot::decode(&[0x32, 5, 0]),
-            Err(DecodeError::Malformed(_))
+            Err(DecodeError::Malformed)
         ));
     }
 

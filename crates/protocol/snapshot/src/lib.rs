@@ -12,6 +12,7 @@ mod prediction;
 mod redaction;
 mod secret;
 mod validation;
+mod wire;
 
 #[allow(missing_docs, clippy::all)]
 mod schema {

@@ -21,11 +21,6 @@ impl ServerId {
     pub fn is_interim(self) -> bool {
         self.0 & Self::INTERIM_BIT != 0
     }
-
-    /// Whether either ID is the interim ID of the other.
-    pub fn is_upgrade_pair(self, other: Self) -> bool {
-        self.0 ^ other.0 == Self::INTERIM_BIT
-    }
 }
 
 impl fmt::Display for ServerId {

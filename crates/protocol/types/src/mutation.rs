@@ -34,6 +34,10 @@ pub enum Mutation {
     CountSilenceAsDenial,
     /// A census does not ask the processes that only other members know.
     IgnoreUnknownProcesses,
+    /// A census ends although a process of its first round has left without a second report.
+    IgnoreDepartures,
+    /// A census ends although a connection has arrived at a process that its first round lacked.
+    IgnoreNewcomers,
     /// A census accepts a report from an earlier round.
     AcceptStaleReport,
     /// A snapshot names only the connection's latest owner.

@@ -22,6 +22,12 @@ impl Instant {
     pub const fn as_micros(self) -> u64 {
         self.0
     }
+
+    /// The first multiple of `interval` from this instant on. Timers that are rounded share a wake-up.
+    #[inline]
+    pub fn round_up(self, interval: Duration) -> Self {
+        Self(self.0.next_multiple_of(convert_to_micros(interval)))
+    }
 }
 
 #[inline]

@@ -1,13 +1,14 @@
 //! Chooses the nodes to which a router's program forwards packets itself.
 //!
 //! A forwarded frame keeps the client's source address, which a switch or a hypervisor may refuse.
-//! So a node first gets copies, and gets the only copy once its heartbeats count steered packets.
+//! So a node first gets copies, and gets the only copy once a heartbeat names this router as the
+//! source of a frame. Each heartbeat names one router, so with many that takes several.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use quic_handoff_routing::{MemberInfo, MemberState, Membership};
+use quic_handoff_routing::{Incarnation, MemberInfo, MemberState, Membership};
 use quic_handoff_types::ServerId;
 
 use crate::FastPath;
@@ -19,8 +20,7 @@ use crate::program::{FORWARDING_OFFSET, Forwarding, TARGET_LENGTH};
 struct Target {
     mac: MacAddress,
     forwarding: Forwarding,
-    /// The node's count of steered packets when its trial began.
-    initial_count: u64,
+    incarnation: Incarnation,
 }
 
 /// The forwarding table of a router's program.
@@ -66,28 +66,24 @@ impl ForwardingTable {
         member: &MemberInfo,
     ) -> Option<(ServerId, Target)> {
         let node = membership.table().get_node(member.role.server_id()?)?;
-        let count = member.steered_packet_count?;
+        let (forwarder_mac, incarnation) = (member.forwarder_mac?, member.endpoint.incarnation);
         let mut service_addresses = membership.local().service_addresses.iter();
         let is_eligible = node.endpoint == member.endpoint
             && matches!(node.state, MemberState::Serving | MemberState::Cordoned)
             && service_addresses.all(|address| member.service_addresses.contains(address));
         let next_hop = (self.next_hops).get_next_hop(member.endpoint.site_address.ip());
         let mac = next_hop.filter(|hop| is_eligible && hop.is_on_link)?.mac;
-        let previous = self.targets.get(&node.server_id).filter(|it| it.mac == mac);
-        let initial_count = previous.map_or(count, |target| target.initial_count.min(count));
-        let forwarding = if count > initial_count {
-            Forwarding::On
-        } else {
-            Forwarding::Trial
+        let mut target = Target {
+            mac,
+            forwarding: Forwarding::On,
+            incarnation,
         };
-        Some((
-            node.server_id,
-            Target {
-                mac,
-                forwarding,
-                initial_count,
-            },
-        ))
+        if forwarder_mac != encode_mac(self.fast_path.mac)
+            && self.targets.get(&node.server_id) != Some(&target)
+        {
+            target.forwarding = Forwarding::Trial;
+        }
+        Some((node.server_id, target))
     }
 
     fn write_target(
@@ -104,4 +100,9 @@ impl ForwardingTable {
             .targets
             .set_value(server_id.0.into(), &value)
     }
+}
+
+/// The form of `mac` in [`MemberInfo::forwarder_mac`].
+pub(crate) fn encode_mac(mac: MacAddress) -> u64 {
+    (mac.iter()).fold(0, |value, &byte| value << 8 | u64::from(byte))
 }

@@ -36,8 +36,9 @@ pub(crate) enum Forwarding {
 }
 
 /// A ring's record starts with the payload's length (2 bytes), the source port (2, big-endian), the
-/// traffic class (1), the payload's offset in the frame (1), the hop limit (1), padding (1) and the source address (16).
-pub(crate) const RECORD_HEADER_LENGTH: usize = 24;
+/// traffic class (1), the payload's offset in the frame (1), the hop limit (1), padding (1), the source
+/// address (16), the source MAC address (6) and the EtherType (2).
+pub(crate) const RECORD_HEADER_LENGTH: usize = 32;
 pub(crate) const IPV4_PAYLOAD_OFFSET: u8 = 14 + 20 + 8;
 const IPV6_PAYLOAD_OFFSET: u8 = 14 + 40 + 8;
 /// The hop limit of a frame that a router has forwarded. No packet from another network has it.
@@ -166,11 +167,16 @@ impl Generator<'_> {
         let headers_length = i16::from(payload_offset) - 14;
         let ip = PAYLOAD - headers_length;
         program.set(R1, SKB);
-        program.set(R2, 14);
-        program.set_address(R3, (R10, ip));
-        program.set(R4, i32::from(headers_length) + PAYLOAD_PREFIX_LENGTH);
+        // The copy starts with the last 8 bytes of the Ethernet header.
+        program.set(R2, 14 - 8);
+        program.set_address(R3, (R10, ip - 8));
+        program.set(R4, 8 + i32::from(headers_length) + PAYLOAD_PREFIX_LENGTH);
         program.call(Helper::SkbLoadBytes);
         program.jump_if(R0, NotEqual, 0, pass);
+        for offset in [0, 4] {
+            program.load(U32, R0, (R10, ip - 8 + offset));
+            program.store(U32, (R10, RECORD + 24 + offset), R0);
+        }
         program.load_big_endian(R0, (R10, UDP + 2));
         program.jump_if(R0, NotEqual, i32::from(address.port()), pass);
         // Both IP headers end with the source address and the destination address.

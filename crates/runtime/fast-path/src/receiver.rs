@@ -7,6 +7,8 @@ use quic_handoff_io::Datagram;
 use quic_handoff_types::Ecn;
 
 use crate::bpf::BpfRing;
+use crate::forwarding::encode_mac;
+use crate::netlink::MacAddress;
 use crate::program::{FORWARDED_HOP_LIMIT, IPV4_PAYLOAD_OFFSET, RECORD_HEADER_LENGTH};
 
 const MAX_BATCH_SIZE: usize = 128;
@@ -19,6 +21,7 @@ pub struct FastReceiver {
     headers: Vec<(SocketAddr, Ecn, usize)>,
     received_count: u64,
     is_from_routers: bool,
+    forwarder_mac: Option<MacAddress>,
 }
 
 impl FastReceiver {
@@ -29,6 +32,7 @@ impl FastReceiver {
             headers: Vec::new(),
             received_count: 0,
             is_from_routers: false,
+            forwarder_mac: None,
         }
     }
 
@@ -43,7 +47,7 @@ impl FastReceiver {
                 .split_first_chunk::<RECORD_HEADER_LENGTH>()
                 .expect("the program writes a header");
             let length = usize::from(u16::from_ne_bytes([header[0], header[1]]));
-            let address: [u8; 16] = *header.last_chunk().expect("the header ends with it");
+            let address: [u8; 16] = *header[8..].first_chunk().expect("the header has it");
             let ip = match header[5] {
                 IPV4_PAYLOAD_OFFSET => {
                     IpAddr::from([address[0], address[1], address[2], address[3]])
@@ -55,7 +59,11 @@ impl FastReceiver {
                 .push((source, Ecn::from_bits(header[4]), length));
             self.payloads.extend_from_slice(&rest[..length]);
             self.received_count += 1;
-            self.is_from_routers &= header[6] == FORWARDED_HOP_LIMIT;
+            if header[6] == FORWARDED_HOP_LIMIT {
+                self.forwarder_mac = header[24..].first_chunk().copied();
+            } else {
+                self.is_from_routers = false;
+            }
             self.headers.len() < MAX_BATCH_SIZE
         })
     }
@@ -63,6 +71,11 @@ impl FastReceiver {
     /// Whether routers forwarded every packet of the batch, and no balancer sent one.
     pub fn is_from_routers(&self) -> bool {
         self.is_from_routers
+    }
+
+    /// The source of the latest frame that a router has forwarded since the previous call.
+    pub fn take_forwarder_mac(&mut self) -> Option<u64> {
+        self.forwarder_mac.take().map(encode_mac)
     }
 
     /// The packets of all batches so far.

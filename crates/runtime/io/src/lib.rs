@@ -20,7 +20,7 @@ mod tcp_server;
 mod timer;
 mod xdp;
 
-pub use clock::read_clock;
+pub use clock::{read_clock, read_thread_cpu_time};
 pub use descriptors::{open_with_reserve, reserve_descriptors};
 pub use moderation::Moderator;
 pub use monitoring::{Monitored, serve_monitoring, start_monitoring_server};

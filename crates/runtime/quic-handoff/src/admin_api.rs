@@ -135,6 +135,7 @@ fn serve_connection(shared: &Shared, socket: TcpStream, slot: &ConnectionSlot) -
 
 fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
     let _span = tracing::info_span!("admin", role = %channel.peer_role()).entered();
+    let mut upgrade_reservation = None;
     loop {
         let response = match channel
             .receive_message::<serde_json::Value>(IDLE_TIMEOUT)
@@ -144,6 +145,7 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                 if matches!(
                     request,
                     Request::StartDrain(_)
+                        | Request::ReserveUpgrade
                         | Request::HandOver { .. }
                         | Request::Exit { .. }
                         | Request::Undrain
@@ -152,6 +154,9 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                         | Request::ReloadConfig
                 ) {
                     tracing::info!(?request, "received an admin request");
+                }
+                if request == Request::ReserveUpgrade {
+                    upgrade_reservation.get_or_insert_with(|| shared.upgrade_reservation.clone());
                 }
                 handle_request(shared, request)
             }

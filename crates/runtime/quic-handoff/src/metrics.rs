@@ -512,6 +512,15 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
                 ("send_error", sum_sockets(|socket| socket.send_error_drops)),
             ],
         ),
+        Metric::with_label(
+            "site_datagram_gaps",
+            "Site datagrams that were missing when a later one arrived, and those that came after all",
+            "outcome",
+            [
+                ("skipped", sum(|it| it.counters.site_datagram_gaps.0)),
+                ("late", sum(|it| it.counters.site_datagram_gaps.1)),
+            ],
+        ),
         Metric::new(
             "sent_datagrams",
             "UDP datagrams that the workers sent",

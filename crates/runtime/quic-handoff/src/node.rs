@@ -130,6 +130,7 @@ impl Node {
             fast_path: workers.fast_path.clone(),
             settings: Mutex::new(settings.clone()),
             reload_lock: Mutex::default(),
+            upgrade_reservation: Arc::default(),
             is_accepting: false.into(),
             oldest_sample_time: read_clock().as_micros().into(),
             failed_reload_count: 0.into(),

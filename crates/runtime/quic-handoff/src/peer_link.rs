@@ -77,7 +77,7 @@ fn attempt_dial(
 /// Answers a dial from a node. The workers get the key before the peer can use it.
 pub(crate) fn answer_peer(shared: &Shared, mut channel: Channel) -> io::Result<()> {
     let link = receive_link(&mut channel)?;
-    let dependency_errors = check_dependencies(shared, &link.hello.dependencies)?;
+    let dependencies = link.hello.dependencies.clone();
     let hello = shared
         .control
         .call(STEP_TIMEOUT, |reply| {
@@ -86,7 +86,8 @@ pub(crate) fn answer_peer(shared: &Shared, mut channel: Channel) -> io::Result<(
         .ok_or_else(|| io::Error::other("the control thread did not answer"))?;
     let answer = Hello {
         dependencies: Vec::new(),
-        dependency_errors,
+        // A node that has just started needs the link to enroll.
+        dependency_errors: check_dependencies(shared, &dependencies)?,
         is_interim: shared.is_interim,
         ..hello
     };

@@ -112,6 +112,7 @@ impl Settings {
                         config::ReplyMode::Direct => config.service.addresses.clone(),
                         config::ReplyMode::Relay => Vec::new(),
                     },
+                    forwarder_mac: config.fast_path.enabled.then_some(0),
                     ..MemberInfo::new(Role::Node(config.server_id), endpoint)
                 },
                 seeds: config.site.resolve_seeds()?,
@@ -180,6 +181,7 @@ impl Settings {
         DrainPolicy {
             min_serving_nodes: self.config.drain.min_serving_nodes,
             balancer_quiet_period: self.config.drain.balancer_quiet_period,
+            min_duration: self.config.handoff.drain_duration.unwrap_or_default(),
         }
     }
 

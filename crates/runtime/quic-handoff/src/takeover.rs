@@ -16,8 +16,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use quic_handoff_admin::{
-    self as admin, Client, DrainPhase, DrainProgress, NodeState, NodeStatus, Request, Response,
-    SiteTls,
+    Client, DrainPhase, DrainProgress, NodeState, NodeStatus, Request, Response, SiteTls,
 };
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_config::NodeConfig;
@@ -52,8 +51,9 @@ pub(crate) fn take_over<A: Application>(
     let config = NodeConfig::load(config_path)?;
     let tls = SiteTls::new(&config.load_credentials()?).with_local_ip(config.site.address.ip());
     let connect_old = || Client::connect(&tls, config.site.local_address());
-    let old_status = connect_old().and_then(|mut old| old.get_status());
-    let old_status = old_status.map_err(|error| Error::Takeover(error.to_string()))?;
+    // While this connection is open, no drain can declare the machine safe to stop.
+    let mut reservation = connect_old().map_err(|error| Error::Takeover(error.to_string()))?;
+    let old_status = reserve_upgrade(&mut reservation).map_err(Error::Takeover)?;
     let interim_id = check_old_node(&config, &old_status).map_err(Error::Takeover)?;
 
     let create_application = Arc::new(create_application);
@@ -140,7 +140,6 @@ pub(crate) fn create_interim_config(config: &NodeConfig) -> Result<NodeConfig, E
     interim.server_id = get_interim_id(config.server_id).map_err(Error::Takeover)?;
     // Only one process can have these.
     (interim.metrics_address, interim.xdp) = (None, None);
-    interim.fast_path = Default::default();
     Ok(interim)
 }
 
@@ -157,6 +156,13 @@ fn get_interim_id(server_id: ServerId) -> Result<ServerId, String> {
     })
 }
 
+fn reserve_upgrade(old: &mut Client) -> Result<Box<NodeStatus>, String> {
+    if (old.get_status().map_err(|error| error.to_string())?.process).is_none() {
+        return Err("its release cannot hand over in place; drain and restart it".into());
+    }
+    expect_status((old.send_request(&Request::ReserveUpgrade)).map_err(|error| error.to_string())?)
+}
+
 /// Returns the interim node's ID.
 fn check_old_node(config: &NodeConfig, status: &NodeStatus) -> Result<ServerId, String> {
     if status.server_id != config.server_id {
@@ -164,10 +170,10 @@ fn check_old_node(config: &NodeConfig, status: &NodeStatus) -> Result<ServerId, 
             "server_id = {}, but the running node has {}",
             config.server_id, status.server_id
         ))
-    } else if status.process.is_none() {
-        Err("its release cannot hand over in place; drain and restart it".into())
     } else if !matches!(status.state, NodeState::Serving | NodeState::Cordoned) {
         Err(format!("it is {}; restart it instead", status.state))
+    } else if (status.drain.iter()).any(|drain| !drain.phase.is_finished()) {
+        Err("a drain is in progress; wait for it, or cancel it with `undrain`".into())
     } else {
         get_interim_id(config.server_id)
     }
@@ -220,8 +226,12 @@ fn wait_until_ready(node: &Node) -> Result<(), String> {
     }
 }
 
-fn get_status(node: &Node) -> Result<Box<admin::NodeStatus>, String> {
-    match expect_success(node.handle().handle_request(Request::GetStatus))? {
+fn get_status(node: &Node) -> Result<Box<NodeStatus>, String> {
+    expect_status(node.handle().handle_request(Request::GetStatus))
+}
+
+fn expect_status(response: Response) -> Result<Box<NodeStatus>, String> {
+    match expect_success(response)? {
         Response::Status(status) => Ok(status),
         _ => Err("the node did not report its status".into()),
     }

@@ -59,8 +59,7 @@ impl ActiveWorkers {
         let is_busy = |count: u8| busy_count > MIN_UTILIZATION * f64::from(count);
         if is_behind || iteration_time > MAX_ITERATION_TIME && is_busy(count) {
             let step = if is_behind { count.div_ceil(2) } else { 1 };
-            self.active_count = count.saturating_add(step).min(self.worker_count);
-            self.hold_end = now + HOLD_TIME;
+            self.add_workers(now, step);
         } else if now >= self.hold_end
             && (iteration_time < MIN_ITERATION_TIME || !is_busy(count - 1))
         {
@@ -68,6 +67,16 @@ impl ActiveWorkers {
             self.active_count = needed_count.clamp(count / 2, count - 1).max(1);
         }
         self.active_count
+    }
+
+    /// Prepares for a load that no sample shows yet.
+    pub(crate) fn double_count(&mut self, now: Instant) {
+        self.add_workers(now, self.active_count);
+    }
+
+    fn add_workers(&mut self, now: Instant, count: u8) {
+        self.active_count = (self.active_count.saturating_add(count)).min(self.worker_count);
+        self.hold_end = now + HOLD_TIME;
     }
 }
 
@@ -95,5 +104,7 @@ mod tests {
             assert!(expected_counts.contains(&count), "{packet_cores}: {count}");
         }
         assert_eq!(workers.update(now, work, true), 3);
+        workers.double_count(now);
+        assert_eq!(workers.update(now + HOLD_TIME / 2, work, false), 6);
     }
 }

@@ -30,11 +30,15 @@ pub enum Counter {
     DroppedInvalidLength,
     /// A fragment of a record never arrived.
     DroppedIncomplete,
+    /// A site datagram was missing when a later one of its sender arrived.
+    Skipped,
+    /// Such a datagram came after all.
+    Late,
 }
 
 impl Counter {
     /// Every counter, with its value of the `outcome` metric label.
-    pub const LABELS: [(Self, &str); 12] = [
+    pub const LABELS: [(Self, &str); 14] = [
         (Self::RoutedById, "routed_by_id"),
         (Self::RoutedByHash, "routed_by_hash"),
         (Self::RoutedInKernel, "routed_in_kernel"),
@@ -47,6 +51,8 @@ impl Counter {
         (Self::DroppedOnSend, "dropped_on_send"),
         (Self::DroppedInvalidLength, "dropped_invalid_length"),
         (Self::DroppedIncomplete, "dropped_incomplete"),
+        (Self::Skipped, "skipped"),
+        (Self::Late, "late"),
     ];
 }
 

@@ -76,6 +76,7 @@ impl Forwarder {
     pub fn counters(&self) -> Counters {
         let mut counters = self.counters;
         counters[Counter::DroppedIncomplete] = self.receiver.count_incomplete_records();
+        (counters[Counter::Skipped], counters[Counter::Late]) = self.receiver.count_gaps();
         counters
     }
 

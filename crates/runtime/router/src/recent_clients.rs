@@ -20,7 +20,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// By this time after a router has a verdict, the nodes' workers have it too.
 const SEARCH_DELAY: Duration = Duration::from_millis(50);
 /// The time between the searches of two shards, which keeps the resets from delaying other clients.
-const SEARCH_INTERVAL: Duration = Duration::from_millis(2);
+const SEARCH_INTERVAL: Duration = Duration::from_millis(1);
 /// The first byte and the connection ID.
 const HEADER_LENGTH: usize = 1 + IdFormat::Encrypted.id_length();
 /// A reset is shorter than its trigger. One byte less than this is long enough for every client.

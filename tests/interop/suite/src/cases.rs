@@ -1,4 +1,4 @@
-//! The cases, which are the same for every client. `docs/interoperability.md` describes them.
+//! The cases, which are the same for every client. `tests/interop/README.md` describes them.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;

@@ -34,6 +34,10 @@ fn main() -> Result<ExitCode> {
     // A test runs four server processes and a client.
     let core_count = std::thread::available_parallelism()?.get();
     arguments.test_threads.get_or_insert(core_count.div_ceil(2));
+    if fast_path::is_requested() {
+        fast_path::create_network()?;
+        arguments.test_threads = Some(1);
+    }
 
     let mut trials = vec![create_trial(DEMO_TEST.into(), demo_page::run_demo_page)];
     for case in &cases::CASES {

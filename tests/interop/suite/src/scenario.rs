@@ -103,6 +103,7 @@ impl Scenario {
     /// Ends the traffic, and checks that each owner sent one contiguous part of it.
     pub fn close(&self) -> Result<()> {
         self.driver.close()?;
+        crate::fast_path::check_usage(&self.cluster, self.get_owner_index())?;
         let traffic = &self.driver.lock_state().traffic;
         traffic.check_owners(&self.owners, self.silent_handoff_count)
     }
@@ -119,6 +120,7 @@ impl Scenario {
 
     /// Drains the connection's node until it is safe to stop, and returns its index.
     pub fn drain_owner(&mut self) -> Result<usize> {
+        crate::fast_path::wait_for_transmit_queues(&self.cluster)?;
         let index = self.get_owner_index();
         // A node that becomes the owner again must serve its quota again.
         (self.driver.lock_state().traffic.tallies).retain(|id, _| Some(id) == self.owners.last());

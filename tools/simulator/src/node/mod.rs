@@ -500,5 +500,6 @@ fn create_drain_policy(scenario: &Scenario) -> DrainPolicy {
     DrainPolicy {
         min_serving_nodes: 1,
         balancer_quiet_period: scenario.routing_lag + QUIET_PERIOD_MARGIN,
+        min_duration: Duration::ZERO,
     }
 }

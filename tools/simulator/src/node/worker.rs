@@ -150,7 +150,7 @@ impl WorkerThread {
         output.spend_cpu_time(ITERATION_COST);
         output.flush(|_| true);
 
-        (self.worker).finish_iteration(output.get_local_time(), &mut output);
+        (self.worker).finish_iteration(sample_time..output.get_local_time(), deadline, &mut output);
         if self.client_inputs.is_empty() {
             self.input_delay = Duration::ZERO;
         }

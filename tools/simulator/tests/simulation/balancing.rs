@@ -1,6 +1,6 @@
 //! Moves between the workers of one large node.
 
-use quic_handoff_simulator::Ingress;
+use quic_handoff_simulator::{Ingress, generate_scenario};
 
 use super::*;
 
@@ -49,14 +49,16 @@ fn connections_concentrate_only_if_their_packets_follow_the_id() {
     }
 }
 
-/// The two active workers would each need 1.6 cores.
+/// The two active workers would each need 1.6 cores. Each handoff message and forwarded packet
+/// takes 240 µs too.
 #[test]
 fn connections_spread_again_when_their_load_quadruples() {
     let mut scenario = create_large_node(1, Ingress::Direct);
     set_cost_at(&mut scenario, 2_000, 4 * COST);
     set_cost_at(&mut scenario, 4_000, COST);
     let outcome = run_lossless(&scenario);
-    assert_stall_is_bounded(&scenario, &outcome);
+    let stall = compute_max_stall(&outcome);
+    assert!(stall < millis(100), "stall of {stall:?}\n{}", outcome.log);
 }
 
 #[test]
@@ -89,5 +91,24 @@ fn drain_that_starts_at_any_step_of_a_local_move_loses_nothing() {
             )
             .add_action(Trigger::SafeToStop(1), Action::kill(1));
         assert_stall_is_bounded(&scenario, &run_lossless(&scenario));
+    }
+}
+
+/// The faults and drains of generated scenarios, on nodes whose load rises and falls meanwhile.
+#[test]
+fn generated_faults_during_local_moves_keep_the_guarantees() {
+    for seed in 0..12 {
+        let mut scenario = generate_scenario(seed);
+        (scenario.worker_count, scenario.client_count) = (8, 64);
+        (scenario.workload, scenario.is_concentrated) = (create_echo_workload(), true);
+        for (trigger, _) in &mut scenario.actions {
+            if let Trigger::Time(time) = trigger {
+                *time += millis(900);
+            }
+        }
+        for (time_ms, cost) in [(0, COST), (1_000, 3 * COST), (1_100, Duration::ZERO)] {
+            set_cost_at(&mut scenario, time_ms, cost);
+        }
+        run_passing(&scenario);
     }
 }

@@ -33,6 +33,21 @@ fn few_connections_try_a_target_whose_replies_are_dropped_and_come_back() {
 }
 
 #[test]
+fn target_whose_path_drops_only_full_size_replies_fails() {
+    for seed in 0..6 {
+        let mut scenario = create_direct_drain(seed, 3, 100);
+        scenario.min_dropped_length = [600, 1200][seed as usize % 2];
+        scenario.add_action(START, Action::DropReplies(2));
+        let outcome = run_lossless(&scenario);
+        let progress = &outcome.drains[0].progress;
+        assert_eq!((progress.confirmed, progress.unconfirmed), (100, 0));
+        let failed_ids = progress.failed_targets.iter().map(|it| it.server_id.0);
+        assert_eq!(Vec::from_iter(failed_ids), [2], "{progress:?}");
+        assert_stall_is_bounded(&scenario, &outcome);
+    }
+}
+
+#[test]
 fn drain_is_refused_if_the_replies_of_every_target_are_dropped() {
     for seed in 0..3 {
         let mut scenario = create_direct_drain(seed, 3, 20);

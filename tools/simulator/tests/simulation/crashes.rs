@@ -130,6 +130,75 @@ fn connection_that_dies_with_its_target_is_reset_with_the_source_token() {
     }
 }
 
+/// The clients never get the IDs of a later owner.
+#[test]
+fn client_with_the_ids_of_a_drained_node_is_reset_after_its_owner_crashes() {
+    for ingress in [Ingress::Relay, Ingress::Ecmp] {
+        for after_drain in [Action::kill(1), restart_node(1), Action::Undrain(1)] {
+            let mut scenario = create_unreachable_clients(millis(3000));
+            (scenario.ingress, scenario.worker_count) = (ingress, 2);
+            scenario.router_count = u8::from(ingress != Ingress::Ecmp);
+            scenario
+                .add_action(at_time(50), drain_to(1, 2))
+                .add_action(Trigger::SafeToStop(1), after_drain)
+                .add_action(Trigger::SafeToStop(1), drain_to(2, 3))
+                .add_action(Trigger::SafeToStop(2), Action::kill(2))
+                .add_action(Trigger::SafeToStop(2), restart_node(3));
+            assert_clients_are_reset(&scenario);
+        }
+    }
+}
+
+#[test]
+fn census_of_a_drained_node_spares_its_connections_on_other_targets() {
+    let mut scenario = Scenario::new(1, create_echo_workload(), 12);
+    scenario.node_count = 4;
+    let cut = Action::CutClients {
+        clients: 0..12,
+        direction: Direction::Inbound,
+        duration: millis(2500),
+        rebinds: false,
+    };
+    let targets = vec![2, 3];
+    scenario
+        .add_action(START, cut)
+        .add_action(at_time(50), Action::Drain { node: 1, targets })
+        .add_action(Trigger::SafeToStop(1), Action::kill(1))
+        .add_action(Trigger::SafeToStop(1), restart_node(3));
+    let clients = run_passing(&scenario).clients;
+    let counts = [Completed, Lost("reset by peer".into())]
+        .map(|outcome| clients.iter().filter(|it| it.outcome == outcome).count());
+    assert!(
+        !counts.contains(&0) && counts[0] + counts[1] == 12,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn census_of_a_drained_node_spares_the_connections_that_it_takes_afterwards() {
+    let mut scenario = create_unreachable_clients(millis(3000));
+    let cut = Action::CutClients {
+        clients: 4..20,
+        direction: Direction::Inbound,
+        duration: millis(1500),
+        rebinds: false,
+    };
+    scenario
+        .add_action(at_time(50), drain_to(1, 4))
+        .add_action(Trigger::SafeToStop(1), drain_to(4, 3))
+        .add_action(Trigger::SafeToStop(4), Action::kill(4))
+        .add_action(Trigger::SafeToStop(4), Action::Undrain(1))
+        .add_action(Trigger::SafeToStop(4), Action::Connect(16))
+        .add_action(Trigger::SafeToStop(4), cut.delay_by(millis(100)))
+        .add_action(Trigger::SafeToStop(4), drain_to(2, 1).delay_by(millis(100)))
+        .add_action(
+            Trigger::SafeToStop(4),
+            restart_node(3).delay_by(millis(110)),
+        );
+    let clients = run_passing(&scenario).clients;
+    assert_eq!(clients[0].outcome, Lost("reset by peer".into()));
+}
+
 /// Adds the crash and restart of one more node to generated scenarios, so that a census runs among
 /// their handoffs, pauses and partitions.
 fn check_added_crashes(seeds: std::ops::Range<u64>) {

@@ -6,6 +6,7 @@ mod clients;
 mod confirmation;
 mod connection_ids;
 mod crashes;
+mod fleet;
 mod gateway;
 mod handshakes;
 mod large_drains;

@@ -127,13 +127,22 @@ fn large_room_survives_a_pause_at_each_step_during_key_updates() {
 
 #[test]
 fn room_on_a_node_without_spare_capacity_still_gets_joins() {
+    // The room then takes about 90% of a core.
+    assert_late_joins_succeed(2, Duration::from_micros(180));
+}
+
+#[test]
+fn room_on_a_worker_that_stays_behind_still_gets_joins() {
+    assert_late_joins_succeed(2, Duration::from_micros(700));
+}
+
+/// Six clients join a room of 24, on nodes where each datagram takes `cost`.
+fn assert_late_joins_succeed(speaker_count: u32, cost: Duration) {
     let mut workload = create_large_room_workload(30);
     let rooms = workload.rooms.as_mut().unwrap();
-    (rooms.speakers, rooms.voice.as_mut().unwrap().rate_hz) = (2, 100.0);
+    (rooms.speakers, rooms.voice.as_mut().unwrap().rate_hz) = (speaker_count, 100.0);
     let mut scenario = Scenario::new(1, workload, 24);
     scenario.ingress = Ingress::Direct;
-    // The room then takes about 90% of a core.
-    let cost = Duration::from_micros(180);
     for node in [1, 2] {
         scenario.add_action(crate::START, Action::SlowDown { node, cost });
     }
@@ -147,6 +156,25 @@ fn room_on_a_node_without_spare_capacity_still_gets_joins() {
             (1, 0)
         );
     }
+}
+
+#[test]
+fn router_that_cannot_send_a_packet_for_each_frame_keeps_the_stall_bounded() {
+    let mut workload = create_large_room_workload(100);
+    let rooms = workload.rooms.as_mut().unwrap();
+    (rooms.speakers, rooms.chat_rate_hz) = (3, 0.2);
+    rooms.voice.as_mut().unwrap().rate_hz = 50.0;
+    let mut scenario = Scenario::new(1, workload, 100);
+    // The router sends 6,700 packets a second, and members get 17,000 messages.
+    let cost = Duration::from_micros(150);
+    scenario
+        .add_action(crate::START, Action::SlowDownRouter { index: 0, cost })
+        .add_action(Trigger::Time(millis(2_000)), Action::drain(1))
+        .add_action(Trigger::Time(millis(4_000)), Action::Undrain(1));
+    let outcome = run_lossless(&scenario);
+    assert_no_voice_is_lost(&outcome);
+    println!("{outcome}");
+    assert_stall_is_bounded(&scenario, &outcome);
 }
 
 #[test]

@@ -234,11 +234,6 @@ impl Links {
         self.get_mut(link).is_some_and(|link| link.has_echoed)
     }
 
-    pub fn count_queued_bytes(&self) -> usize {
-        let links = self.endpoints.iter().flat_map(|endpoint| &endpoint.links);
-        (links.map(|link| link.output.reliable.len() + link.output.unreliable.len())).sum()
-    }
-
     /// Passes every output that has frames to `transmit`, and clears it.
     pub fn flush(&mut self, mut transmit: impl FnMut(LinkAddress, &Output)) {
         for (address, link) in (self.iter_links()).filter(|(_, link)| !link.output.is_empty()) {

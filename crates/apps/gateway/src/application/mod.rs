@@ -16,6 +16,7 @@ use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use quic_handoff_application::{
     Application, Connection, ConnectionKey, Connections, Descriptor, Event, Instant, Metrics,
@@ -32,11 +33,12 @@ use self::dependency::Dependency;
 use self::relay::Relay;
 use self::session::GatewaySession;
 use crate::GatewaySettings;
-use crate::pacer::Pacer;
-use crate::protocol::{ConnectorId, Frame, Output};
+use crate::pacer::{NODE_TICK, Pacer};
+use crate::protocol::{ConnectorId, Frame, NO_SESSION, Output};
 
-/// This much output is worth a write before the pacer's next batch.
-const MAX_DELAYED_BYTES: usize = 16 << 10;
+/// Each move also costs a connector an attachment and a barrier, and no node knows a connector's spare
+/// capacity. A drain so takes most of the 2 s within which it should end (`journal/gateway-speed.md`).
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(1500);
 
 /// The links and the authorization callback of one worker.
 pub trait Network: 'static {
@@ -95,6 +97,9 @@ pub struct Gateway<N = SocketNetwork> {
     waker: Waker,
     is_wake_pending: bool,
     pacer: Pacer,
+    /// The connection of the latest event. A run of its events counts once, so that an upload does
+    /// not wait for ticks that only it would fill.
+    latest_key: ConnectionKey,
     /// The latest failure of a dependency check, which a peer repeats.
     logged_refusal: Option<String>,
 }
@@ -109,6 +114,7 @@ impl<N: Network> Gateway<N> {
             waker: context.waker,
             is_wake_pending: false,
             pacer: Pacer::default(),
+            latest_key: NO_SESSION,
             logged_refusal: None,
         }
     }
@@ -153,7 +159,10 @@ impl<N: Network> Application for Gateway<N> {
         connection: &mut dyn Connection,
         event: Event<'_>,
     ) {
-        self.pacer.record_events(1);
+        let key = connection.key();
+        if std::mem::replace(&mut self.latest_key, key) != key {
+            self.pacer.record_events(1);
+        }
         self.relay.get_mut().handle_event(state, connection, event);
     }
 
@@ -237,14 +246,7 @@ impl<N: Network> Application for Gateway<N> {
             network.set_connector(connector, address);
         }
         let deadline = relay.poll_backlogs(connections).min(relay.links.ping_at);
-        let batch_time = self.pacer.next_batch_time();
-        match relay.links.count_queued_bytes() {
-            0 => return deadline,
-            1..MAX_DELAYED_BYTES if connections.now() < batch_time => {
-                return deadline.min(batch_time);
-            }
-            _ => self.pacer.record_batch(connections.now()),
-        }
+        self.pacer.record_batch(connections.now(), NODE_TICK);
         (relay.links).flush(|link, output| network.transmit(link, output));
         deadline
     }
@@ -261,6 +263,14 @@ impl<N: Network> Application for Gateway<N> {
 
     fn settings_reloader(&self) -> Option<SettingsReloader> {
         self.network.settings_reloader()
+    }
+
+    fn next_batch_time(&self) -> Instant {
+        self.pacer.next_batch_time()
+    }
+
+    fn min_drain_duration(&self) -> Duration {
+        MIN_DRAIN_DURATION
     }
 
     fn wake_descriptor(&self) -> Option<BorrowedFd<'_>> {

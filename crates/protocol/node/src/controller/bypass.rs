@@ -8,12 +8,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quic_handoff_routing::{JoinStatus, MemberState, Membership};
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, timing};
 
 use super::site_view::SiteView;
 
 /// The part of the known lag that the rest of the transfer may be predicted to take.
 const LAG_FRACTION: f64 = 0.75;
+/// The part of the known lag over which a transfer is spread. Its first confirmations take the rest.
+const SPREAD_FRACTION: f64 = 0.85;
+/// A longer lag may be one router's pause, and spreads a transfer no further.
+const MAX_SPREAD_LAG: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(5);
 /// The rate of the transfer is measured over this time.
 const RATE_WINDOW: Duration = Duration::from_millis(60);
 
@@ -27,6 +31,12 @@ pub(super) struct RoutingLag {
 }
 
 impl RoutingLag {
+    /// How long a transfer can take without making the node safe to stop much later. A faster one
+    /// would only raise the load on routers, targets and links.
+    pub(super) fn compute_drain_duration(&self) -> Duration {
+        self.estimate.min(MAX_SPREAD_LAG).mul_f64(SPREAD_FRACTION)
+    }
+
     pub(super) fn update_estimate(&mut self, now: Instant, membership: &Membership) {
         let state = membership.local().state;
         let pending = self.pending.take().filter(|it| it.0 == state);

@@ -6,11 +6,29 @@ use quic_handoff_types::Instant;
 use super::workers::Workers;
 use crate::Command;
 
-/// Passes new surveys to the workers.
+/// Passes new surveys to the workers, once they have reported on the previous ones.
 pub(super) fn dispatch_surveys(now: Instant, membership: &mut Membership, workers: &mut Workers) {
-    if let Some(subjects) = membership.poll_surveys() {
+    if workers.have_census_subjects()
+        && let Some(subjects) = membership.poll_surveys()
+    {
         workers.broadcast(&Command::SetCensusSubjects(subjects));
         workers.require_statuses(now);
+    }
+}
+
+/// Asks for a census of the drained nodes whose IDs lead to no owner.
+pub(super) fn report_unresolved_ids(now: Instant, membership: &mut Membership, workers: &Workers) {
+    let ids = workers.statuses().flat_map(|it| &it.unresolved_ids);
+    membership.report_unresolved_ids(now, &ids.copied().collect::<Vec<_>>());
+}
+
+/// Separates the IDs that an empty node has issued from any that it issues after its drain.
+pub(super) fn seal_issued_ids(membership: &mut Membership, workers: &mut Workers) {
+    let limit = (workers.statuses()).try_fold(0, |limit, it| Some(it.next_id_index?.max(limit)));
+    // An index must not wrap around while a census covers the lower ones.
+    if let Some(limit) = limit.filter(|&limit| limit < u64::from(u32::MAX / 2)) {
+        workers.broadcast(&Command::SkipToIdIndex(limit));
+        membership.set_drained_id_limit(limit as u32);
     }
 }
 
@@ -24,7 +42,7 @@ pub(super) fn answer_surveys(now: Instant, membership: &mut Membership, workers:
 }
 
 fn sum_reports(subject: Incarnation, workers: &Workers) -> Option<Report> {
-    if !workers.have_applied_commands() {
+    if !workers.have_census_subjects() {
         return None;
     }
     let mut sum = Report::default();

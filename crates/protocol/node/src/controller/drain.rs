@@ -8,6 +8,7 @@ use quic_handoff_types::{Cost, Instant, ServerId, timing};
 
 use super::DrainTotals;
 use super::bypass::Bypass;
+use super::census::seal_issued_ids;
 use super::overload_recall::OverloadRecall;
 use super::site_view::{Selection, SiteView};
 use super::stop_conditions::StopConditions;
@@ -28,6 +29,10 @@ const SHORTAGE_TIMEOUT: Duration = LOAD_TIMEOUT.saturating_mul(4);
 const SELECTION_INTERVAL: Duration = Duration::from_millis(10);
 /// The shortest interval between the starts of two rounds.
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A drain that is more than [`MAX_PACE_LAG`] behind the pace that takes this long also uses targets
+/// that are not preferred. It then still has time to end within the 10 s of P5.
+const SLOWEST_PACE_DURATION: Duration = Duration::from_secs(5);
+const MAX_PACE_LAG: Duration = Duration::from_secs(1);
 /// The extra time that a drain gets to become safe to stop, after it closed connections.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -278,6 +283,8 @@ impl Drain {
         } else if self.is_full() {
             site.set_state(MemberState::Draining);
             self.bypass = Some(Bypass::default());
+            let duration = site.routing_lag.compute_drain_duration();
+            workers.broadcast(&Command::SetDrainDuration(duration));
             self.stage = Stage::Confirming {
                 announcement_time: now,
             };
@@ -345,6 +352,7 @@ impl Drain {
                 || workers.are_settled()
                 || self.health.are_used_targets_confirmed(workers)
             {
+                seal_issued_ids(&mut site.membership, workers);
                 site.set_state(MemberState::Drained);
                 self.stage = Stage::Emptied;
             }
@@ -508,10 +516,21 @@ impl Drain {
             .collect()
     }
 
-    fn count_unmoved(&self, workers: &Workers) -> u64 {
+    fn is_behind_pace(&self, now: Instant, site: &SiteView, workers: &Workers) -> bool {
+        let moved_count = self.count_departures(workers) as f64;
+        let fraction = moved_count / (moved_count + self.count_unmoved(workers) as f64).max(1.0);
+        let duration = SLOWEST_PACE_DURATION.max(site.policy.min_duration);
+        now - self.start_time > MAX_PACE_LAG + duration.mul_f64(fraction)
+    }
+
+    fn count_departures(&self, workers: &Workers) -> u64 {
         let initial = &self.initial_totals;
-        let departure_count = (workers.count_departures() + initial.returned_count)
-            .saturating_sub(initial.moved_count + initial.lost_count + workers.count_returns());
+        (workers.count_departures() + initial.returned_count)
+            .saturating_sub(initial.moved_count + initial.lost_count + workers.count_returns())
+    }
+
+    fn count_unmoved(&self, workers: &Workers) -> u64 {
+        let departure_count = self.count_departures(workers);
         let limit = self
             .options
             .limit
@@ -534,10 +553,13 @@ impl Drain {
             return;
         }
         self.next_selection = now + SELECTION_INTERVAL;
-        if self.health.describe_partial_failures().next().is_some() {
+        if self.is_behind_pace(now, site, workers)
+            || self.health.describe_partial_failures().next().is_some()
+        {
             self.options.preferred_targets.clear();
         }
-        let selection = self.select_targets(now, site, workers);
+        let mut selection = self.select_targets(now, site, workers);
+        (selection.ready_targets).retain(|id| !self.overload_recall.is_in_backoff(now, *id));
         self.capacity_errors = selection.plan.reasons;
         let unmoved_count = selection.plan.connections;
         let shortage = self.shortage.filter(|it| 4 * unmoved_count > 3 * it.1);

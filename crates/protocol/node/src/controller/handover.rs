@@ -14,6 +14,7 @@ use super::{Controller, DrainPolicy};
 const POLICY: DrainPolicy = DrainPolicy {
     min_serving_nodes: 1,
     balancer_quiet_period: Duration::from_millis(20),
+    min_duration: Duration::ZERO,
 };
 
 pub(super) struct Handover {
@@ -59,7 +60,7 @@ impl Controller {
     pub fn has_upgrade_peer(&self) -> bool {
         self.is_handing_over()
             || self.site.iter_peers().any(|(server_id, node)| {
-                self.site.is_upgrade_peer(server_id, node) && node.state != MemberState::Drained
+                self.site.is_upgrade_peer(server_id) && node.state != MemberState::Drained
             })
     }
 

@@ -72,6 +72,8 @@ pub struct DrainPolicy {
     /// In `direct` mode, how long no packet must arrive on the service address before the node is
     /// safe to stop.
     pub balancer_quiet_period: Duration,
+    /// The time over which the workers spread their handoffs.
+    pub min_duration: Duration,
 }
 
 /// Something that the controller's owner must do, in order.
@@ -135,9 +137,9 @@ impl Controller {
         }
     }
 
-    /// See [`Membership::set_steered_packet_count`].
-    pub fn set_steered_packet_count(&mut self, count: u64) {
-        self.site.membership.set_steered_packet_count(count);
+    /// See [`Membership::set_forwarder_mac`].
+    pub fn set_forwarder_mac(&mut self, mac: u64) {
+        self.site.membership.set_forwarder_mac(mac);
     }
 
     /// Handles one datagram from the heartbeat socket.
@@ -349,6 +351,7 @@ impl Controller {
         {
             self.workers.request_returns();
         }
+        census::report_unresolved_ids(now, &mut self.site.membership, &self.workers);
         census::answer_surveys(now, &mut self.site.membership, &self.workers);
         let table = self.site.membership.poll_table(now);
         let has_new_table = table.is_some();

@@ -218,7 +218,7 @@ impl SiteView {
             let candidates = self.iter_peers().map(|(server_id, node)| Candidate {
                 server_id,
                 free_count: node.capacity.saturating_sub(node.load).into(),
-                load: (node.measured_load).filter(|_| !self.is_replacement(server_id, node)),
+                load: (node.measured_load).filter(|_| !self.is_replacement(server_id)),
                 rejection_reason: (health.get_exclusion_reason(server_id))
                     .or_else(|| self.find_rejection_reason(now, server_id, node, allows_partial)),
                 is_current_target: current_targets.contains(&server_id),
@@ -290,18 +290,18 @@ impl SiteView {
         nodes.filter(move |node| node.state == state)
     }
 
-    /// Whether `node` is the other node of an upgrade in place on this machine.
-    pub(super) fn is_upgrade_peer(&self, server_id: ServerId, node: &MemberInfo) -> bool {
-        self.server_id.is_upgrade_pair(server_id)
-            && node.endpoint.site_address.ip() == self.membership.local().endpoint.site_address.ip()
+    /// Whether `peer` is the other node of an upgrade in place on this machine.
+    pub(super) fn is_upgrade_peer(&self, peer: ServerId) -> bool {
+        self.membership
+            .table()
+            .is_upgrade_pair(self.server_id, peer)
     }
 
-    /// Whether `node` takes this one's connections whatever their load, because it carries them no
-    /// worse. An interim node must always be able to pass its connections on.
-    pub(super) fn is_replacement(&self, server_id: ServerId, node: &MemberInfo) -> bool {
-        let worker_count = self.membership.local().endpoint.worker_count;
-        self.is_upgrade_peer(server_id, node)
-            && (self.server_id.is_interim() || node.endpoint.worker_count >= worker_count)
+    /// Whether `target` takes this node's connections whatever their load.
+    pub(super) fn is_replacement(&self, target: ServerId) -> bool {
+        self.membership
+            .table()
+            .is_replacement(self.server_id, target)
     }
 
     /// The other live nodes.

@@ -15,10 +15,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Uses the next serving node by server ID, so that a connection visits each in turn and one link
-/// serves all moves. It tries the following ones while connections stay stranded.
+/// serves all moves. It tries the following ones while no connection leaves.
 #[derive(Default)]
 pub(super) struct StrandedMover {
-    previous_target: Option<ServerId>,
+    /// The target of the previous attempt, and how many connections had left the workers by then.
+    previous_attempt: Option<(ServerId, u64)>,
     retry_at: Instant,
     next_log_time: Instant,
 }
@@ -33,7 +34,7 @@ impl StrandedMover {
         let counts = workers.statuses().map(|it| it.confirmations.stranded_count);
         let connection_count = counts.sum::<usize>() as u64;
         if connection_count == 0 {
-            self.previous_target = None;
+            self.previous_attempt = None;
         }
         if connection_count == 0 || now < self.retry_at {
             return;
@@ -43,8 +44,12 @@ impl StrandedMover {
         }
         let serving = (site.iter_peers()).filter(|(_, node)| node.state == MemberState::Serving);
         let ids = serving.map(|(server_id, _)| server_id);
-        let previous = (self.previous_target).or(site.membership.local().role.server_id());
-        let Some(target) = ids.min_by_key(|id| (Some(*id) <= previous, *id)) else {
+        let moved_count = workers.statuses().map(|it| it.statistics.moved_count).sum();
+        let was_tried = |id: ServerId| match self.previous_attempt {
+            Some((previous, count)) => id < previous || id == previous && count == moved_count,
+            None => Some(id) <= site.membership.local().role.server_id(),
+        };
+        let Some(target) = ids.min_by_key(|&id| (was_tried(id), id)) else {
             return;
         };
         let options = DrainOptions {
@@ -55,7 +60,8 @@ impl StrandedMover {
         if !selection.is_complete() {
             return;
         }
-        (self.previous_target, self.retry_at) = (Some(target), now + RETRY_INTERVAL);
+        (self.previous_attempt, self.retry_at) =
+            (Some((target, moved_count)), now + RETRY_INTERVAL);
         if selection.ready_targets.is_empty() {
             return;
         }

@@ -27,6 +27,8 @@ struct TestNode {
     controller: Controller,
     status: Status,
     refuses_handoffs: bool,
+    /// Whether its drains make no progress.
+    is_stalled: bool,
     commands: Vec<Command>,
 }
 
@@ -76,6 +78,7 @@ impl Site {
                     policy: DrainPolicy {
                         min_serving_nodes: 1,
                         balancer_quiet_period: Duration::from_secs(1),
+                        min_duration: Duration::ZERO,
                     },
                 };
                 adjust(index, &mut config);
@@ -87,6 +90,7 @@ impl Site {
                         ..Status::default()
                     },
                     refuses_handoffs: false,
+                    is_stalled: false,
                     commands: Vec::new(),
                 }
             });
@@ -190,7 +194,7 @@ impl TestNode {
         let status = &mut self.status;
         status.command_count += 1;
         match command {
-            Command::StartDrain { targets, limit } => {
+            Command::StartDrain { targets, limit } if !self.is_stalled => {
                 let count = status.connection_count.min(limit.unwrap_or(usize::MAX));
                 status.drain = DrainStatus {
                     is_finished: true,
@@ -477,4 +481,37 @@ fn nodes_with_groups_dial_once_more_after_their_dials_may_have_crossed() {
         site.dial_count
     };
     assert_eq!([1, 2, 1].map(&mut count_dials), [0, 1, 0]);
+}
+
+#[test]
+fn drain_adds_targets_when_its_preferred_one_is_too_slow() {
+    let mut site = Site::start(&[500, 0, 0], |_, _| {});
+    site.nodes[0].is_stalled = true;
+    let options = DrainOptions {
+        preferred_targets: vec![ServerId(2)],
+        ..DrainOptions::default()
+    };
+    site.start_drain(0, options);
+    for (remaining_count, expected_target_count) in [(300, 1), (290, 1), (280, 2)] {
+        let status = &mut site.nodes[0].status;
+        status.connection_count = remaining_count;
+        status.statistics.moved_count = 500 - remaining_count as u64;
+        site.run_for(Duration::from_millis(1200));
+        let progress = site.nodes[0].controller.get_drain_progress(site.now);
+        assert_eq!(progress.unwrap().targets.len(), expected_target_count);
+    }
+}
+
+#[test]
+fn census_waits_for_no_command_after_its_own() {
+    let mut workers = Workers::new(1);
+    workers.broadcast(&Command::SetCensusSubjects(Vec::new()));
+    workers.broadcast(&Command::SetMembers(Arc::default()));
+    assert!(!workers.have_census_subjects());
+    let status = Status {
+        command_count: 1,
+        ..Status::default()
+    };
+    workers.record_status(0, Instant::default(), status);
+    assert!(workers.have_census_subjects());
 }

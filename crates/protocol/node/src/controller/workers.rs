@@ -35,6 +35,8 @@ struct Record {
     drain_command_count: u64,
     /// The same for the latest command that makes connections come back.
     return_command_count: u64,
+    /// The same for the latest [`Command::SetCensusSubjects`].
+    census_command_count: u64,
     is_status_requested: bool,
 }
 
@@ -53,8 +55,10 @@ impl Workers {
     pub(super) fn send(&mut self, worker_index: usize, command: Command) {
         let record = &mut self.records[worker_index];
         record.command_count += 1;
-        if matches!(command, Command::StartDrain { .. }) {
-            record.drain_command_count = record.command_count;
+        match command {
+            Command::StartDrain { .. } => record.drain_command_count = record.command_count,
+            Command::SetCensusSubjects(_) => record.census_command_count = record.command_count,
+            _ => {}
         }
         self.actions.push_back(Action::SendCommand {
             worker_index,
@@ -138,6 +142,12 @@ impl Workers {
         self.records
             .iter()
             .all(|record| record.status.command_count >= record.drain_command_count)
+    }
+
+    /// Whether the statuses reflect the latest [`Command::SetCensusSubjects`]. During a rollout, a
+    /// slow worker's may never reflect every command.
+    pub(super) fn have_census_subjects(&self) -> bool {
+        (self.records.iter()).all(|it| it.status.command_count >= it.census_command_count)
     }
 
     pub(super) fn sum_drains(&self) -> DrainTotals {

@@ -2,7 +2,8 @@
 //!
 //! A nearly idle worker pays a wake-up and its own tunnel datagrams for each packet, which is
 //! several times the packet's work (`journal/wake-ups.md`). So the first workers take the connections
-//! of the others, and give some back when their load rises.
+//! of the others, and give some back when their load rises. A sudden load cannot wait for the load
+//! samples, so a saturated worker hands connections to many others at once.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -11,33 +12,40 @@ use quic_handoff_application::Application;
 use quic_handoff_ownership::{LoadSample, SAMPLE_INTERVAL};
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 
-use super::core::Core;
-use super::host::HandoffHost;
-use super::table::{ApplicationSession, Phase};
+use super::table::{ApplicationSession, Phase, Slot};
 use super::{Output, Worker};
 
 /// A node with fewer workers has little to gain, and moves nothing.
 pub(crate) const MIN_BALANCED_WORKER_COUNT: u8 = 8;
 /// Nor does a node whose connections together use fewer cores than this.
-const MIN_NODE_CORES: f64 = 0.5;
+const MIN_NODE_CORES: f64 = 0.15;
 /// At least one worker in this many stays active, which bounds the effect of a sudden load.
 const MAX_CONCENTRATION: usize = 8;
 /// Enough workers are active to keep their mean load below this share of a core,
 const TARGET_CORES: f64 = 0.45;
-/// and their mean connection count below this, because idle connections can all become busy.
+/// and their mean connection count below this, which bounds the time to spread a sudden load.
 const TARGET_CONNECTION_COUNT: usize = 2_000;
 /// An active worker with a higher load gives connections away,
 const MAX_CORES: f64 = 0.65;
 /// if another has at least this much less.
 const MIN_DIFFERENCE_CORES: f64 = 0.2;
-/// A higher sample hides the true load. It counts at once, and then any worker may be the target.
-const SATURATED_CORES: f64 = 0.8;
+/// A worker is saturated if it uses more of a core than this in each [`SATURATION_WINDOW`],
+const SATURATED_CORES: f64 = 0.95;
+const SATURATION_WINDOW: Duration = Duration::from_millis(4);
+/// for longer than a burst of arriving handoffs or the backlog of a short interruption lasts.
+const MIN_SATURATED_TIME: Duration = SATURATION_WINDOW.saturating_mul(3);
+/// A worker that shares its core is saturated when its packets wait longer than this.
+const MAX_INPUT_DELAY: Duration = MIN_SATURATED_TIME.saturating_mul(2);
+/// After a saturated worker has spread connections, none is concentrated for this long.
+const SPREAD_HOLD_TIME: Duration = SMOOTHING_TIME.saturating_mul(2);
+/// A saturated worker sends one batch to each of this many others at a time.
+const SPREAD_TARGET_COUNT: usize = 8;
 /// The time constant of a worker's load.
 const SMOOTHING_TIME: Duration = SAMPLE_INTERVAL.saturating_mul(4);
-/// The most connections that an inactive worker moves after one sample.
-const CONCENTRATION_BATCH_SIZE: usize = 16;
+/// The most connections in one move, which any idle target grants at once.
+const BATCH_SIZE: usize = 16;
 /// The same for a worker above [`MAX_CORES`].
-const RELIEF_BATCH_SIZE: usize = 256;
+const RELIEF_BATCH_SIZE: usize = 4 * BATCH_SIZE;
 /// A younger connection may end before it repays a move that only saves CPU time.
 const MIN_AGE: Duration = Duration::from_secs(1);
 /// The same for a connection from another node, whose drain may still recall it from this worker.
@@ -48,17 +56,20 @@ const MIN_TIME_SINCE_ARRIVAL: Duration = Duration::from_secs(15);
 struct WorkerShare {
     cores: f64,
     connection_count: usize,
+    /// Until when the worker keeps all the others active.
+    hold_end: Instant,
 }
 
 /// The shares of one node's workers. Clones refer to the same.
 #[derive(Clone, Default)]
 pub(crate) struct ShareTable(Arc<Mutex<Vec<WorkerShare>>>);
 
-/// The limits of one move.
+/// The target and the limits of one move.
 #[derive(Clone, Copy)]
-struct MoveBudget {
-    cores: f64,
-    connection_count: usize,
+struct Move {
+    target_index: usize,
+    max_cores: f64,
+    max_count: usize,
     /// Whether the source is too busy.
     is_relief: bool,
 }
@@ -68,25 +79,45 @@ pub(crate) struct Balancer {
     shares: ShareTable,
     is_steered_by_id: bool,
     has_new_sample: bool,
+    /// The start of the current [`SATURATION_WINDOW`], and the thread's CPU time then.
+    window_start: (Instant, Duration),
+    /// The end of the latest window with idle time.
+    idle_at: Instant,
+    /// Whether the worker is saturated, and may have connections to spread.
+    should_spread: bool,
+    /// Where the next selection starts, so that connections that cannot move do not block the others.
+    next_slot: Slot,
 }
 
 impl Balancer {
-    pub(crate) fn new(shares: ShareTable, is_steered_by_id: bool) -> Self {
+    pub(crate) fn new(shares: ShareTable, worker_count: u8, is_steered_by_id: bool) -> Self {
+        (shares.lock()).resize(worker_count.into(), WorkerShare::default());
         Self {
             shares,
             is_steered_by_id,
             has_new_sample: false,
+            window_start: Default::default(),
+            idle_at: Instant::default(),
+            should_spread: false,
+            next_slot: 0,
         }
+    }
+
+    fn finish_window(&mut self, now: Instant, cpu_time: Duration, input_delay: Duration) {
+        let (start, start_cpu_time) = std::mem::replace(&mut self.window_start, (now, cpu_time));
+        let cores = (cpu_time.saturating_sub(start_cpu_time)).div_duration_f64(now - start);
+        if cores <= SATURATED_CORES {
+            self.idle_at = now;
+        }
+        self.should_spread =
+            now - self.idle_at >= MIN_SATURATED_TIME || input_delay > MAX_INPUT_DELAY;
     }
 }
 
 impl<A: Application> Worker<A> {
     pub(super) fn publish_share(&mut self, sample: &LoadSample) {
         if let Some(balancer) = &mut self.balancer {
-            let Core {
-                id, worker_count, ..
-            } = self.core;
-            (balancer.shares).record_sample(id.index.into(), worker_count.into(), sample);
+            (balancer.shares).record_sample(self.core.id.index.into(), sample);
             balancer.has_new_sample = true;
             self.core.egress.is_node_concentrated = balancer.shares.is_concentrated();
         }
@@ -103,63 +134,82 @@ impl<A: Application> Worker<A> {
         }
     }
 
-    /// Starts the move that the latest sample calls for, if any.
+    /// Starts the moves that saturation or the latest sample calls for, if any.
     #[inline]
     pub(super) fn balance_workers(&mut self, now: Instant, output: &mut impl Output) {
-        let (Some(balancer), core) = (&mut self.balancer, &mut self.core) else {
+        let Some(balancer) = &mut self.balancer else {
             return;
         };
-        if !std::mem::take(&mut balancer.has_new_sample)
-            || !core.admission.is_accepting
-            || self.handoff.is_moving_connections()
-        {
-            return;
+        if now - balancer.window_start.0 >= SATURATION_WINDOW {
+            let input_delay = self.handoff.capacity().get_input_delay(now);
+            balancer.finish_window(now, output.read_cpu_time().unwrap_or_default(), input_delay);
         }
-        // A worker keeps half of its limit for the handshakes that routers hash to it.
-        let max_connection_count = core.admission.limits.max_connections / 2;
-        let (shares, index) = (&balancer.shares, usize::from(core.id.index));
-        let Some((target_index, budget)) = shares.plan_move(index, max_connection_count) else {
-            return;
-        };
-        let (keys, cores) = core.select_connections(now, budget, balancer.is_steered_by_id);
-        shares.record_move(index, target_index, keys.len(), cores);
-        let target = WorkerId {
-            index: target_index as u8,
-            ..core.id
-        };
-        (self.handoff).move_connections(now, target, &keys, &mut HandoffHost { now, core, output });
+        if (balancer.has_new_sample || balancer.should_spread)
+            && self.admission.is_accepting
+            && !self.handoff.is_moving_connections()
+            && let Some(mut balancer) = self.balancer.take()
+        {
+            self.start_moves(&mut balancer, now, output);
+            balancer.should_spread &= self.handoff.is_moving_connections();
+            self.balancer = Some(balancer);
+        }
     }
-}
 
-impl<A: Application> Core<A> {
-    /// Returns connections that fit `budget`, and their load.
+    fn start_moves(&mut self, balancer: &mut Balancer, now: Instant, output: &mut impl Output) {
+        let index = usize::from(self.core.id.index);
+        let mut moves = match balancer.should_spread {
+            true => balancer.shares.plan_spread(now, index),
+            false => Vec::new(),
+        };
+        if std::mem::take(&mut balancer.has_new_sample) && moves.is_empty() {
+            // A worker keeps half of its limit for the handshakes that routers hash to it.
+            let max_connection_count = self.core.table.quotas.limits.max_connections / 2;
+            moves.extend(balancer.shares.plan_move(now, index, max_connection_count));
+        }
+        for planned in moves {
+            let (keys, cores) = self.select_connections(balancer, now, planned);
+            (balancer.shares).record_move(index, planned.target_index, keys.len(), cores);
+            let target = WorkerId {
+                index: planned.target_index as u8,
+                ..self.core.id
+            };
+            let (handoff, host) = &mut self.borrow_handoff(now, output);
+            handoff.move_connections(now, target, &keys, host);
+        }
+    }
+
+    /// Returns connections that fit the limits of `planned`, and their load.
     fn select_connections(
         &self,
+        balancer: &mut Balancer,
         now: Instant,
-        budget: MoveBudget,
-        is_steered_by_id: bool,
+        planned: Move,
     ) -> (Vec<ConnectionKey>, f64) {
         let (mut keys, mut total_cores) = (Vec::new(), 0.0);
-        for (_, entry) in self.table.iter() {
-            if keys.len() == budget.connection_count || total_cores > 0.9 * budget.cores {
+        let (table, first_slot) = (&self.core.table, balancer.next_slot);
+        let entries = (table.iter().skip_while(|it| it.0 < first_slot))
+            .chain(table.iter().take_while(|it| it.0 < first_slot));
+        for (slot, entry) in entries {
+            if keys.len() == planned.max_count || total_cores > 0.9 * planned.max_cores {
                 break;
             }
+            balancer.next_slot = slot + 1;
             let Phase::Running(connection, ApplicationSession::Established(_)) = &entry.phase
             else {
                 continue;
             };
             let metadata = &entry.metadata;
-            let cores = self.meter.compute_usage(now, metadata.account).cores;
+            let cores = self.core.meter.compute_usage(now, metadata.account).cores;
             let is_settled = metadata.compute_age(now) >= MIN_AGE
                 && (now >= metadata.cooldown_end + MIN_TIME_SINCE_ARRIVAL
                     || !self.transfers.lineages.has_other_owner(metadata.key));
             // The kernel chooses a service socket by the client's address, wherever the connection is.
             let follows_id = || {
                 let ingress = (metadata.reply_route).get_ingress(connection.client_address());
-                is_steered_by_id || ingress.is_some()
+                balancer.is_steered_by_id || ingress.is_some()
             };
-            if total_cores + cores <= budget.cores
-                && (budget.is_relief || is_settled)
+            if total_cores + cores <= planned.max_cores
+                && (planned.is_relief || is_settled)
                 && follows_id()
                 && (metadata.epoch == 0 || connection.get_client_response(now).is_confirmed)
                 && !connection.is_rotating_connection_ids()
@@ -187,24 +237,44 @@ impl ShareTable {
         self.lock().iter().map(|share| share.connection_count).sum()
     }
 
-    fn record_sample(&self, index: usize, worker_count: usize, sample: &LoadSample) {
-        let mut shares = self.lock();
-        shares.resize(worker_count, WorkerShare::default());
-        let share = &mut shares[index];
+    fn record_sample(&self, index: usize, sample: &LoadSample) {
+        let share = &mut self.lock()[index];
         let weight = sample.duration.div_duration_f64(SMOOTHING_TIME).min(1.0);
         let cores = sample.cpu_time.div_duration_f64(sample.duration);
-        share.cores = match cores > SATURATED_CORES {
-            true => cores,
-            false => share.cores + weight * (cores - share.cores),
-        };
+        share.cores += weight * (cores - share.cores);
         share.connection_count = sample.connection_count;
     }
 
-    /// The worker to which worker `index` should move connections, and how many. No move takes a
-    /// worker beyond `max_connection_count`.
-    fn plan_move(&self, index: usize, max_connection_count: usize) -> Option<(usize, MoveBudget)> {
+    /// Moves from the saturated worker `index` to the first ones with few connections. They go by
+    /// count, because the loads are not measured yet, and end when it has no more than the mean.
+    fn plan_spread(&self, now: Instant, index: usize) -> Vec<Move> {
+        let total_count = self.count_connections();
+        let mut shares = self.lock();
+        let mean_count = total_count.div_ceil(shares.len());
+        let surplus = shares[index].connection_count.saturating_sub(mean_count);
+        let has_room =
+            |share: WorkerShare| share.connection_count < mean_count && share.cores < MAX_CORES;
+        let targets: Vec<_> = (0..shares.len())
+            .filter(|&target_index| has_room(shares[target_index]))
+            .take(SPREAD_TARGET_COUNT.min(surplus))
+            .collect();
+        if !targets.is_empty() {
+            shares[index].hold_end = now + SPREAD_HOLD_TIME;
+        }
+        let to_move = |&target_index| Move {
+            target_index,
+            max_cores: f64::INFINITY,
+            max_count: BATCH_SIZE.min(surplus / targets.len()),
+            is_relief: true,
+        };
+        targets.iter().map(to_move).collect()
+    }
+
+    /// The move that the samples call for from worker `index`. It takes no worker beyond
+    /// `max_connection_count`.
+    fn plan_move(&self, now: Instant, index: usize, max_connection_count: usize) -> Option<Move> {
         let shares = self.lock();
-        let active_count = match shares[index].cores > SATURATED_CORES {
+        let active_count = match shares.iter().any(|share| now < share.hold_end) {
             true => shares.len(),
             false => count_active_workers(&shares, max_connection_count),
         };
@@ -217,21 +287,20 @@ impl ShareTable {
             .filter(|(_, share)| share.connection_count < connection_limit)
             .min_by(|left, right| left.1.cores.total_cmp(&right.1.cores))?;
         let difference = shares[index].cores - target.cores;
-        let (cores, batch_size) = if is_relief && difference >= MIN_DIFFERENCE_CORES {
+        let (max_cores, batch_size) = if is_relief && difference >= MIN_DIFFERENCE_CORES {
             // Slightly over half, so that one of two equal connections fits.
             (0.55 * difference, RELIEF_BATCH_SIZE)
         } else if index >= active_count && shares[index].connection_count > 0 {
-            let max_cores = TARGET_CORES.midpoint(MAX_CORES);
-            (max_cores - target.cores, CONCENTRATION_BATCH_SIZE)
+            (TARGET_CORES.midpoint(MAX_CORES) - target.cores, BATCH_SIZE)
         } else {
             return None;
         };
-        let budget = MoveBudget {
-            cores,
-            connection_count: batch_size.min(connection_limit - target.connection_count),
+        Some(Move {
+            target_index,
+            max_cores,
+            max_count: batch_size.min(connection_limit - target.connection_count),
             is_relief,
-        };
-        Some((target_index, budget))
+        })
     }
 
     /// Counts a move at once, so that other workers choose other targets. Samples correct the
@@ -266,6 +335,7 @@ mod tests {
     /// A node whose connections all have the same load.
     struct Model {
         shares: ShareTable,
+        now: Instant,
         connection_counts: [usize; WORKER_COUNT],
         max_connection_count: usize,
     }
@@ -273,7 +343,11 @@ mod tests {
     impl Model {
         fn new(connections_per_worker: usize, max_connection_count: usize) -> Self {
             Self {
-                shares: ShareTable::default(),
+                shares: ShareTable(Arc::new(Mutex::new(vec![
+                    WorkerShare::default();
+                    WORKER_COUNT
+                ]))),
+                now: Instant::default(),
                 connection_counts: [connections_per_worker; WORKER_COUNT],
                 max_connection_count,
             }
@@ -291,11 +365,20 @@ mod tests {
                     connection_count,
                     ..LoadSample::default()
                 };
-                self.shares.record_sample(index, WORKER_COUNT, &sample);
-                let plan = self.shares.plan_move(index, self.max_connection_count);
-                if let Some((target, budget)) = plan {
-                    let count = ((budget.cores / connection_cores) as usize)
-                        .min(budget.connection_count)
+                self.now += SAMPLE_INTERVAL / WORKER_COUNT as u32;
+                self.shares.record_sample(index, &sample);
+                let moves = match cores > SATURATED_CORES {
+                    true => self.shares.plan_spread(self.now, index),
+                    false => Vec::from_iter(self.shares.plan_move(
+                        self.now,
+                        index,
+                        self.max_connection_count,
+                    )),
+                };
+                for planned in moves {
+                    let target = planned.target_index;
+                    let count = ((planned.max_cores / connection_cores) as usize)
+                        .min(planned.max_count)
                         .min(connection_count);
                     let cores = count as f64 * connection_cores;
                     self.shares.record_move(index, target, count, cores);
@@ -335,7 +418,7 @@ mod tests {
 
     #[test]
     fn light_load_and_saturating_connections_stay_on_their_workers() {
-        assert_eq!(Model::new(250, 50_000).run_samples(100, 0.00005), 0);
+        assert_eq!(Model::new(250, 50_000).run_samples(100, 0.000015), 0);
         assert_eq!(Model::new(1, 50_000).run_samples(100, 1.0), 0);
     }
 

@@ -12,6 +12,11 @@ use super::table::{ApplicationSession, Category, Phase, Slot};
 use super::transfer::build_snapshot;
 use super::{Command, ConnectionSummary, Status, Worker};
 
+/// What a node with groups needs from a target, besides its application's dependencies.
+const ENROLLMENT_DEPENDENCY: &str = "quic-handoff/enrollment";
+const ENROLLMENT_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
+    its log names them, for `declare-dead`";
+
 impl<A: Application> Worker<A> {
     /// Reports that all client datagrams that arrived before `watermark` have been handled. A worker
     /// that falls behind its sockets delays handoffs and new handshakes.
@@ -39,20 +44,21 @@ impl<A: Application> Worker<A> {
                     .collect();
                 self.handoff.set_members(&members);
                 self.handoff.handle_target_deaths(|key| {
-                    (self.core.transfers.lineages.get_target(key))
+                    (self.transfers.lineages.get_target(key))
                         .is_some_and(|it| table.is_proven_dead(it))
                 });
                 self.handoff.abandon_confirmations(|peer| {
-                    let process = self.core.transfers.lineages.get_linked_process(peer);
+                    let process = self.transfers.lineages.get_linked_process(peer);
                     process.is_some_and(|process| table.is_proven_dead(process))
                 });
-                self.core.set_group_members(now, table.clone());
-                self.core.directory.set_members(&table);
+                self.groups
+                    .set_group_members(&mut self.core, now, table.clone());
+                self.directory.set_members(&table);
                 let stored = self.core.transport.issuer.0.predecessor();
                 (self.predecessor).set_predecessor(now, table.deaths().predecessor().or(stored));
                 self.core.egress.set_members(table);
             }
-            Command::SetGroupSite(site) => self.core.groups.directory.set_site(now, site),
+            Command::SetGroupSite(site) => self.groups.directory.set_site(now, site),
             Command::AddLink {
                 peer,
                 worker_count,
@@ -60,26 +66,26 @@ impl<A: Application> Worker<A> {
                 key,
                 features,
             } => {
-                self.core.transfers.add_link(peer, incarnation, features);
+                self.transfers.add_link(peer, incarnation, features);
                 self.handoff.add_link(now, peer, worker_count, &key);
             }
             Command::RemoveLink(peer) => {
-                self.core.transfers.remove_link(peer);
+                self.transfers.remove_link(peer);
                 self.handoff.remove_link(now, peer);
             }
-            Command::SetCensusSubjects(subjects) => {
-                self.core.transfers.lineages.set_surveys(&subjects)
-            }
+            Command::SetCensusSubjects(subjects) => self.transfers.lineages.set_surveys(&subjects),
+            Command::SkipToIdIndex(index) => self.core.transport.issuer.0.skip_to_index(index),
             Command::SetAccepting {
                 new_connections,
                 handoffs,
             } => {
-                self.core.admission.is_accepting = new_connections;
+                self.admission.is_accepting = new_connections;
                 self.handoff.set_accepting(handoffs);
             }
+            Command::SetDrainDuration(duration) => self.handoff.set_drain_duration(duration),
             Command::StartDrain { targets, limit } => {
                 if limit.is_none() {
-                    self.core.shorten_handshakes(now);
+                    self.transfers.shorten_handshakes(&mut self.core, now);
                 }
                 self.claim_drain_limits();
                 self.handoff.start_drain(now, &targets, limit)
@@ -104,7 +110,7 @@ impl<A: Application> Worker<A> {
                 }
             }
             Command::CloseAll => {
-                self.core.end_groups();
+                self.groups.end_groups(&mut self.core);
                 self.update_connections(|phase| {
                     if let Phase::Running(connection, _) = phase {
                         let error =
@@ -119,7 +125,7 @@ impl<A: Application> Worker<A> {
                 id_keyring,
                 site_keyring,
             } => {
-                self.core.admission.limits = limits;
+                self.core.table.quotas.limits = limits;
                 let resources = &mut self.core.transport;
                 let has_new_id_config = resources.issuer.0.keyring().active_config_id()
                     != id_keyring.active_config_id();
@@ -141,7 +147,7 @@ impl<A: Application> Worker<A> {
         Status {
             command_count: self.command_count,
             connection_count: count(Category::Established) + count(Category::Frozen),
-            group_count: self.core.groups.count_groups(),
+            group_count: self.groups.count_groups(),
             handshake_count: count(Category::Handshaking),
             closing_count: count(Category::Closed),
             suspended_count: count(Category::Frozen)
@@ -152,31 +158,39 @@ impl<A: Application> Worker<A> {
             table_sizes: self.handoff.measure_tables(),
             is_handoff_idle: self.handoff.is_idle()
                 && self.core.requests.mail.is_idle()
-                && !self.core.groups.directory.is_departure_pending()
-                && self.core.admission.is_idle()
+                && !self.groups.directory.is_departure_pending()
+                && self.admission.is_idle()
                 && self.core.forwarder.is_idle(),
             last_service_packet: self.last_service_packet,
             last_tunnel_packet: self.last_tunnel_packet,
-            last_commit: self.core.transfers.last_commit,
-            census_reports: self.core.transfers.lineages.build_reports(&self.core.table),
+            last_commit: self.transfers.last_commit,
+            census_reports: self.transfers.lineages.build_reports(&self.core.table),
+            unresolved_ids: self.handoff.list_unresolved_ids(),
+            next_id_index: (!self.admission.is_accepting)
+                .then(|| self.core.transport.issuer.0.next_index()),
             counters: super::status::Counters {
                 dropped_datagram_frames: self.core.transport.buffers.dropped_datagram_count,
+                site_datagram_gaps: self.receiver.count_gaps(),
                 ..self.core.counters
             },
             statistics: *self.handoff.statistics(),
             drain: self.handoff.drain_status().clone(),
             confirmations: self.handoff.get_confirmation_status(),
             usage: self.usage.clone(),
-            dependencies: self.core.application.list_dependencies(),
+            dependencies: (self.core.application.list_dependencies().into_iter())
+                .chain((self.groups.count_groups() > 0).then(|| ENROLLMENT_DEPENDENCY.into()))
+                .collect(),
         }
     }
 
-    /// Why the application cannot meet `dependencies`.
+    /// Why the worker cannot meet `dependencies`.
     pub fn check_dependencies(&mut self, dependencies: &[String]) -> Vec<String> {
         let application = &mut self.core.application;
-        let results = dependencies
-            .iter()
-            .map(|name| application.check_dependency(name));
+        let results = dependencies.iter().map(|name| match name.as_str() {
+            ENROLLMENT_DEPENDENCY if self.groups.directory.can_hold_groups() => Ok(()),
+            ENROLLMENT_DEPENDENCY => Err(ENROLLMENT_ERROR.into()),
+            _ => application.check_dependency(name),
+        });
         results.filter_map(Result::err).collect()
     }
 
@@ -187,7 +201,7 @@ impl<A: Application> Worker<A> {
         let Phase::Running(connection, ApplicationSession::Established(_)) = &entry.phase else {
             return None;
         };
-        let (descriptor, transport) = (&self.core.transfers.descriptor, connection.inspect(now));
+        let (descriptor, transport) = (&self.transfers.descriptor, connection.inspect(now));
         Some(build_snapshot(
             now,
             descriptor,

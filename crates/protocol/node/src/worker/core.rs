@@ -1,40 +1,33 @@
-//! The state of a worker apart from its handoff endpoint, which borrows it as its host.
+//! What a worker needs to run its established connections. Admission, groups and transfers have
+//! their own state, and borrow this. It knows none of them.
 
 use quic_handoff_application::Application;
 use quic_handoff_ownership::Route;
 use quic_handoff_transport::{BufferPool, Context, ServerConfig};
 use quic_handoff_types::{Instant, Random, TimerWheel, WorkerId};
 
-use super::admission::Admission;
-use super::directory::Directory;
 use super::egress::Egress;
 use super::forwarding::Forwarder;
-use super::groups::{Groups, Requests};
+use super::groups::Requests;
 use super::held::HoldBudget;
 use super::issuer::Issuer;
 use super::meter::Meter;
 use super::packet::Packet;
 use super::run_queue::RunQueue;
 use super::table::ConnectionTable;
-use super::transfer_state::Transfers;
 use super::{Counters, Output};
 
 pub(crate) struct Core<A: Application> {
     pub(crate) id: WorkerId,
-    pub(crate) worker_count: u8,
     pub(crate) application: A,
     pub(crate) table: ConnectionTable<A::State>,
-    pub(crate) groups: Groups<A::State>,
     pub(crate) requests: Requests,
     pub(crate) timers: TimerWheel,
     pub(crate) run_queue: RunQueue,
     pub(crate) transport: TransportResources,
     pub(crate) egress: Egress,
-    pub(crate) transfers: Transfers<A::State>,
     pub(crate) hold_budget: HoldBudget,
     pub(crate) forwarder: Forwarder,
-    pub(crate) directory: Directory,
-    pub(crate) admission: Admission,
     pub(crate) meter: Meter,
     /// Holds one datagram while the application reads it, or one packet while it is built.
     pub(crate) scratch: Box<[u8]>,

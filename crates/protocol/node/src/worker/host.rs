@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use quic_handoff_application::{Application, Removal};
 use quic_handoff_ownership::{
-    Candidate, Host, Outcome, Refusal, Route, Snapshot, Step, Usage, compute_cooldown,
+    Candidate, HandoffEndpoint, Host, Outcome, Refusal, Route, Snapshot, Step, Usage,
+    compute_cooldown,
 };
 use quic_handoff_routing::RecordKind;
 use quic_handoff_snapshot::{Bundle, HANDSHAKE_FEATURE};
@@ -13,17 +14,47 @@ use quic_handoff_snapshot::{Bundle, HANDSHAKE_FEATURE};
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId};
 
-use super::Output;
+use super::admission::Admission;
 use super::core::Core;
-use super::groups::{FrozenUnit, PreparedUnit, Unit};
+use super::directory::Directory;
+use super::groups::{FrozenUnit, Groups, PreparedUnit, Unit};
 use super::held::{HeldPacket, HeldPackets};
 use super::table::{ApplicationSession, Category, FrozenConnection, Owner, Restored};
+use super::transfer_state::Transfers;
+use super::{Output, Worker};
 
 /// A worker for the length of one call into its handoff endpoint.
 pub(crate) struct HandoffHost<'a, A: Application, O> {
     pub(crate) now: Instant,
     pub(crate) core: &'a mut Core<A>,
+    pub(crate) groups: &'a mut Groups<A>,
+    pub(crate) transfers: &'a mut Transfers<A>,
+    pub(crate) directory: &'a mut Directory,
+    pub(crate) admission: &'a Admission,
     pub(crate) output: &'a mut O,
+}
+
+pub(super) type Endpoint<State> =
+    HandoffEndpoint<HeldPacket, FrozenUnit<State>, PreparedUnit<State>>;
+
+impl<A: Application> Worker<A> {
+    /// The handoff endpoint, and the rest of the worker as its host.
+    pub(super) fn borrow_handoff<'a, O>(
+        &'a mut self,
+        now: Instant,
+        output: &'a mut O,
+    ) -> (&'a mut Endpoint<A::State>, HandoffHost<'a, A, O>) {
+        let host = HandoffHost {
+            now,
+            core: &mut self.core,
+            groups: &mut self.groups,
+            transfers: &mut self.transfers,
+            directory: &mut self.directory,
+            admission: &self.admission,
+            output,
+        };
+        (&mut self.handoff, host)
+    }
 }
 
 impl<A: Application, O: Output> HandoffHost<'_, A, O> {
@@ -37,8 +68,8 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         {
             return Err(Refusal::NoServiceAddress);
         }
-        let mut protocols = self.core.transfers.descriptor.protocols.iter();
-        let limit = self.core.admission.limits.max_handshakes;
+        let mut protocols = self.transfers.descriptor.protocols.iter();
+        let limit = self.core.table.quotas.limits.max_handshakes;
         if connection.initial_destination_id().is_some() {
             // The replay of the handshake has checked its protocol.
             let has_capacity = self.core.table.quotas.half_open_count() < limit;
@@ -81,7 +112,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             }
             ApplicationSession::Handshaking { .. }
                 if connection.is_handshaking()
-                    && self.core.transfers.has_peer_with(HANDSHAKE_FEATURE) =>
+                    && self.transfers.has_peer_with(HANDSHAKE_FEATURE) =>
             {
                 Candidate::Movable {
                     snapshot_size: connection.estimate_snapshot_size(),
@@ -98,21 +129,25 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     ) -> Result<(FrozenConnection<A::State>, Snapshot), Refusal> {
         let slot = self.core.table.find_by_key(key).ok_or(Refusal::Unknown)?;
         // The link can have ended since the target granted its credit.
-        let features = (self.core.transfers.get_peer_features(target)).ok_or(Refusal::NoTarget)?;
+        let features = (self.transfers.get_peer_features(target)).ok_or(Refusal::NoTarget)?;
         let running = self.core.table.get_running(slot);
         if features & HANDSHAKE_FEATURE == 0
             && running.is_some_and(|(_, it, _)| it.is_handshaking())
         {
             return Err(Refusal::Handshake);
         }
-        let (frozen, saved_state) = self.core.freeze_connection(self.now, slot, self.output)?;
+        let (frozen, saved_state) =
+            self.transfers
+                .freeze_connection(self.core, self.now, slot, self.output)?;
         self.core.meter.record_handoff();
-        self.core.transfers.lineages.record_freeze(key, target);
+        self.transfers.lineages.record_freeze(key, target);
         // This follows the freeze, because the connection's last output can issue IDs.
         self.core.transport.issuer.0.start_generation();
         let snapshot = Snapshot {
             epoch: frozen.metadata.epoch,
-            bytes: self.core.encode_snapshot(&frozen, saved_state),
+            bytes: self
+                .transfers
+                .encode_snapshot(self.core, &frozen, saved_state),
         };
         Ok((frozen, snapshot))
     }
@@ -123,17 +158,19 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             epoch,
             frozen_for,
         } = outcome
-            && let Ok(restored) = self.core.restore_snapshot(self.now, key, snapshot)
+            && let Ok(restored) = self
+                .transfers
+                .restore_snapshot(self.core, self.now, key, snapshot)
         {
             tracing::debug!(connection = %key, epoch, ?frozen_for, "handoff released");
-            (self.core).activate_restored(self.now, key, epoch, restored, frozen_for);
+            self.activate_restored(key, epoch, restored, frozen_for);
             return;
         }
-        let held = self.core.remove_suspended(key).held;
+        let held = self.core.table.remove_suspended(key).held;
         if matches!(outcome, Outcome::Released { .. }) {
             self.core.counters.dropped_packets += held.packets.len() as u64;
         }
-        self.core.transfers.lineages.record_departure(self.now, key);
+        self.transfers.lineages.record_departure(self.now, key);
         if !matches!(outcome, Outcome::Done) {
             tracing::warn!(connection = %key, "connection lost in a handoff");
         }
@@ -148,7 +185,9 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         if self.core.table.find_by_key(key).is_some() {
             return Err(Refusal::Duplicate);
         }
-        let restored = self.core.restore_snapshot(self.now, key, snapshot)?;
+        let restored = self
+            .transfers
+            .restore_snapshot(self.core, self.now, key, snapshot)?;
         if let Err(refusal) = self.check_dependencies(&restored) {
             tracing::debug!(connection = %key, %refusal, "snapshot refused");
             restored.transport.release(&mut self.core.transport.buffers);
@@ -160,7 +199,9 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             self.core.table.moving_initial_ids.insert(id, key);
         }
         let held = HeldPackets::default();
-        (self.core).suspend(self.now, key, restored.epoch, Owner::Source, held);
+        self.core
+            .table
+            .suspend(self.now, key, restored.epoch, Owner::Source, held);
         Ok(restored)
     }
 
@@ -210,16 +251,13 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
                 Category::Handshaking | Category::Established
             )
         });
-        let (running, groups) = (
-            running.map(|(_, entry)| entry.metadata.key),
-            &self.core.groups,
-        );
+        let (running, groups) = (running.map(|(_, entry)| entry.metadata.key), &self.groups);
         keys.extend(running.filter(|key| groups.find_group(*key).is_none()));
         keys.extend(groups.list_running_groups());
     }
 
     fn list_members(&mut self, key: ConnectionKey) -> Option<Vec<(ConnectionKey, u64)>> {
-        let Core { groups, table, .. } = &mut *self.core;
+        let (groups, table) = (&self.groups, &mut self.core.table);
         let get_epoch = |key: &ConnectionKey| Some((*key, table.get_by_key(*key)?.metadata.epoch));
         (groups.is_group(key)).then(|| {
             groups
@@ -231,13 +269,13 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn handle_mail(&mut self, origin: WorkerId, bytes: &[u8]) {
-        self.core.handle_mail(self.now, origin, bytes);
+        self.groups.handle_mail(self.core, self.now, origin, bytes);
     }
 
     fn check_candidate(&mut self, key: ConnectionKey) -> Candidate {
-        if self.core.groups.is_group(key) {
+        if self.groups.is_group(key) {
             self.check_group(key)
-        } else if self.core.groups.find_group(key).is_some() {
+        } else if self.groups.find_group(key).is_some() {
             // A member moves with its group.
             Candidate::Gone
         } else {
@@ -246,8 +284,8 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn get_usage(&mut self, key: ConnectionKey) -> Usage {
-        if self.core.groups.is_group(key) {
-            let members = self.core.groups.get_members(key).to_vec();
+        if self.groups.is_group(key) {
+            let members = self.groups.get_members(key).to_vec();
             let usages = members.into_iter().map(|member| self.get_usage(member));
             return usages.fold(Usage::default(), |total, usage| Usage {
                 cores: total.cores + usage.cores,
@@ -257,7 +295,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         }
         // A join has no other target, so like a handshake it may use the capacity that placement
         // keeps in reserve.
-        if self.core.groups.is_joining(key) {
+        if self.groups.is_joining(key) {
             return Usage::default();
         }
         let account = (self.core.table.get_by_key(key)).map(|entry| entry.metadata.account);
@@ -267,15 +305,18 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn count_copyable_bytes(&mut self, key: ConnectionKey) -> usize {
-        self.core.count_copyable_bytes(key)
+        self.groups.count_copyable_bytes(self.core, key)
     }
 
     fn start_copy(&mut self, copy_id: u64, keys: &[ConnectionKey]) {
-        self.core.start_copy(copy_id, keys);
+        self.transfers
+            .start_copy(self.core, self.groups, copy_id, keys);
     }
 
     fn read_copy(&mut self, copy_id: u64, chunk: &mut Vec<u8>, max_length: usize) -> bool {
-        let has_pass_ended = self.core.read_copy(self.now, copy_id, chunk, max_length);
+        let has_pass_ended =
+            self.transfers
+                .read_copy(self.core, self.groups, self.now, copy_id, chunk, max_length);
         if has_pass_ended {
             // A freeze may follow, during which a group's pending fan-out would have to be sent.
             self.core.serve_scheduled(self.now, usize::MAX, self.output);
@@ -284,11 +325,11 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn throttle_copy(&mut self, copy_id: u64) {
-        self.core.set_copy_throttled(copy_id, true);
+        self.transfers.set_copy_throttled(self.core, copy_id, true);
     }
 
     fn seal_copy(&mut self, copy_id: u64) {
-        self.core.seal_copy(copy_id);
+        self.transfers.seal_copy(self.core, self.groups, copy_id);
     }
 
     fn read_frozen_copy(
@@ -298,16 +339,22 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         chunk: &mut Vec<u8>,
         max_length: usize,
     ) -> bool {
-        self.core.read_parts(copy_id, frozen, chunk, max_length)
+        self.transfers
+            .read_parts(self.core, copy_id, frozen, chunk, max_length)
     }
 
     fn write_copy(&mut self, copy_id: u64, chunk: &[u8]) {
         // A chunk that is not stored makes the snapshot that needs it invalid.
-        self.core.write_copy(self.now, copy_id, chunk);
+        self.transfers
+            .write_copy(self.core, self.now, copy_id, chunk);
     }
 
     fn end_copy(&mut self, copy_id: u64) {
-        self.core.end_copy(copy_id);
+        self.transfers.end_copy(self.core, copy_id);
+    }
+
+    fn is_link_congested(&self) -> bool {
+        self.core.egress.window.is_congested(self.now)
     }
 
     fn count_unsent_message_bytes(&mut self) -> usize {
@@ -329,7 +376,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
             Unit::Group(group) => return self.resume_group(key, group, frozen_for),
         };
         tracing::debug!(connection = %key, ?frozen_for, "handoff aborted");
-        (self.core).resume_connection(self.now, frozen, compute_cooldown(frozen_for));
+        self.resume_connection(frozen, compute_cooldown(frozen_for));
     }
 
     fn mark_output(&mut self) -> u64 {
@@ -338,12 +385,12 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn poll_output(&mut self, key: ConnectionKey, mark: u64) -> bool {
-        let members = self.core.groups.get_members(key);
+        let members = self.groups.get_members(key);
         (members.iter().chain([&key])).all(|key| self.output.poll_output(*key, mark))
     }
 
     fn is_output_blocked(&mut self, key: ConnectionKey) -> bool {
-        let members = self.core.groups.get_members(key);
+        let members = self.groups.get_members(key);
         (members.iter().chain([&key])).any(|key| self.output.is_output_blocked(self.now, *key))
     }
 
@@ -357,11 +404,11 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
             mut transport,
             state,
         } = frozen;
-        let mut held = self.core.remove_suspended(key).held;
+        let mut held = self.core.table.remove_suspended(key).held;
         tracing::debug!(connection = %key, %target, "handoff committed");
-        self.core.transfers.last_commit = Some(self.now);
+        self.transfers.last_commit = Some(self.now);
         let idle_timeout = transport.idle_timeout();
-        self.core.transfers.copies.retain_copy(key, &mut transport);
+        self.transfers.copies.retain_copy(key, &mut transport);
         transport.release(&mut self.core.transport.buffers);
         if let Some(state) = state {
             self.core.remove_state(key, state, Removal::Moved);
@@ -369,9 +416,12 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         let skipped_count = usize::from(Mutation::DropHeldPacket.is_active());
         for packet in held.packets.iter_mut().skip(skipped_count) {
             let packet = packet.as_packet(self.now);
-            (self.core).forward_packet(self.now, target, Route::Direct, packet);
+            self.core
+                .forward_packet(self.now, target, Route::Direct, packet);
         }
-        (self.core).suspend(self.now, key, metadata.epoch, Owner::Target(target), held);
+        self.core
+            .table
+            .suspend(self.now, key, metadata.epoch, Owner::Target(target), held);
         idle_timeout
     }
 
@@ -379,8 +429,12 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         self.finish_unit(key, outcome);
     }
 
+    fn is_replacing(&self, source: ServerId) -> bool {
+        (self.core.egress.members()).is_replacement(source, self.core.id.server_id)
+    }
+
     fn get_free_capacity(&mut self) -> usize {
-        self.core.count_free_slots()
+        self.admission.count_free_slots(self.core)
     }
 
     fn prepare(&mut self, key: ConnectionKey, snapshot: &[u8]) -> Result<Self::Prepared, Refusal> {
@@ -398,9 +452,9 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
             Unit::Connection(connection) => connection,
             Unit::Group(group) => return self.activate_group(key, group, epoch, frozen_for),
         };
-        self.core.groups.wake_join(key);
+        self.groups.wake_join(key);
         tracing::debug!(connection = %key, epoch, ?frozen_for, "connection activated");
-        (self.core).activate_restored(self.now, key, epoch, restored, frozen_for);
+        self.activate_restored(key, epoch, restored, frozen_for);
     }
 
     fn discard(
@@ -413,31 +467,50 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
             Unit::Connection(connection) => connection,
             Unit::Group(group) => return self.discard_group(key, group, source),
         };
-        self.core.groups.remove_join(key);
-        let held = self.core.remove_suspended(key).held;
+        self.groups.remove_join(key);
+        let held = self.core.table.remove_suspended(key).held;
         let idle_timeout = restored.transport.idle_timeout();
         restored.transport.release(&mut self.core.transport.buffers);
         for mut packet in self.core.hold_budget.release(held) {
             let packet = packet.as_packet(self.now);
-            (self.core).forward_packet(self.now, source, Route::Direct, packet);
+            self.core
+                .forward_packet(self.now, source, Route::Direct, packet);
         }
         idle_timeout
     }
 
     fn poll_client_response(&mut self, key: ConnectionKey) -> Option<ClientResponse> {
-        if self.core.groups.is_group(key) {
+        if self.groups.is_group(key) {
             return self.poll_group_response(key);
         }
-        let response = self.poll_connection_response(key)?;
-        // One slow member says nothing about the target, and must not recall its group.
-        match self.core.groups.find_group(key) {
-            Some(group) if !response.is_confirmed => self.poll_group_response(group),
-            _ => Some(response),
+        let Some(group) = self.groups.find_group(key) else {
+            return self.poll_connection_response(key);
+        };
+        // One slow member says nothing about the target, so it gets no probe and recalls no group.
+        let (_, connection, _) = self
+            .core
+            .table
+            .get_running(self.core.table.find_by_key(key)?)?;
+        Some(connection.get_client_response(self.now))
+            .filter(|response| response.is_confirmed)
+            .or_else(|| self.poll_group_response(group))
+    }
+
+    fn require_full_size_confirmation(&mut self, key: ConnectionKey) {
+        self.require_full_size_group_confirmation(self.groups.find_group(key).unwrap_or(key));
+        if let Some(slot) = self.core.table.find_by_key(key)
+            && let Some((_, connection, _)) = self.core.table.get_running(slot)
+        {
+            connection.require_full_size_confirmation();
         }
     }
 
+    fn can_hold_groups(&mut self) -> bool {
+        self.groups.directory.can_hold_groups()
+    }
+
     fn find_group(&mut self, key: ConnectionKey) -> Option<ConnectionKey> {
-        self.core.groups.find_group(key)
+        self.groups.find_group(key)
     }
 
     fn list_offered_members(&mut self, snapshot: &[u8]) -> Vec<ConnectionKey> {
@@ -448,7 +521,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {
-        if let Some(epoch) = self.core.groups.get_epoch(key) {
+        if let Some(epoch) = self.groups.get_epoch(key) {
             return Some(epoch);
         }
         let entry = self.core.table.get_by_key(key)?;
@@ -462,7 +535,9 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         let packet = packet.as_packet(self.now);
         match self.core.table.find_by_key(key) {
             Some(slot) => self.core.deliver_packet(self.now, slot, packet),
-            None => (self.core).forward_packet(self.now, owner, Route::Direct, packet),
+            None => self
+                .core
+                .forward_packet(self.now, owner, Route::Direct, packet),
         }
     }
 }

@@ -49,7 +49,7 @@ impl<A: Application> Worker<A> {
             Some(slot) if !self.core.has_target_left(slot) => {
                 self.core.meter.start_lap(output);
                 self.core.deliver_packet(now, slot, packet);
-                self.core.charge_connection(now, slot, 1, output);
+                self.core.charge_connection(slot, 1, output);
             }
             Some(slot) => {
                 // The target may have passed the connection on, or may yet release it.
@@ -103,7 +103,7 @@ impl<A: Application> Worker<A> {
         let core = &mut self.core;
         match classify_packet(origin, kind, destination) {
             Action::Admit => {
-                let is_queued = (core.admission).queue_initial(now, header.destination_id, &packet);
+                let is_queued = (self.admission).queue_initial(now, header.destination_id, &packet);
                 core.counters.dropped_packets += u64::from(!is_queued);
             }
             Action::Forward(owner, route) => core.forward_packet(now, owner, route, packet),
@@ -114,7 +114,7 @@ impl<A: Application> Worker<A> {
             Action::LookUp(key) => {
                 let copy = HeldPacket::new(now, &packet);
                 let size = copy.size();
-                let search = id.map(|id| core.directory.plan_search(&id, origin, &core.egress));
+                let search = id.map(|id| self.directory.plan_search(&id, origin, &core.egress));
                 (self.handoff).hold_for_search(now, key, search.unwrap_or_default(), copy, size);
             }
             Action::Discard => core.counters.invalid_packets += 1,

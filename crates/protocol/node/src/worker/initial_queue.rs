@@ -78,12 +78,24 @@ impl InitialQueue {
     }
 
     /// The same, if it has waited for longer than `timeout`.
-    pub(super) fn pop_overdue(
+    fn pop_overdue(&mut self, now: Instant, timeout: Duration) -> Option<Vec<HeldPacket>> {
+        (now - self.packets[self.order.front()?].0 > timeout).then(|| self.pop())?
+    }
+
+    /// The same, unless another node has passed it here. It can then go nowhere else.
+    pub(super) fn pop_forwardable(
         &mut self,
         now: Instant,
         timeout: Duration,
     ) -> Option<Vec<HeldPacket>> {
-        (now - self.packets[self.order.front()?].0 > timeout).then(|| self.pop())?
+        let (_, packets) = self.packets.get_mut(self.order.front()?)?;
+        packets
+            .first_mut()?
+            .as_packet(now)
+            .arrival
+            .origin
+            .rehash()?;
+        self.pop_overdue(now, timeout)
     }
 
     /// Drops the handshakes that have waited too long, and returns the number of their packets.

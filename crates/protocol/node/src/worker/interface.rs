@@ -20,6 +20,11 @@ pub trait Output {
         None
     }
 
+    /// How long and how often the worker's thread has waited for a core since the previous call.
+    fn take_run_queue_waits(&mut self) -> (Duration, u32) {
+        (Duration::ZERO, 0)
+    }
+
     /// The clock that times each connection's work. A simulation charges no CPU time for it.
     fn read_meter_clock(&mut self) -> Instant {
         Instant::default()
@@ -143,6 +148,8 @@ pub enum Command {
     RemoveLink(ServerId),
     /// Replaces the dead processes that [`Status::census_reports`](crate::Status) covers.
     SetCensusSubjects(Vec<(ServerId, Incarnation)>),
+    /// Makes the worker issue no further connection ID with a lower index.
+    SkipToIdIndex(u64),
     /// Chooses what the worker admits. It starts by admitting neither.
     SetAccepting {
         /// Whether it starts handshakes. If not, it passes them to a serving node.
@@ -150,6 +157,8 @@ pub enum Command {
         /// Whether it gives credit to draining nodes.
         handoffs: bool,
     },
+    /// Sets the least time over which the next drain spreads thousands of handoffs.
+    SetDrainDuration(Duration),
     /// Starts to move connections.
     StartDrain {
         /// The nodes that may take them.

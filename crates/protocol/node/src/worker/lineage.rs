@@ -36,13 +36,13 @@ pub(crate) struct Lineages {
     committed: BTreeMap<Incarnation, (VecDeque<ConnectionKey>, Instant)>,
     max_committed_count: usize,
     surveys: Vec<Survey>,
-    opened_survey_count: u64,
+    /// For each earlier owner, how often one of its connections has arrived.
+    arrival_counts: FxHashMap<u64, u64>,
 }
 
 struct Survey {
     subject: Incarnation,
     owner: u64,
-    version: u64,
 }
 
 impl Lineages {
@@ -55,7 +55,7 @@ impl Lineages {
             committed: BTreeMap::new(),
             max_committed_count: MAX_COMMITTED_KEYS / usize::from(worker_count.max(1)),
             surveys: Vec::new(),
-            opened_survey_count: 0,
+            arrival_counts: FxHashMap::default(),
         }
     }
 
@@ -91,8 +91,8 @@ impl Lineages {
             (1..=MAX_OWNER_COUNT, _) => owners,
             _ => &[ANY_OWNER],
         };
-        for survey in &mut self.surveys {
-            survey.version += u64::from(includes_owner(owners, survey.owner));
+        for &owner in owners {
+            *self.arrival_counts.entry(owner).or_default() += 1;
         }
         self.owners.insert(key, owners.into());
     }
@@ -137,18 +137,11 @@ impl Lineages {
 
     /// Sets the dead processes to report on.
     pub(crate) fn set_surveys(&mut self, subjects: &[(ServerId, Incarnation)]) {
-        (self.surveys).retain(|survey| subjects.iter().any(|it| it.1 == survey.subject));
-        for &(server_id, subject) in subjects {
-            if !self.surveys.iter().any(|survey| survey.subject == subject) {
-                // A survey that is opened again has missed arrivals, so it repeats no version.
-                self.opened_survey_count += 1;
-                self.surveys.push(Survey {
-                    subject,
-                    owner: encode_owner(server_id, subject),
-                    version: self.opened_survey_count << 32,
-                });
-            }
-        }
+        let surveys = subjects.iter().map(|&(server_id, subject)| Survey {
+            subject,
+            owner: encode_owner(server_id, subject),
+        });
+        self.surveys = surveys.collect();
     }
 
     /// The report of each survey. It is withheld while a connection that the dead process has just
@@ -163,7 +156,8 @@ impl Lineages {
                 survivors: self.list_survivors(survey, table)?.into_iter().collect(),
                 committed_keys: committed.map_or_else(Vec::new, |(keys, _)| keys.clone().into()),
             };
-            let version = survey.version;
+            let counts = [survey.owner, ANY_OWNER].map(|it| self.arrival_counts.get(&it));
+            let version = counts.into_iter().flatten().sum();
             Some((survey.subject, Report { version, findings }))
         });
         reports.collect()

@@ -66,9 +66,9 @@ use balancing::Balancer;
 use directory::Directory;
 use egress::Egress;
 use forwarding::Forwarder;
-use groups::{FrozenUnit, Groups, PreparedUnit, Requests};
-use held::{HeldPacket, HoldBudget};
-use host::HandoffHost;
+use groups::{Groups, Requests};
+use held::HoldBudget;
+use host::Endpoint;
 use issuer::Issuer;
 use lineage::Lineages;
 use meter::{Deferrable, Meter};
@@ -88,7 +88,11 @@ const MAX_DATAGRAM_SIZE: usize = u16::MAX as usize;
 /// more input or for the deadline that `poll` returned.
 pub struct Worker<A: Application> {
     core: Core<A>,
-    handoff: HandoffEndpoint<HeldPacket, FrozenUnit<A::State>, PreparedUnit<A::State>>,
+    admission: Admission,
+    groups: Groups<A>,
+    transfers: Transfers<A>,
+    directory: Directory,
+    handoff: Endpoint<A::State>,
     receiver: SiteReceiver,
     predecessor: PredecessorReceiver,
     expired_slots: Vec<Slot>,
@@ -115,23 +119,24 @@ impl<A: Application> Worker<A> {
             handoff,
             predecessor: PredecessorReceiver::new(config.site_keyring.clone(), id.index),
             receiver: SiteReceiver::new(config.site_keyring, config.incarnation, id.index),
+            admission: Admission::new(worker_count),
+            directory: Directory::new(id),
+            transfers: Transfers::new(
+                application.describe(),
+                Lineages::new(id.server_id, config.incarnation, worker_count),
+            ),
+            groups: Groups::new(
+                id,
+                config.incarnation,
+                worker_count,
+                application.uses_groups(),
+                &mut random,
+            ),
             core: Core {
                 id,
-                worker_count,
-                transfers: Transfers::new(
-                    application.describe(),
-                    Lineages::new(id.server_id, config.incarnation, worker_count),
-                ),
-                groups: Groups::new(
-                    id,
-                    config.incarnation,
-                    worker_count,
-                    application.uses_groups(),
-                    &mut random,
-                ),
                 requests: Requests::new(application.uses_groups(), config.incarnation),
                 application,
-                table: ConnectionTable::new(),
+                table: ConnectionTable::new(config.limits),
                 timers: TimerWheel::new(now),
                 run_queue: Default::default(),
                 transport: TransportResources {
@@ -143,8 +148,6 @@ impl<A: Application> Worker<A> {
                 egress: Egress::new(id, worker_count, config.reply_mode, sender),
                 hold_budget: HoldBudget::default(),
                 forwarder: Forwarder::new(id),
-                directory: Directory::new(id),
-                admission: Admission::new(config.limits),
                 meter: Meter::new(now),
                 scratch: vec![0; MAX_DATAGRAM_SIZE].into(),
                 event_count: 0,
@@ -292,16 +295,21 @@ impl<A: Application> Worker<A> {
             RecordKind::ForwardAck(ack) => {
                 (core.forwarder).handle_ack(now, ack, &mut core.egress, &mut core.counters);
             }
+            RecordKind::Peer { origin } if origin == core.id && channel == Channel::Tunnel => {
+                core.egress.router_delays.handle_echo(now, bytes);
+            }
             RecordKind::Peer { origin } if bytes.starts_with(&MESSAGE_PREFIX) => {
-                let result = core.groups.directory.handle_message(now, origin, bytes);
+                let result = self.groups.directory.handle_message(now, origin, bytes);
                 core.counters.rejected_site_datagrams += u64::from(result.is_none());
             }
             RecordKind::Peer { origin } => {
                 let start = output.read_meter_clock();
-                let host = &mut HandoffHost { now, core, output };
-                self.handoff.handle_message(now, origin, bytes, host);
+                let (handoff, host) = &mut self.borrow_handoff(now, output);
+                handoff.handle_message(now, origin, bytes, host);
                 let duration = output.read_meter_clock() - start;
-                core.meter.record_deferrable(Deferrable::Handoffs, duration);
+                self.core
+                    .meter
+                    .record_deferrable(Deferrable::Handoffs, duration);
             }
             RecordKind::Reply { .. } | RecordKind::Membership | RecordKind::Census => {
                 core.counters.rejected_site_datagrams += 1;
@@ -346,10 +354,11 @@ impl<A: Application> Worker<A> {
         if now < self.handoff.next_timeout() {
             return;
         }
-        let (core, start) = (&mut self.core, output.read_meter_clock());
-        self.handoff
-            .poll(now, &mut HandoffHost { now, core, output });
-        (core.meter).record_deferrable(Deferrable::Handoffs, output.read_meter_clock() - start);
+        let start = output.read_meter_clock();
+        let (handoff, host) = &mut self.borrow_handoff(now, output);
+        handoff.poll(now, host);
+        (self.core.meter)
+            .record_deferrable(Deferrable::Handoffs, output.read_meter_clock() - start);
     }
 
     /// Advances handoffs, fires timers, runs the application and sends all output. Returns the
@@ -367,15 +376,15 @@ impl<A: Application> Worker<A> {
         self.serve_initials(now, output);
         let core = &mut self.core;
         (core.forwarder).poll(now, &mut core.egress, &mut core.counters);
-        core.transfers.lineages.remove_stale(&core.table);
-        core.directory.poll(now, &core.table, &mut core.egress);
+        self.transfers.lineages.remove_stale(&core.table);
+        self.directory.poll(now, &core.table, &mut core.egress);
         core.timers.expire(now, &mut self.expired_slots);
         for slots in self.expired_slots.chunks(PREFETCH_GROUP_SIZE) {
             core.prefetch_connections(slots, false);
             for &slot in slots {
                 core.meter.start_lap(output);
                 core.handle_timeout(now, slot);
-                core.charge_connection(now, slot, 0, output);
+                core.charge_connection(slot, 0, output);
             }
         }
         self.expired_slots.clear();
@@ -383,14 +392,10 @@ impl<A: Application> Worker<A> {
         let event_count = core.event_count;
         self.poll_groups(now, output);
         let core = &mut self.core;
-        let max_turn_count = match core.requests.is_enabled {
-            true => service::MAX_FAN_OUT_TURN_COUNT,
-            false => usize::MAX,
-        };
-        core.serve_scheduled(now, max_turn_count, output);
+        core.serve_scheduled(now, core.get_max_turn_count(), output);
         core.flush_output(now, output);
         // An event that came after the application's poll may have given it more work.
-        if !core.admission.is_idle() || core.event_count != event_count {
+        if !self.admission.is_idle() || core.event_count != event_count {
             return now;
         }
         let next_turn = if core.run_queue.is_empty() {
@@ -403,9 +408,9 @@ impl<A: Application> Worker<A> {
         (core.timers.next_deadline())
             .min(next_turn)
             .min(application_deadline)
-            .min(core.next_group_timeout())
+            .min(self.groups.next_group_timeout(core))
             .min(core.forwarder.next_timeout())
-            .min(core.directory.next_timeout())
+            .min(self.directory.next_timeout())
             .min(self.handoff.next_timeout())
     }
 }

@@ -11,12 +11,13 @@ use quic_handoff_application::Application;
 use quic_handoff_ownership::Refusal;
 use quic_handoff_snapshot::MAX_SNAPSHOT_SIZE;
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::core::Core;
 use super::groups::FrozenUnit;
 use super::precopy::PARTS_CHUNK;
-use super::table::{FrozenConnection, Restored};
+use super::table::{ConnectionTable, FrozenConnection, Restored};
+use super::transfer_state::Transfers;
 
 /// No Protocol Buffers message starts with it, because 6 is no wire type.
 const REFERENCE_MARKER: u8 = 6;
@@ -76,41 +77,38 @@ impl<State> Parts<State> {
     }
 }
 
-impl<A: Application> Core<A> {
+impl<State> ConnectionTable<State> {
     /// Whether encoding these connections at once would keep the worker from its other clients.
     pub(crate) fn needs_parts(&mut self, keys: &[ConnectionKey]) -> bool {
         keys.len() > MAX_INLINE_MEMBER_COUNT || keys.iter().any(|key| self.has_many_streams(*key))
     }
 
     pub(super) fn has_many_streams(&mut self, key: ConnectionKey) -> bool {
-        let running = (self.table.find_by_key(key)).and_then(|slot| self.table.get_running(slot));
+        let running = (self.find_by_key(key)).and_then(|slot| self.get_running(slot));
         running.is_some_and(|(_, connection, _)| connection.has_stream_segments())
     }
+}
 
+impl<A: Application> Transfers<A> {
     /// Makes the next freeze of these connections leave their encoding to [`Self::read_parts`].
     pub(crate) fn defer_encoding(&mut self, id: u64, keys: &[ConnectionKey]) {
-        let outgoing = self.transfers.parts.outgoing.entry(id).or_default();
+        let outgoing = self.parts.outgoing.entry(id).or_default();
         outgoing.connections.reserve(keys.len());
-        (self.transfers.parts.copy_ids).extend(keys.iter().map(|key| (*key, id)));
+        (self.parts.copy_ids).extend(keys.iter().map(|key| (*key, id)));
     }
 
     /// The bytes that stand for a frozen connection in an OFFER.
     pub(crate) fn encode_snapshot(
         &mut self,
+        core: &mut Core<A>,
         frozen: &FrozenConnection<A::State>,
         saved_state: Vec<u8>,
     ) -> SecretBytes {
         let key = frozen.metadata.key;
-        let Some(id) = self.transfers.parts.get_copy_id(key) else {
-            return self.encode_frozen(frozen, saved_state);
+        let Some(id) = self.parts.get_copy_id(key) else {
+            return self.encode_frozen(core, frozen, saved_state);
         };
-        let connections = &mut self
-            .transfers
-            .parts
-            .outgoing
-            .entry(id)
-            .or_default()
-            .connections;
+        let connections = &mut self.parts.outgoing.entry(id).or_default().connections;
         connections.entry(key).or_default().saved_state = Some(saved_state);
         [&[REFERENCE_MARKER][..], &id.to_be_bytes()].concat().into()
     }
@@ -118,12 +116,13 @@ impl<A: Application> Core<A> {
     /// Fills the empty `chunk` with up to `max_length` bytes of parts. Returns whether none is left.
     pub(crate) fn read_parts(
         &mut self,
+        core: &mut Core<A>,
         id: u64,
         unit: &FrozenUnit<A::State>,
         chunk: &mut Vec<u8>,
         max_length: usize,
     ) -> bool {
-        let Some(mut outgoing) = self.transfers.parts.outgoing.remove(&id) else {
+        let Some(mut outgoing) = self.parts.outgoing.remove(&id) else {
             return true;
         };
         chunk.put_u8(PARTS_CHUNK);
@@ -142,29 +141,34 @@ impl<A: Application> Core<A> {
                 chunk.put_u16((end - offset) as u16);
                 chunk.put_slice(&bytes[offset..end]);
                 outgoing.offset = (end < bytes.len()).then_some(end);
-            } else if let Some(segment) =
-                self.transfers.copies.encode_segment(key, &frozen.transport)
-            {
+            } else if let Some(segment) = self.copies.encode_segment(key, &frozen.transport) {
                 deferred.parts.push((SEGMENT_PART, segment.into()));
                 outgoing.offset = Some(0);
             } else if let Some(saved_state) = deferred.saved_state.take() {
                 let get_next = |distance| unit.get_connection(outgoing.next_index + distance);
                 get_next(2).inspect(|next| next.transport.prefetch());
                 get_next(1).inspect(|next| next.transport.prefetch_allocations());
-                (deferred.parts).push((SNAPSHOT_PART, self.encode_frozen(frozen, saved_state)));
+                (deferred.parts)
+                    .push((SNAPSHOT_PART, self.encode_frozen(core, frozen, saved_state)));
                 outgoing.offset = Some(0);
             } else {
                 outgoing.next_index += 1;
             }
         }
         let has_ended = unit.get_connection(outgoing.next_index).is_none();
-        self.transfers.parts.outgoing.insert(id, outgoing);
+        self.parts.outgoing.insert(id, outgoing);
         has_ended
     }
 
     /// Stores `records`, and restores the parts that they complete. Returns `None` if they are
     /// malformed.
-    pub(crate) fn write_parts(&mut self, now: Instant, id: u64, mut records: &[u8]) -> Option<()> {
+    pub(crate) fn write_parts(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        id: u64,
+        mut records: &[u8],
+    ) -> Option<()> {
         while !records.is_empty() {
             let key = ConnectionKey::from_bits(records.try_get_u64().ok()?);
             let (kind, length) = (
@@ -173,17 +177,24 @@ impl<A: Application> Core<A> {
             );
             let record_length = records.try_get_u16().ok()?;
             let bytes = records.split_off(..usize::from(record_length))?;
+            if let Ok(next_key) = { records }.try_get_u64() {
+                self.copies
+                    .prefetch_keys(id, ConnectionKey::from_bits(next_key));
+            }
             let partial = &mut self.get_incoming(id).partial;
             let missing_length = length.checked_sub(partial.len())?;
             if length > MAX_SNAPSHOT_SIZE || bytes.len() > missing_length {
                 return None;
+            } else if bytes.len() == length {
+                self.restore_part(core, now, id, key, (kind, bytes));
+                continue;
             }
             // A reallocation would leave a copy of the keys behind.
             partial.reserve_exact(missing_length);
             partial.extend_from_slice(bytes);
             if partial.len() == length {
-                let part = (kind, std::mem::take(partial));
-                self.restore_part(now, id, key, &part);
+                let bytes = std::mem::take(partial);
+                self.restore_part(core, now, id, key, (kind, &bytes));
             }
         }
         Some(())
@@ -192,66 +203,73 @@ impl<A: Application> Core<A> {
     /// Restores the connection that `bytes` of an OFFER stand for.
     pub(crate) fn restore_snapshot(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         key: ConnectionKey,
         bytes: &[u8],
     ) -> Result<Restored<A::State>, Refusal> {
         let restored = match bytes.strip_prefix(&[REFERENCE_MARKER]) {
-            Some(reference) => self.take_restored(now, key, reference),
-            None => self.decode_snapshot(now, key, bytes),
+            Some(reference) => self.take_restored(core, now, key, reference),
+            None => self.decode_snapshot(core, now, key, bytes),
         }?;
-        (self.transfers.lineages).record_arrival(key, &restored.owners, restored.epoch);
+        (self.lineages).record_arrival(key, &restored.owners, restored.epoch);
         Ok(restored)
     }
 
     fn take_restored(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         key: ConnectionKey,
         mut reference: &[u8],
     ) -> Result<Restored<A::State>, Refusal> {
         let id = reference.try_get_u64().or(Err(Refusal::InvalidSnapshot))?;
-        let own =
-            (self.transfers.parts.outgoing.get_mut(&id)).and_then(|it| it.connections.remove(&key));
-        for part in own.unwrap_or_default().parts {
-            self.restore_part(now, id, key, &part);
+        let own = (self.parts.outgoing.get_mut(&id)).and_then(|it| it.connections.remove(&key));
+        for (kind, bytes) in own.unwrap_or_default().parts {
+            self.restore_part(core, now, id, key, (kind, &bytes));
         }
-        let restored =
-            (self.transfers.parts.incoming.get_mut(&id)).and_then(|it| it.restored.remove(&key));
+        let restored = (self.parts.incoming.get_mut(&id)).and_then(|it| it.restored.remove(&key));
         restored.unwrap_or(Err(Refusal::InvalidSnapshot))
     }
 
     /// Drops the parts of copy `id`, and the connections from them that no OFFER has claimed.
-    pub(crate) fn drop_parts(&mut self, id: u64) {
-        if self.transfers.parts.outgoing.remove(&id).is_some() {
-            self.transfers
-                .parts
-                .copy_ids
-                .retain(|_, copy_id| *copy_id != id);
+    pub(crate) fn drop_parts(&mut self, core: &mut Core<A>, id: u64) {
+        if self.parts.outgoing.remove(&id).is_some() {
+            self.parts.copy_ids.retain(|_, copy_id| *copy_id != id);
         }
-        let incoming = self.transfers.parts.incoming.remove(&id);
+        let incoming = self.parts.incoming.remove(&id);
         for (key, restored) in incoming.into_iter().flat_map(|incoming| incoming.restored) {
             if let Ok(restored) = restored {
-                restored.transport.release(&mut self.transport.buffers);
-                self.count_panic(key, |_| drop(restored.state));
+                restored.transport.release(&mut core.transport.buffers);
+                core.count_panic(key, |_| drop(restored.state));
             }
         }
     }
 
-    fn restore_part(&mut self, now: Instant, id: u64, key: ConnectionKey, (kind, bytes): &Part) {
-        if *kind == SEGMENT_PART {
+    fn restore_part(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        id: u64,
+        key: ConnectionKey,
+        (kind, bytes): (u8, &[u8]),
+    ) {
+        if kind == SEGMENT_PART {
             // The snapshot has the number of streams, so it is refused after an error here.
-            (self.transfers.copies).restore_segment(id, key, bytes, &mut self.transport.buffers);
+            (self.copies).restore_segment(id, key, bytes, &mut core.transport.buffers);
         } else {
-            let restored = self.decode_snapshot(now, key, bytes);
+            let restored = self.decode_snapshot(core, now, key, bytes);
             self.get_incoming(id).restored.insert(key, restored);
         }
     }
 
     fn get_incoming(&mut self, id: u64) -> &mut IncomingParts<A::State> {
-        (self.transfers.parts.incoming.entry(id)).or_insert_with(|| IncomingParts {
+        (self.parts.incoming.entry(id)).or_insert_with(|| IncomingParts {
             partial: SecretBytes::default(),
-            restored: FxHashMap::default(),
+            restored: FxHashMap::with_capacity_and_hasher(
+                self.copies.count_stored(id),
+                FxBuildHasher,
+            ),
         })
     }
 }

@@ -17,8 +17,10 @@ use quic_handoff_types::{ConnectionKey, Instant};
 use rustc_hash::FxHashMap;
 
 use super::core::Core;
+use super::groups::Groups;
 use super::parts::MAX_INLINE_MEMBER_COUNT;
 use super::table::{ApplicationSession, Metadata, Slot};
+use super::transfer_state::Transfers;
 
 const STREAM_CHUNK: u8 = 0;
 const STATE_CHUNK: u8 = 1;
@@ -32,6 +34,7 @@ const TARGET_RESERVE_SIZE: usize = 5 << 10;
 /// Fewer stream bytes, or a smaller application state, travel in the snapshot.
 const MIN_COPY_SIZE: usize = 8 << 10;
 
+const TYPICAL_STATE_SIZE: usize = 128;
 /// A state up to this size is frozen whatever its application has estimated.
 const MAX_UNEXPECTED_STATE_SIZE: usize = 32 << 10;
 
@@ -87,13 +90,45 @@ impl Copies {
         self.reserves.entry(id).or_default().push(vec![1; size]);
     }
 
-    /// An empty buffer for the state of `key`, and whether the connection has a copy.
-    pub(super) fn take_state_buffer(&mut self, key: ConnectionKey) -> (Vec<u8>, bool) {
-        let Some((_, source)) = self.sealed.get_mut(&key) else {
-            return (Vec::with_capacity(256), false);
-        };
-        source.state_buffer.clear();
-        (std::mem::take(&mut source.state_buffer), true)
+    /// Saves the state of `key` for its freeze: with `save_pages` if its copy used that, and otherwise
+    /// with `save` into the returned buffer.
+    pub(super) fn save_frozen_state(
+        &mut self,
+        key: ConnectionKey,
+        save_pages: impl FnOnce() -> Option<Vec<Bytes>>,
+        save: impl FnOnce(&mut Vec<u8>),
+    ) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        if let Some((_, source)) = self.sealed.get_mut(&key) {
+            if let Some((_, frozen_pages)) = &mut source.paged_base
+                && let Some(pages) = save_pages()
+            {
+                *frozen_pages = Some(pages);
+                return bytes;
+            }
+            bytes = std::mem::take(&mut source.state_buffer);
+            bytes.clear();
+        }
+        bytes.reserve(TYPICAL_STATE_SIZE);
+        save(&mut bytes);
+        bytes
+    }
+
+    /// Whether a saved state of `size` bytes is small, has a copy or was expected. If not, it records
+    /// the size.
+    pub(super) fn check_state_size(
+        &self,
+        metadata: &mut Metadata,
+        size: usize,
+        estimate_size: impl FnOnce() -> usize,
+    ) -> bool {
+        let is_expected = size <= MAX_UNEXPECTED_STATE_SIZE
+            || self.sealed.contains_key(&metadata.key)
+            || size / 2 <= estimate_size().max(metadata.saved_state_size as usize);
+        if !is_expected {
+            metadata.saved_state_size = u32::try_from(size).unwrap_or(u32::MAX);
+        }
+        is_expected
     }
 
     /// The transport's state, without the stream bytes that the connection's copy has.
@@ -179,6 +214,16 @@ impl Copies {
         Ok(copy)
     }
 
+    /// The number of connections of which copy `id` has something.
+    pub(super) fn count_stored(&self, id: u64) -> usize {
+        self.stored.get(&id).map_or(0, FxHashMap::len)
+    }
+
+    pub(super) fn prefetch_keys(&self, id: u64, key: ConnectionKey) -> Option<()> {
+        let copy = self.stored.get(&id)?.get(&key)?;
+        copy.keys.as_ref().map(DerivedKeys::prefetch)
+    }
+
     /// What copy `id` has of the connection. On its source, that is what was retained.
     fn get_stored(
         &mut self,
@@ -201,73 +246,59 @@ impl Copies {
     }
 }
 
-impl<A: Application> Core<A> {
-    /// The members of the group `key`, or else the connection `key`.
-    fn list_unit_connections(&self, key: ConnectionKey) -> Vec<ConnectionKey> {
-        match self.groups.is_group(key) {
-            true => self.groups.get_members(key).to_vec(),
-            false => vec![key],
-        }
-    }
-
+impl<A: Application> Transfers<A> {
     /// Saves the state of the connection in `slot` for its freeze, unless its application delays
     /// that. A state that is far above its estimate would stall the batch, so the connection then
     /// runs on, and its next attempt has the true size.
-    pub(crate) fn save_state(&mut self, now: Instant, slot: Slot) -> Option<Vec<u8>> {
-        let key = self.table.get(slot)?.metadata.key;
-        let (mut bytes, has_copy) = self.transfers.copies.take_state_buffer(key);
-        let sealed = self.transfers.copies.sealed.get_mut(&key);
-        let mut paged_base = sealed.and_then(|(_, source)| source.paged_base.take());
-        let mut is_saved = false;
-        self.isolate_panic(now, slot, |core| {
+    pub(crate) fn save_state(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        slot: Slot,
+    ) -> Option<Vec<u8>> {
+        let key = core.table.get(slot)?.metadata.key;
+        let (copies, mut saved_state) = (&mut self.copies, None);
+        core.isolate_panic(now, slot, |core| {
             core.call_application(now, slot, |application, state, handle| {
                 if !handle.transport.can_freeze() || !application.can_freeze(state) {
                     return;
                 }
-                if let Some((_, frozen_pages)) = &mut paged_base
-                    && let Some(pages) = application.save_pages(state)
-                {
-                    *frozen_pages = Some(pages);
-                } else {
-                    application.save(state, &mut bytes);
-                }
+                let bytes = copies.save_frozen_state(
+                    key,
+                    || application.save_pages(state),
+                    |bytes| application.save(state, bytes),
+                );
                 let estimate_size = || application.estimate_state_size(state);
-                is_saved =
-                    has_copy || check_state_size(handle.metadata, bytes.len(), estimate_size);
-                if !is_saved {
+                if copies.check_state_size(handle.metadata, bytes.len(), estimate_size) {
+                    saved_state = Some(bytes);
+                } else {
                     application.activate(state, handle);
                 }
             });
         });
-        if let Some((_, source)) = self.transfers.copies.sealed.get_mut(&key) {
-            source.paged_base = paged_base;
+        if saved_state.is_none() {
+            core.schedule(slot);
         }
-        if !is_saved {
-            self.schedule(slot);
-        }
-        is_saved.then_some(bytes)
-    }
-
-    /// How many bytes of a connection's or a group's snapshot a copy can take. It is at least 1 if
-    /// the snapshot travels in parts, which follow a copy.
-    pub(crate) fn count_copyable_bytes(&mut self, unit: ConnectionKey) -> usize {
-        let keys = self.list_unit_connections(unit);
-        let group = self.groups.is_group(unit).then_some(&unit);
-        let byte_count: usize = (keys.iter().chain(group))
-            .map(|key| self.count_connection_bytes(*key))
-            .sum();
-        byte_count.max(self.needs_parts(&keys).into())
+        saved_state
     }
 
     /// Starts copy `id` of the large connections among `units` and their members.
-    pub(crate) fn start_copy(&mut self, id: u64, units: &[ConnectionKey]) {
-        let mut keys = self.list_all_connections(units);
+    pub(crate) fn start_copy(
+        &mut self,
+        core: &mut Core<A>,
+        groups: &mut Groups<A>,
+        id: u64,
+        units: &[ConnectionKey],
+    ) {
+        let mut keys = groups.list_all_connections(units);
         let pending_members = match keys.len() > MAX_INLINE_MEMBER_COUNT {
             true => keys.clone(),
             false => Vec::new(),
         };
-        keys.extend(units.iter().filter(|unit| self.groups.is_group(**unit)));
-        keys.retain(|&key| self.count_connection_bytes(key) > 0 || self.has_many_streams(key));
+        keys.extend(units.iter().filter(|unit| groups.is_group(**unit)));
+        keys.retain(|&key| {
+            groups.count_connection_bytes(core, key) > 0 || core.table.has_many_streams(key)
+        });
         let copy = OutgoingCopy {
             units: units.to_vec(),
             pending_members,
@@ -277,31 +308,32 @@ impl<A: Application> Core<A> {
                 .collect(),
             next_index: 0,
         };
-        self.transfers.copies.outgoing.insert(id, copy);
+        self.copies.outgoing.insert(id, copy);
     }
 
     /// Makes the next freeze of each connection leave out what copy `id` has.
-    pub(crate) fn seal_copy(&mut self, id: u64) {
-        let Some(copy) = self.transfers.copies.outgoing.get(&id) else {
+    pub(crate) fn seal_copy(&mut self, core: &mut Core<A>, groups: &mut Groups<A>, id: u64) {
+        let Some(copy) = self.copies.outgoing.get(&id) else {
             return;
         };
-        self.transfers.copies.reserves.remove(&id);
-        // A member that has left its group meanwhile can be in another batch.
-        let (mut keys, units) = (self.list_all_connections(&copy.units), copy.units.clone());
-        if self.needs_parts(&keys) {
+        self.copies.reserves.remove(&id);
+        // Another batch may have frozen a unit or a former member meanwhile, and needs its own copy
+        // after a RELEASE.
+        let mut units = copy.units.clone();
+        units.retain(|unit| groups.is_running(*unit) || core.table.is_established(*unit));
+        let mut keys = groups.list_all_connections(&units);
+        if core.table.needs_parts(&keys) {
             self.defer_encoding(id, &keys);
         }
         keys.extend(units);
         let connections = self
-            .transfers
             .copies
             .outgoing
             .get_mut(&id)
             .map(|copy| &mut copy.connections);
         for (key, source) in connections.into_iter().flatten() {
             if keys.contains(key) {
-                self.transfers
-                    .copies
+                self.copies
                     .sealed
                     .insert(*key, (id, std::mem::take(source)));
             }
@@ -309,17 +341,23 @@ impl<A: Application> Core<A> {
     }
 
     /// Stores the next chunk of copy `id`. Returns `None` if it is malformed.
-    pub(crate) fn write_copy(&mut self, now: Instant, id: u64, mut chunk: &[u8]) -> Option<()> {
+    pub(crate) fn write_copy(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        id: u64,
+        mut chunk: &[u8],
+    ) -> Option<()> {
         let kind = chunk.try_get_u8().ok()?;
         if kind == PARTS_CHUNK {
-            self.transfers.copies.reserves.remove(&id);
-            return self.write_parts(now, id, chunk);
+            self.copies.reserves.remove(&id);
+            return self.write_parts(core, now, id, chunk);
         } else if kind == KEYS_CHUNK {
-            return self.write_keys(id, chunk);
+            return self.write_keys(core, id, chunk);
         }
         let key = ConnectionKey::from_bits(chunk.try_get_u64().ok()?);
-        let pool = &mut self.transport.buffers;
-        let copy = self.transfers.copies.get_stored(id, key, pool);
+        let pool = &mut core.transport.buffers;
+        let copy = self.copies.get_stored(id, key, pool);
         if kind == STREAM_CHUNK {
             return copy.streams.write_records(chunk, pool);
         }
@@ -335,76 +373,69 @@ impl<A: Application> Core<A> {
     /// Fills the empty `chunk` with up to `max_length` bytes, and returns whether a pass has ended.
     pub(crate) fn read_copy(
         &mut self,
+        core: &mut Core<A>,
+        groups: &mut Groups<A>,
         now: Instant,
         id: u64,
         chunk: &mut Vec<u8>,
         max_length: usize,
     ) -> bool {
-        let Some(mut copy) = self.transfers.copies.outgoing.remove(&id) else {
+        let Some(mut copy) = self.copies.outgoing.remove(&id) else {
             return true;
         };
         if !copy.pending_members.is_empty() {
-            self.read_keys(now, id, &mut copy.pending_members, chunk, max_length);
+            self.read_keys(core, now, id, &mut copy.pending_members, chunk, max_length);
         } else if let Some((key, source)) = copy.connections.get_mut(copy.next_index) {
-            copy.next_index += usize::from(self.read_chunk(now, *key, source, chunk, max_length));
+            copy.next_index +=
+                usize::from(groups.read_chunk(core, now, *key, source, chunk, max_length));
         }
         let has_pass_ended =
             copy.pending_members.is_empty() && copy.next_index == copy.connections.len();
         if has_pass_ended {
             copy.next_index = 0;
         }
-        self.transfers.copies.outgoing.insert(id, copy);
+        self.copies.outgoing.insert(id, copy);
         has_pass_ended
     }
 
-    pub(crate) fn set_copy_throttled(&mut self, id: u64, is_throttled: bool) {
-        let connections = self
-            .transfers
-            .copies
-            .outgoing
-            .get(&id)
-            .map(|copy| &copy.connections);
+    pub(crate) fn set_copy_throttled(&mut self, core: &mut Core<A>, id: u64, is_throttled: bool) {
+        let connections = self.copies.outgoing.get(&id).map(|copy| &copy.connections);
         let slots = connections.into_iter().flatten();
         let slots: Vec<_> = slots
-            .filter_map(|(key, _)| self.table.find_by_key(*key))
+            .filter_map(|(key, _)| core.table.find_by_key(*key))
             .collect();
         for slot in slots {
-            if let Some((_, connection, _)) = self.table.get_running(slot) {
-                connection.set_writes_throttled(is_throttled, &self.transport.config);
-                self.schedule(slot);
+            if let Some((_, connection, _)) = core.table.get_running(slot) {
+                connection.set_writes_throttled(is_throttled, &core.transport.config);
+                core.schedule(slot);
             }
         }
     }
 
     /// Drops whatever this worker has of copy `id`.
-    pub(crate) fn end_copy(&mut self, id: u64) {
-        self.set_copy_throttled(id, false);
-        self.transfers.copies.outgoing.remove(&id);
-        self.transfers.copies.reserves.remove(&id);
-        self.drop_parts(id);
-        for (_, (_, source)) in self
-            .transfers
-            .copies
-            .sealed
-            .extract_if(|_, sealed| sealed.0 == id)
-        {
-            (source.retained.into_iter()).for_each(|it| it.release(&mut self.transport.buffers));
+    pub(crate) fn end_copy(&mut self, core: &mut Core<A>, id: u64) {
+        self.set_copy_throttled(core, id, false);
+        self.copies.outgoing.remove(&id);
+        self.copies.reserves.remove(&id);
+        self.drop_parts(core, id);
+        for (_, (_, source)) in self.copies.sealed.extract_if(|_, sealed| sealed.0 == id) {
+            (source.retained.into_iter()).for_each(|it| it.release(&mut core.transport.buffers));
         }
         for copy in self
-            .transfers
             .copies
             .stored
             .remove(&id)
             .unwrap_or_default()
             .into_values()
         {
-            copy.streams.release(&mut self.transport.buffers);
+            copy.streams.release(&mut core.transport.buffers);
         }
     }
 
     /// Fills the empty `chunk` with the keys of the last `members`, and removes those.
     fn read_keys(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         id: u64,
         members: &mut Vec<ConnectionKey>,
@@ -414,7 +445,7 @@ impl<A: Application> Core<A> {
         chunk.put_u8(KEYS_CHUNK);
         while let Some(&key) = members.last() {
             let running =
-                (self.table.find_by_key(key)).and_then(|slot| self.table.get_running(slot));
+                (core.table.find_by_key(key)).and_then(|slot| core.table.get_running(slot));
             if let Some(keys) = running.and_then(|(_, connection, _)| connection.copy_keys(now)) {
                 let bytes = keys.encode_copy();
                 if chunk.len() + 8 + 2 + bytes.len() > max_length.min(MAX_KEYS_CHUNK_LENGTH) {
@@ -423,27 +454,49 @@ impl<A: Application> Core<A> {
                 chunk.put_u64(key.to_bits());
                 chunk.put_u16(bytes.len() as u16);
                 chunk.put_slice(&bytes);
-                self.transfers
-                    .copies
-                    .reserve_memory(id, SOURCE_RESERVE_SIZE);
+                self.copies.reserve_memory(id, SOURCE_RESERVE_SIZE);
             }
             members.pop();
         }
     }
 
     /// Derives the keys in `records`. Returns `None` if they are malformed.
-    fn write_keys(&mut self, id: u64, mut records: &[u8]) -> Option<()> {
+    fn write_keys(&mut self, core: &mut Core<A>, id: u64, mut records: &[u8]) -> Option<()> {
         while !records.is_empty() {
             let key = ConnectionKey::from_bits(records.try_get_u64().ok()?);
             let length = usize::from(records.try_get_u16().ok()?);
             let saved = snapshot::Keys::decode_copy(records.split_off(..length)?).ok()?;
-            let copy = (self.transfers.copies).get_stored(id, key, &mut self.transport.buffers);
+            let copy = (self.copies).get_stored(id, key, &mut core.transport.buffers);
             copy.keys = Some(DerivedKeys::from_snapshot(&saved).ok()?);
-            self.transfers
-                .copies
-                .reserve_memory(id, TARGET_RESERVE_SIZE);
+            self.copies.reserve_memory(id, TARGET_RESERVE_SIZE);
         }
+        core.table.reserve_slots(self.copies.count_stored(id));
         Some(())
+    }
+}
+
+impl<A: Application> Groups<A> {
+    /// The members of the group `key`, or else the connection `key`.
+    fn list_unit_connections(&self, key: ConnectionKey) -> Vec<ConnectionKey> {
+        match self.is_group(key) {
+            true => self.get_members(key).to_vec(),
+            false => vec![key],
+        }
+    }
+
+    /// How many bytes of a connection's or a group's snapshot a copy can take. It is at least 1 if
+    /// the snapshot travels in parts, which follow a copy.
+    pub(crate) fn count_copyable_bytes(
+        &mut self,
+        core: &mut Core<A>,
+        unit: ConnectionKey,
+    ) -> usize {
+        let keys = self.list_unit_connections(unit);
+        let group = self.is_group(unit).then_some(&unit);
+        let byte_count: usize = (keys.iter().chain(group))
+            .map(|key| self.count_connection_bytes(core, *key))
+            .sum();
+        byte_count.max(core.table.needs_parts(&keys).into())
     }
 
     fn list_all_connections(&self, units: &[ConnectionKey]) -> Vec<ConnectionKey> {
@@ -453,23 +506,23 @@ impl<A: Application> Core<A> {
         .collect()
     }
 
-    fn count_connection_bytes(&mut self, key: ConnectionKey) -> usize {
-        let sizes = self.measure_copyable_parts(key).into_iter();
+    fn count_connection_bytes(&mut self, core: &mut Core<A>, key: ConnectionKey) -> usize {
+        let sizes = self.measure_copyable_parts(core, key).into_iter();
         sizes.filter(|&size| size >= MIN_COPY_SIZE).sum()
     }
 
     /// The sizes of the connection's stream bytes and of its application's state.
-    fn measure_copyable_parts(&mut self, key: ConnectionKey) -> [usize; 2] {
-        if self.groups.is_group(key) {
-            return [0, self.groups.estimate_state_size(key).unwrap_or(0)];
+    fn measure_copyable_parts(&mut self, core: &mut Core<A>, key: ConnectionKey) -> [usize; 2] {
+        if self.is_group(key) {
+            return [0, self.estimate_state_size(key).unwrap_or(0)];
         }
-        let slot = self.table.find_by_key(key);
+        let slot = core.table.find_by_key(key);
         let Some((metadata, connection, ApplicationSession::Established(state))) =
-            slot.and_then(|slot| self.table.get_running(slot))
+            slot.and_then(|slot| core.table.get_running(slot))
         else {
             return [0; 2];
         };
-        let estimate_size = AssertUnwindSafe(|| self.application.estimate_state_size(state));
+        let estimate_size = AssertUnwindSafe(|| core.application.estimate_state_size(state));
         let state_size = catch_unwind(estimate_size).unwrap_or(0);
         let state_size = state_size.max(metadata.saved_state_size as usize);
         [connection.count_copyable_bytes(), state_size]
@@ -478,41 +531,42 @@ impl<A: Application> Core<A> {
     /// Reads the next part of the state, or else of the streams. Returns whether nothing is left.
     fn read_chunk(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         key: ConnectionKey,
         source: &mut CopySource,
         chunk: &mut Vec<u8>,
         max_length: usize,
     ) -> bool {
-        let slot = self.table.find_by_key(key);
-        if slot.is_none() && !self.groups.is_group(key) {
+        let slot = core.table.find_by_key(key);
+        if slot.is_none() && !self.is_group(key) {
             return true;
         }
         let base = source.base.get_or_insert_with(|| {
-            let [_, state_size] = self.measure_copyable_parts(key);
+            let [_, state_size] = self.measure_copyable_parts(core, key);
             if state_size < MIN_COPY_SIZE {
                 return PatchBase::default();
             }
             let mut bytes = Vec::with_capacity(state_size.min(MAX_STATE_SIZE));
+            let mut pages = None;
             // To the application this is a handoff that is aborted at once.
             if let Some(slot) = slot {
-                self.isolate_panic(now, slot, |core| {
+                core.isolate_panic(now, slot, |core| {
                     core.call_application(now, slot, |application, state, handle| {
                         if application.can_freeze(state) {
-                            match application.save_pages(state) {
-                                Some(pages) => {
-                                    source.paged_base = Some((PagedBase::new(pages), None))
-                                }
-                                None => application.save(state, &mut bytes),
+                            pages = application.save_pages(state);
+                            if pages.is_none() {
+                                application.save(state, &mut bytes);
                             }
                             application.activate(state, handle);
                         }
                     });
                 });
-                self.schedule(slot);
+                core.schedule(slot);
             } else {
-                self.copy_group_state(now, key, &mut bytes);
+                pages = self.copy_group_state(core, now, key, &mut bytes);
             }
+            source.paged_base = pages.map(|pages| (PagedBase::new(pages), None));
             source.state_buffer.reserve(bytes.len() + bytes.len() / 8);
             PatchBase::new(bytes)
         });
@@ -540,7 +594,7 @@ impl<A: Application> Core<A> {
         chunk.put_u8(STREAM_CHUNK);
         chunk.put_u64(key.to_bits());
         let header_length = chunk.len();
-        let running = slot.and_then(|slot| self.table.get_running(slot));
+        let running = slot.and_then(|slot| core.table.get_running(slot));
         let has_ended = running.is_none_or(|(_, connection, _)| {
             connection.read_copy(&mut source.streams, chunk, max_length)
         });
@@ -549,18 +603,4 @@ impl<A: Application> Core<A> {
         }
         has_ended
     }
-}
-
-/// Whether a saved state of `size` bytes is small or was expected. If not, it records the size.
-pub(super) fn check_state_size(
-    metadata: &mut Metadata,
-    size: usize,
-    estimate_size: impl FnOnce() -> usize,
-) -> bool {
-    let is_expected = size <= MAX_UNEXPECTED_STATE_SIZE
-        || size / 2 <= estimate_size().max(metadata.saved_state_size as usize);
-    if !is_expected {
-        metadata.saved_state_size = u32::try_from(size).unwrap_or(u32::MAX);
-    }
-    is_expected
 }

@@ -68,6 +68,17 @@ impl<A: Application> Core<A> {
 }
 
 impl<State> ConnectionTable<State> {
+    /// Prefetches the entries and transports that a loop over `keys` reaches from `index` on.
+    pub(super) fn prefetch_members(&self, keys: &[ConnectionKey], index: usize) {
+        let find_slot = |distance| self.find_by_key(*keys.get(index + distance)?);
+        find_slot(PREFETCH_GROUP_SIZE).inspect(|slot| self.prefetch_entry(*slot));
+        if let Some(entry) = find_slot(PREFETCH_GROUP_SIZE / 2).and_then(|slot| self.get(slot))
+            && let Phase::Running(connection, _) = &entry.phase
+        {
+            connection.prefetch();
+        }
+    }
+
     /// Prefetches what an application needs to write to the connections `keys`.
     #[inline]
     pub(super) fn prefetch_for_writing(&self, keys: &[ConnectionKey]) {

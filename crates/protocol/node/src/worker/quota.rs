@@ -6,10 +6,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use quic_handoff_types::Instant;
 
 use super::table::Slot;
+use super::{Counters, WorkerLimits};
+
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The connections of each client address, over all workers of a node. It is in independently
 /// locked shards, so that a descheduled worker blocks few others. Clients choose their addresses,
@@ -30,11 +34,12 @@ impl AddressCounts {
 }
 
 /// What the entries of a connection table count against.
-#[derive(Default)]
 pub(crate) struct Quotas {
+    pub(crate) limits: WorkerLimits,
     charges: Vec<Charge>,
-    addresses: Arc<AddressCounts>,
+    pub(crate) addresses: Arc<AddressCounts>,
     half_open_count: usize,
+    next_log_time: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -44,11 +49,13 @@ struct Charge {
 }
 
 impl Quotas {
-    pub(crate) fn new(addresses: Arc<AddressCounts>) -> Self {
+    pub(crate) fn new(limits: WorkerLimits) -> Self {
         Self {
+            limits,
             charges: Vec::new(),
-            addresses,
+            addresses: Arc::default(),
             half_open_count: 0,
+            next_log_time: Instant::default(),
         }
     }
 
@@ -99,9 +106,11 @@ impl Quotas {
         true
     }
 
-    /// The connections that the node can add, in any state, before it has `limit`.
-    pub(crate) fn count_free(&self, limit: usize) -> usize {
-        limit.saturating_sub(self.addresses.total_count.load(Ordering::Relaxed))
+    /// The connections that the node can add, in any state.
+    pub(crate) fn count_free(&self) -> usize {
+        self.limits
+            .max_connections
+            .saturating_sub(self.addresses.total_count.load(Ordering::Relaxed))
     }
 
     pub(crate) fn charge_slot(&mut self) {
@@ -125,6 +134,27 @@ impl Quotas {
         let length = self.charges.len().max(slot as usize + 1);
         self.charges.resize(length, Charge::default());
         &mut self.charges[slot as usize]
+    }
+
+    pub(crate) fn record_refusal(
+        &mut self,
+        now: Instant,
+        client: SocketAddr,
+        counters: &mut Counters,
+    ) {
+        counters.refused_connections += 1;
+        if now >= self.next_log_time {
+            self.next_log_time = now + REFUSAL_LOG_INTERVAL;
+            let limits = self.limits;
+            let (key, limit) = match self.count_free() {
+                0 => ("max_connections", limits.max_connections),
+                _ => (
+                    "max_connections_per_address",
+                    limits.max_connections_per_address,
+                ),
+            };
+            tracing::warn!(%client, "refusing connections, because limits.{key} is {limit}");
+        }
     }
 }
 

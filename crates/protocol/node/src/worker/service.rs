@@ -1,28 +1,31 @@
 //! Runs connections: their packets, timers, application events and output.
 
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use quic_handoff_application::{Application, CloseReason, Event, Removal};
+use quic_handoff_application::{Application, CloseReason, Event, Notice, Removal};
 use quic_handoff_ownership::Route;
 use quic_handoff_routing::MemberState;
 use quic_handoff_transport::{self as transport, ErrorCode, TransportError};
 use quic_handoff_types::{ConnectionKey, Instant};
 
-use super::Output;
 use super::core::Core;
 use super::handle::ConnectionHandle;
 use super::held::HeldPacket;
 use super::packet::{Arrival, Packet};
 use super::prefetch::PREFETCH_GROUP_SIZE;
 use super::table::{ApplicationSession, Entry, Owner, Phase, Slot};
+use super::{Output, ReplyMode};
 
 /// After this many datagrams a connection goes to the back of the queue.
 const MAX_DATAGRAMS_PER_TURN: usize = 32;
 /// Up to this many scheduled connections are still in the CPU cache.
 const MAX_CACHED_COUNT: usize = 64;
-/// After this many turns a worker with groups reads its input. A large fan-out then starves no
-/// packets, and when the worker falls behind, a member's next frames share a packet.
-pub(super) const MAX_FAN_OUT_TURN_COUNT: usize = 96;
+/// After this many turns a worker with groups reads its input. It reads as many datagrams at once, so
+/// a large fan-out cannot outrun its ACKs, and a member's next frames share a packet instead.
+const MAX_FAN_OUT_TURN_COUNT: usize = 32;
+/// The same in `relay` mode, where a router packs the ACKs and does most of the work of a send.
+const MAX_RELAYED_TURN_COUNT: usize = 4 * MAX_FAN_OUT_TURN_COUNT;
 
 impl<A: Application> Core<A> {
     /// Gives `packet` to the connection in `slot`, or holds it if that is suspended.
@@ -118,6 +121,16 @@ impl<A: Application> Core<A> {
     pub(crate) fn schedule(&mut self, slot: Slot) {
         if let Some(entry) = self.table.get_mut(slot) {
             self.run_queue.push(slot, &mut entry.metadata);
+        }
+    }
+
+    /// How many connections get a turn before the worker reads its input again.
+    #[inline]
+    pub(crate) fn get_max_turn_count(&self) -> usize {
+        match self.egress.reply_mode {
+            _ if !self.requests.is_enabled => usize::MAX,
+            ReplyMode::Direct => MAX_FAN_OUT_TURN_COUNT,
+            ReplyMode::Relay => MAX_RELAYED_TURN_COUNT,
         }
     }
 
@@ -284,6 +297,15 @@ impl<A: Application> Core<A> {
         let Some((metadata, connection, _)) = self.table.get_running(slot) else {
             return;
         };
+        let ingress = (metadata.reply_route).get_ingress(connection.client_address());
+        if let Some(interval) = self.egress.get_send_interval(now, metadata.key, ingress)
+            && now < metadata.sent_at + interval
+            && connection.is_established()
+        {
+            let deadline = (metadata.sent_at + interval).min(metadata.application_timer);
+            self.timers.set(slot, deadline);
+            return self.table.update_reset_tokens(slot);
+        }
         let mut context = self.transport.build_context(now);
         let max_datagram_count = if !self.egress.window.is_open() {
             0
@@ -312,12 +334,10 @@ impl<A: Application> Core<A> {
             self.counters.dropped_packets += u64::from(!is_sent);
         }
         metadata.account.is_bulk = connection.has_send_backlog();
-        (self.meter).charge(
-            now,
-            &mut metadata.account,
-            (datagram_count, sent_bytes),
-            output,
-        );
+        if (1..max_datagram_count).contains(&datagram_count) && !metadata.account.is_bulk {
+            metadata.sent_at = now;
+        }
+        (self.meter).charge(&mut metadata.account, (datagram_count, sent_bytes), output);
         if connection.is_drained() {
             return self.remove_drained(now, slot);
         }
@@ -365,6 +385,68 @@ impl<A: Application> Core<A> {
             }
             Some(ApplicationSession::Handshaking { .. }) => closes.handshake_failure += 1,
             Some(ApplicationSession::Closed) | None => {}
+        }
+    }
+
+    /// Gives the connection in `slot` to the application, unless other handshakes of its address
+    /// have reached the limit meanwhile.
+    fn establish_connection(&mut self, now: Instant, slot: Slot, client_address: SocketAddr) {
+        let quotas = &mut self.table.quotas;
+        let limit = quotas.limits.max_connections_per_address;
+        let is_refused = !quotas.charge_address_within(slot, client_address, limit);
+        quotas.set_half_open(slot, is_refused);
+        if is_refused {
+            self.table
+                .quotas
+                .record_refusal(now, client_address, &mut self.counters);
+        }
+        let Some((metadata, connection, _)) = self.table.get_running(slot) else {
+            return;
+        };
+        if is_refused {
+            let reason =
+                format!("connections from the client's address exceed the limit of {limit}");
+            return connection.abort(
+                now,
+                TransportError::new(ErrorCode::CONNECTION_REFUSED, reason),
+            );
+        }
+        tracing::debug!(connection = %metadata.key, client = %client_address, "connection accepted");
+        let state = self.application.accept(&mut ConnectionHandle {
+            now,
+            server_id: self.id.server_id,
+            metadata,
+            transport: connection,
+            buffers: &mut self.transport.buffers,
+            requests: &mut self.requests,
+        });
+        self.table
+            .replace_session(slot, ApplicationSession::Established(state));
+        self.counters.accepted_connections += 1;
+    }
+
+    /// Charges the connection in `slot` with the current lap, and with `packet_count` packets.
+    #[inline]
+    pub(crate) fn charge_connection(
+        &mut self,
+        slot: Slot,
+        packet_count: usize,
+        output: &mut impl Output,
+    ) {
+        if let Some(entry) = self.table.get_mut(slot) {
+            let account = &mut entry.metadata.account;
+            self.meter.charge(account, (packet_count, 0), output);
+        }
+    }
+
+    pub(crate) fn send_notice(&mut self, now: Instant, key: ConnectionKey, notice: Notice<'_>) {
+        if let Some(slot) = self.table.find_by_key(key) {
+            self.isolate_panic(now, slot, |core| {
+                core.call_application(now, slot, |application, state, handle| {
+                    application.handle_notice(state, handle, notice);
+                });
+            });
+            self.schedule(slot);
         }
     }
 }

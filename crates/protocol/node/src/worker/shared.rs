@@ -8,7 +8,7 @@ use quic_handoff_routing::GenerationStore;
 
 use super::Worker;
 use super::balancing::{Balancer, MIN_BALANCED_WORKER_COUNT, ShareTable};
-use super::quota::{AddressCounts, Quotas};
+use super::quota::AddressCounts;
 
 /// What holds for a node as a whole.
 #[derive(Clone, Default)]
@@ -19,8 +19,6 @@ pub struct NodeShared {
     pub generation_store: Option<Arc<dyn GenerationStore>>,
     /// Whether packets for the service address reach the worker that their connection ID names.
     pub is_steered_by_id: bool,
-    /// Whether connections stay on their workers, whatever the load.
-    pub is_balancing_disabled: bool,
     shares: ShareTable,
     directory: WorkerDirectory,
     address_counts: Arc<AddressCounts>,
@@ -29,17 +27,20 @@ pub struct NodeShared {
 impl<A: Application> Worker<A> {
     /// Makes a new worker share its limits and its load with the other workers of its node.
     pub fn with_node(mut self, node: &NodeShared) -> Self {
-        self.core.table.quotas = Quotas::new(node.address_counts.clone());
+        self.core.table.quotas.addresses = node.address_counts.clone();
         (self.handoff).join_node(node.load_board.clone(), node.directory.clone());
         if let Some(store) = &node.generation_store {
             self.core.transport.issuer.0.attach_store(store.clone());
         }
         // Groups choose the workers of their members.
-        if self.core.worker_count >= MIN_BALANCED_WORKER_COUNT
-            && !node.is_balancing_disabled
+        if self.admission.worker_count >= MIN_BALANCED_WORKER_COUNT
             && !self.core.application.uses_groups()
         {
-            self.balancer = Some(Balancer::new(node.shares.clone(), node.is_steered_by_id));
+            self.balancer = Some(Balancer::new(
+                node.shares.clone(),
+                self.admission.worker_count,
+                node.is_steered_by_id,
+            ));
         }
         self
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_ownership::{ConfirmationStatus, DrainStatus, Statistics, TableSizes};
 use quic_handoff_routing::{Incarnation, Report};
-use quic_handoff_types::{ConnectionKey, Instant, NodeLoad};
+use quic_handoff_types::{ConnectionKey, Instant, NodeLoad, WorkerId};
 
 /// The state of one worker.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -39,6 +39,10 @@ pub struct Status {
     pub last_commit: Option<Instant>,
     /// What the worker holds of each dead process's connections, as soon as that is settled.
     pub census_reports: Vec<(Incarnation, Report)>,
+    /// The issuers and serials of some connection IDs whose owner no lookup finds.
+    pub unresolved_ids: Vec<(WorkerId, u32)>,
+    /// The index of the next connection ID, unless the worker takes new connections.
+    pub next_id_index: Option<u64>,
     /// Totals since the worker started.
     pub counters: Counters,
     /// Handoff totals since the worker started.
@@ -78,6 +82,8 @@ pub struct Counters {
     /// Site datagrams that were forged, replayed or malformed, and records that are not for a
     /// worker.
     pub rejected_site_datagrams: u64,
+    /// Site datagrams that were missing when a later one arrived, and those that came after all.
+    pub site_datagram_gaps: (u64, u64),
     /// DATAGRAM frames that a full queue or a smaller path MTU made a connection drop.
     pub dropped_datagram_frames: u64,
     /// Stateless resets sent.

@@ -8,6 +8,7 @@ use quic_handoff_transport::{Connection, Frozen, Prepared, prefetch_value};
 use quic_handoff_types::{ConnectionId, ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
 
+use super::WorkerLimits;
 use super::chunked_vec::ChunkedVec;
 use super::egress::ReplyRoute;
 use super::held::HeldPackets;
@@ -64,6 +65,8 @@ pub(crate) struct Metadata {
     pub(crate) application_timer: Instant,
     /// The connection is not frozen before this instant.
     pub(crate) cooldown_end: Instant,
+    /// The latest turn that sent something and left no backlog.
+    pub(crate) sent_at: Instant,
     /// The size of the application's state at the last freeze, if that was above its estimate.
     pub(crate) saved_state_size: u32,
     /// Whether the slot is in the queue of connections that may have output.
@@ -125,7 +128,7 @@ pub(crate) struct Restored<State> {
 }
 
 impl<State> ConnectionTable<State> {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(limits: WorkerLimits) -> Self {
         Self {
             entries: ChunkedVec::new(),
             free_slots: Vec::new(),
@@ -134,7 +137,7 @@ impl<State> ConnectionTable<State> {
             completed_initial_ids: RecentIds::new(),
             moving_initial_ids: RecentIds::new(),
             counts: [0; Category::COUNT],
-            quotas: Quotas::default(),
+            quotas: Quotas::new(limits),
             resets: ResetIndex::default(),
         }
     }
@@ -227,6 +230,14 @@ impl<State> ConnectionTable<State> {
             .filter_map(|(slot, entry)| Some((slot, entry.as_ref()?)))
     }
 
+    /// Allocates what `count` further entries need.
+    pub(crate) fn reserve_slots(&mut self, count: usize) {
+        while self.free_slots.len() < count {
+            self.free_slots.push(self.entries.push(None) as Slot);
+        }
+        self.slots_by_key.reserve(count);
+    }
+
     /// Adds an entry whose key is not in the table.
     pub(crate) fn insert(&mut self, entry: Entry<State>) -> Slot {
         let slot = self
@@ -282,6 +293,47 @@ impl<State> ConnectionTable<State> {
         }
         Some(previous)
     }
+
+    /// Starts to hold the input of a connection that a batch owns.
+    pub(crate) fn suspend(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        epoch: u64,
+        owner: Owner,
+        held: HeldPackets,
+    ) {
+        let suspended = Suspended {
+            owner,
+            held,
+            must_rotate_ids: false,
+        };
+        self.insert(Entry {
+            metadata: Metadata::new(key, epoch, now, Duration::ZERO),
+            phase: Phase::Suspended(Box::new(suspended)),
+        });
+    }
+
+    /// Stops holding input for `key`, and returns what was held.
+    pub(crate) fn remove_suspended(&mut self, key: ConnectionKey) -> Suspended {
+        let slot = self.find_by_key(key);
+        match slot
+            .and_then(|slot| self.remove(slot))
+            .map(|entry| entry.phase)
+        {
+            Some(Phase::Suspended(suspended)) => *suspended,
+            _ => Suspended {
+                owner: Owner::Local,
+                held: HeldPackets::default(),
+                must_rotate_ids: false,
+            },
+        }
+    }
+
+    pub(crate) fn is_established(&mut self, key: ConnectionKey) -> bool {
+        let running = (self.find_by_key(key)).and_then(|slot| self.get_running(slot));
+        matches!(running, Some((_, _, ApplicationSession::Established(_))))
+    }
 }
 
 impl<State> Phase<State> {
@@ -316,9 +368,10 @@ impl Metadata {
             age_offset: (age.as_micros() as u64).wrapping_sub(now.as_micros()),
             application_timer: Instant::NEVER,
             cooldown_end: now,
+            sent_at: Instant::default(),
             saved_state_size: 0,
             is_scheduled: false,
-            account: Account::new(now),
+            account: Account::default(),
             reply_route: ReplyRoute::default(),
         }
     }

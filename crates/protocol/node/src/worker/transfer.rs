@@ -5,7 +5,7 @@ use std::time::Duration;
 use quic_handoff_application::{Application, Descriptor};
 use quic_handoff_ownership::{Refusal, compute_cooldown};
 use quic_handoff_routing::IngressId;
-use quic_handoff_snapshot::{self as snapshot, DecodeError, Snapshot};
+use quic_handoff_snapshot::{self as snapshot, DecodeError, HANDSHAKE_FEATURE, Snapshot};
 use quic_handoff_transport::{Connection, Prepared};
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 
@@ -13,29 +13,39 @@ use super::Output;
 use super::core::Core;
 use super::egress::ReplyRoute;
 use super::held::HeldPackets;
+use super::host::HandoffHost;
 use super::table::{
     ApplicationSession, Entry, FrozenConnection, Metadata, Owner, Phase, Restored, Slot, Suspended,
 };
+use super::transfer_state::Transfers;
 
-impl<A: Application> Core<A> {
+/// How long a draining node waits for a handshake that no target can take. It allows two
+/// retransmissions at the initial probe timeout, after 1 s and 3 s.
+const DRAIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same if a peer takes handshakes, so that one only stays while a fault delays its handoff.
+const MOVABLE_HANDSHAKE_TIMEOUT: Duration = DRAIN_HANDSHAKE_TIMEOUT.saturating_mul(2);
+
+impl<A: Application> Transfers<A> {
     /// Sends the connection's pending output and freezes it. Also returns the application's state.
     pub(crate) fn freeze_connection(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         slot: Slot,
         output: &mut impl Output,
     ) -> Result<(FrozenConnection<A::State>, Vec<u8>), Refusal> {
-        if (self.table.get(slot)).is_some_and(|entry| entry.metadata.is_scheduled) {
-            self.serve_connection(now, slot, output);
+        if (core.table.get(slot)).is_some_and(|entry| entry.metadata.is_scheduled) {
+            core.serve_connection(now, slot, output);
         }
-        let running = self.table.get_running(slot);
+        let running = core.table.get_running(slot);
         let is_handshake = running.is_some_and(|(_, connection, _)| connection.is_handshaking());
-        let saved_state = (is_handshake.then(Vec::new)).or_else(|| self.save_state(now, slot));
+        let saved_state =
+            (is_handshake.then(Vec::new)).or_else(|| self.save_state(core, now, slot));
         let saved_state = saved_state.ok_or(Refusal::ApplicationDelayed)?;
         let Some(Entry {
             metadata,
             phase: Phase::Running(connection, session),
-        }) = self.table.remove(slot)
+        }) = core.table.remove(slot)
         else {
             unreachable!("slot {slot} was running when its state was saved");
         };
@@ -44,13 +54,13 @@ impl<A: Application> Core<A> {
             _ => None,
         };
         if let Some(id) = connection.initial_destination_id() {
-            self.table.moving_initial_ids.insert(id, metadata.key);
+            core.table.moving_initial_ids.insert(id, metadata.key);
         }
         let Ok(frozen) = connection.freeze(now) else {
             unreachable!("slot {slot} was handshaking, or could freeze");
         };
-        self.timers.set(slot, Instant::NEVER);
-        self.suspend(
+        core.timers.set(slot, Instant::NEVER);
+        core.table.suspend(
             now,
             metadata.key,
             metadata.epoch,
@@ -68,6 +78,7 @@ impl<A: Application> Core<A> {
     /// Encodes a frozen connection, without what its copy has.
     pub(super) fn encode_frozen(
         &mut self,
+        core: &mut Core<A>,
         frozen: &FrozenConnection<A::State>,
         saved_state: Vec<u8>,
     ) -> SecretBytes {
@@ -75,19 +86,17 @@ impl<A: Application> Core<A> {
         let ingress = (metadata.reply_route).get_ingress(transport.client_address());
         let mut snapshot = build_snapshot(
             transport.frozen_at(),
-            &self.transfers.descriptor,
+            &self.descriptor,
             metadata,
-            self.transfers
-                .copies
-                .encode_transport(metadata.key, transport),
+            self.copies.encode_transport(metadata.key, transport),
             saved_state,
         );
         snapshot.ingress = ingress.map_or(0, IngressId::to_bits);
-        snapshot.requires_ingress = ingress.is_some_and(|ingress| self.egress.can_reply(ingress));
-        snapshot.owners = self.transfers.lineages.list_owners(metadata.key);
-        snapshot.copy_id = self.transfers.parts.get_copy_id(metadata.key).unwrap_or(0);
+        snapshot.requires_ingress = ingress.is_some_and(|ingress| core.egress.can_reply(ingress));
+        snapshot.owners = self.lineages.list_owners(metadata.key);
+        snapshot.copy_id = self.parts.get_copy_id(metadata.key).unwrap_or(0);
         if let Some(application) = &mut snapshot.application
-            && let Some(copy_id) = self.transfers.copies.patch_state(metadata.key, application)
+            && let Some(copy_id) = self.copies.patch_state(metadata.key, application)
         {
             snapshot.required_features |= snapshot::PRECOPY_FEATURE;
             snapshot.copy_id = copy_id;
@@ -95,35 +104,10 @@ impl<A: Application> Core<A> {
         snapshot.encode()
     }
 
-    /// Runs a frozen connection again, and keeps it from freezing for `cooldown`.
-    pub(crate) fn resume_connection(
-        &mut self,
-        now: Instant,
-        frozen: FrozenConnection<A::State>,
-        cooldown: Duration,
-    ) {
-        let FrozenConnection {
-            mut metadata,
-            transport,
-            state,
-        } = frozen;
-        let Suspended {
-            held,
-            must_rotate_ids,
-            ..
-        } = self.remove_suspended(metadata.key);
-        metadata.cooldown_end = metadata.cooldown_end.max(now + cooldown);
-        metadata.is_scheduled = false;
-        let mut connection = transport.resume(&mut self.transport.build_context(now));
-        if must_rotate_ids {
-            connection.rotate_connection_ids();
-        }
-        self.run_connection(now, metadata, connection, state, held);
-    }
-
     /// Decodes and validates a snapshot. It has no effect outside the worker's buffer pool.
     pub(super) fn decode_snapshot(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         key: ConnectionKey,
         bytes: &[u8],
@@ -138,8 +122,8 @@ impl<A: Application> Core<A> {
             }
             _ => refuse(Refusal::InvalidSnapshot, &error),
         })?;
-        let (application, pool) = (snapshot.application.as_mut(), &mut self.transport.buffers);
-        let mut copy = (self.transfers.copies)
+        let (application, pool) = (snapshot.application.as_mut(), &mut core.transport.buffers);
+        let mut copy = (self.copies)
             .take_copy((snapshot.copy_id, key), application, pool)
             .map_err(|error| refuse(Refusal::InvalidSnapshot, &error))?;
         let (Some(transport), Some(saved), true) = (
@@ -150,12 +134,12 @@ impl<A: Application> Core<A> {
             let error = "connection_key differs from the one in the offer";
             return Err(refuse(Refusal::InvalidSnapshot, &error));
         };
-        if !self.transfers.can_read_state(&saved.name, saved.version) {
+        if !self.can_read_state(&saved.name, saved.version) {
             let error = format_args!("application {:?} version {}", saved.name, saved.version);
             return Err(refuse(Refusal::Incompatible, &error));
         }
         let ingress = IngressId::from_bits(snapshot.ingress);
-        let context = &mut self.transport.build_context(now);
+        let context = &mut core.transport.build_context(now);
         let is_handshake = transport.handshake.is_some();
         let transport =
             Prepared::restore_with_copy(transport, &mut copy.streams, copy.keys, key, context)
@@ -167,7 +151,7 @@ impl<A: Application> Core<A> {
                     }
                 })?;
         let state = (!is_handshake).then(|| {
-            self.count_panic(key, |it| match saved.state_patch.is_empty() {
+            core.count_panic(key, |it| match saved.state_patch.is_empty() {
                 true => it.restore(saved.version, &saved.state),
                 false => it.restore_pages(saved.version, std::mem::take(&mut saved.state).into()),
             })
@@ -176,7 +160,7 @@ impl<A: Application> Core<A> {
         let state = match state.transpose() {
             Ok(state) => state,
             Err(error) => {
-                transport.release(&mut self.transport.buffers);
+                transport.release(&mut core.transport.buffers);
                 return Err(refuse(Refusal::ApplicationRefused, &error));
             }
         };
@@ -192,93 +176,104 @@ impl<A: Application> Core<A> {
         })
     }
 
+    /// How long a handshake may stay on a draining node.
+    pub(super) fn get_drain_handshake_timeout(&self) -> Duration {
+        match self.has_peer_with(HANDSHAKE_FEATURE) {
+            true => MOVABLE_HANDSHAKE_TIMEOUT,
+            false => DRAIN_HANDSHAKE_TIMEOUT,
+        }
+    }
+
+    /// Bounds the time for which handshakes that neither move nor complete can delay a drain.
+    pub(super) fn shorten_handshakes(&mut self, core: &mut Core<A>, now: Instant) {
+        let deadline = now + self.get_drain_handshake_timeout();
+        for slot in core.table.list_handshakes() {
+            if let Some((_, connection, _)) = core.table.get_running(slot) {
+                connection.limit_handshake_deadline(deadline);
+                core.schedule(slot);
+            }
+        }
+    }
+}
+
+impl<A: Application, O> HandoffHost<'_, A, O> {
+    /// Runs a frozen connection again, and keeps it from freezing for `cooldown`.
+    pub(crate) fn resume_connection(
+        &mut self,
+        frozen: FrozenConnection<A::State>,
+        cooldown: Duration,
+    ) {
+        let now = self.now;
+        let FrozenConnection {
+            mut metadata,
+            transport,
+            state,
+        } = frozen;
+        let Suspended {
+            held,
+            must_rotate_ids,
+            ..
+        } = self.core.table.remove_suspended(metadata.key);
+        metadata.cooldown_end = metadata.cooldown_end.max(now + cooldown);
+        metadata.is_scheduled = false;
+        let mut connection = transport.resume(&mut self.core.transport.build_context(now));
+        if must_rotate_ids {
+            connection.rotate_connection_ids();
+        }
+        self.run_connection(metadata, connection, state, held);
+    }
+
     /// Starts a restored connection at `epoch`, with the input that was held for `key`.
     pub(crate) fn activate_restored(
         &mut self,
-        now: Instant,
         key: ConnectionKey,
         epoch: u64,
         restored: Restored<A::State>,
         frozen_for: Duration,
     ) {
-        let held = self.remove_suspended(key).held;
+        let now = self.now;
+        let held = self.core.table.remove_suspended(key).held;
         let age = restored.age.saturating_add(frozen_for);
         self.directory.add_connection(now, key, epoch);
         let mut metadata = Metadata::new(key, epoch, now, age);
         metadata.reply_route = ReplyRoute::new(restored.ingress);
         metadata.set_application_timer(now, restored.timer_age);
         metadata.cooldown_end = now + compute_cooldown(frozen_for);
-        let context = &mut self.transport.build_context(now);
+        let context = &mut self.core.transport.build_context(now);
         let connection = restored.transport.activate(context, frozen_for);
-        self.run_connection(now, metadata, connection, restored.state, held);
+        self.run_connection(metadata, connection, restored.state, held);
     }
 
     /// Runs a connection that was suspended. Its held packets come before any timer.
     fn run_connection(
         &mut self,
-        now: Instant,
         metadata: Metadata,
         mut connection: Box<Connection>,
         state: Option<A::State>,
         held: HeldPackets,
     ) {
+        let now = self.now;
         let session = match (state, connection.initial_destination_id()) {
             (Some(state), _) => ApplicationSession::Established(state),
             (None, Some(initial_id)) => ApplicationSession::Handshaking { initial_id },
             (None, None) => ApplicationSession::Closed,
         };
         if !self.admission.is_accepting {
-            connection.limit_handshake_deadline(now + self.get_drain_handshake_timeout());
+            connection.limit_handshake_deadline(now + self.transfers.get_drain_handshake_timeout());
         }
-        let slot = self.table.insert(Entry {
+        let slot = self.core.table.insert(Entry {
             metadata,
             phase: Phase::Running(connection, session),
         });
-        self.isolate_panic(now, slot, |core| {
+        self.core.isolate_panic(now, slot, |core| {
             core.call_application(now, slot, |application, state, handle| {
                 application.activate(state, handle);
             });
         });
-        for mut packet in self.hold_budget.release(held) {
-            self.deliver_packet(now, slot, packet.as_packet(now));
+        for mut packet in self.core.hold_budget.release(held) {
+            self.core.deliver_packet(now, slot, packet.as_packet(now));
         }
-        self.schedule(slot);
-    }
-
-    /// Starts to hold the input of a connection that a batch owns.
-    pub(crate) fn suspend(
-        &mut self,
-        now: Instant,
-        key: ConnectionKey,
-        epoch: u64,
-        owner: Owner,
-        held: HeldPackets,
-    ) {
-        let suspended = Suspended {
-            owner,
-            held,
-            must_rotate_ids: false,
-        };
-        self.table.insert(Entry {
-            metadata: Metadata::new(key, epoch, now, Duration::ZERO),
-            phase: Phase::Suspended(Box::new(suspended)),
-        });
-    }
-
-    /// Stops holding input for `key`, and returns what was held.
-    pub(crate) fn remove_suspended(&mut self, key: ConnectionKey) -> Suspended {
-        let slot = self.table.find_by_key(key);
-        match slot
-            .and_then(|slot| self.table.remove(slot))
-            .map(|entry| entry.phase)
-        {
-            Some(Phase::Suspended(suspended)) => *suspended,
-            _ => Suspended {
-                owner: Owner::Local,
-                held: HeldPackets::default(),
-                must_rotate_ids: false,
-            },
-        }
+        self.core.schedule(slot);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The state that a worker uses only when connections leave or arrive.
 
-use quic_handoff_application::Descriptor;
+use quic_handoff_application::{Application, Descriptor};
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::{Instant, ServerId};
 use rustc_hash::FxHashMap;
@@ -9,17 +9,17 @@ use super::lineage::Lineages;
 use super::parts::Parts;
 use super::precopy::Copies;
 
-pub(crate) struct Transfers<State> {
+pub(crate) struct Transfers<A: Application> {
     pub(crate) descriptor: Descriptor,
     pub(crate) copies: Copies,
-    pub(crate) parts: Parts<State>,
+    pub(crate) parts: Parts<A::State>,
     pub(crate) lineages: Lineages,
     pub(crate) last_commit: Option<Instant>,
     /// The snapshot features of each node that has a peer link.
     peer_features: FxHashMap<ServerId, u64>,
 }
 
-impl<State> Transfers<State> {
+impl<A: Application> Transfers<A> {
     pub(crate) fn new(descriptor: Descriptor, lineages: Lineages) -> Self {
         Self {
             descriptor,

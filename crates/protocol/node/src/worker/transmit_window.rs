@@ -16,6 +16,8 @@ pub(crate) const CLOSED_WINDOW_POLL_INTERVAL: Duration = Duration::from_micros(1
 const TARGET_ROUND_TIME: Duration = Duration::from_millis(4);
 /// A queue that has not been short for this long closes the window.
 const MAX_ROUND_TIME: Duration = TARGET_ROUND_TIME.saturating_mul(2);
+/// After this long, handoffs yield the link.
+const CONGESTION_TIME: Duration = TARGET_ROUND_TIME.checked_div(4).unwrap();
 const MIN_ROUND_BYTES: usize = 4 << 10;
 const MAX_ROUND_BYTES: usize = 4 << 20;
 const SHORT_QUEUE_BYTES: usize = 8 << 10;
@@ -54,6 +56,10 @@ impl TransmitWindow {
     #[inline]
     pub(crate) fn is_open(&self) -> bool {
         self.round_bytes < self.max_round_bytes
+    }
+
+    pub(crate) fn is_congested(&self, now: Instant) -> bool {
+        (self.backlog.as_ref()).is_some_and(|it| now - it.started_at >= CONGESTION_TIME)
     }
 
     #[inline]

@@ -175,8 +175,8 @@ fn handshakes_wait_until_the_worker_has_caught_up_with_client_packets() {
 }
 
 #[test]
-fn worker_that_is_behind_passes_handshakes_only_to_an_emptier_node() {
-    for (peer_weight, expected_count) in [(2, 3), (1, 0)] {
+fn worker_that_is_behind_passes_handshakes_to_an_emptier_node_and_later_to_any() {
+    for (peer_weight, wait_ms, expected_count) in [(2, 100, 3), (1, 100, 0), (1, 500, 3)] {
         let nodes = [1, 2].map(|id| NodeEntry {
             server_id: ServerId(id),
             endpoint: Endpoint {
@@ -195,7 +195,7 @@ fn worker_that_is_behind_passes_handshakes_only_to_an_emptier_node() {
         busy.worker.set_input_watermark(busy.network.now);
         busy.run_for(Duration::from_millis(100));
         assert_eq!(busy.connect(ADDRESS, 3), 0);
-        busy.run_for(Duration::from_millis(100));
+        busy.run_for(Duration::from_millis(wait_ms));
         for (channel, _, mut bytes) in busy.network.site_datagrams {
             (peer.worker).handle_site_datagram(
                 peer.network.now,

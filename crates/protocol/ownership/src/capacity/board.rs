@@ -11,6 +11,8 @@ use super::MAX_UTILIZATION;
 pub struct Machine {
     /// The [`Cost::cpu`] of one busy core.
     pub core_capacity: u64,
+    /// The [`Cost::cpu`] that a control group leaves to the whole node, if it has a quota.
+    pub cpu_quota: Option<u64>,
     /// The speed of the network interface in bytes a second, if it reports one.
     pub link_rate: Option<u64>,
     /// How much the process's memory has grown since it began to serve.
@@ -23,6 +25,7 @@ impl Default for Machine {
     fn default() -> Self {
         Self {
             core_capacity: Cost::CORE,
+            cpu_quota: None,
             link_rate: None,
             used_memory: 0,
             available_memory: None,
@@ -37,6 +40,8 @@ pub(super) struct WorkerLoad {
     pub used: Cost,
     /// A margin for the error in the cost of those arrivals, and the credit that is not used yet.
     pub reserved: Cost,
+    /// The part of its core that it cannot get, as a [`Cost::cpu`].
+    pub withheld_cpu: u64,
     /// Bytes a second that it sends, those of bulk transfers included.
     pub sent_rate: u64,
     pub connection_count: usize,
@@ -53,8 +58,12 @@ impl WorkerLoad {
         spare.saturating_sub(self.reserved.cpu)
     }
 
+    fn compute_total_cpu(&self, machine: &Machine) -> u64 {
+        machine.core_capacity.saturating_sub(self.withheld_cpu)
+    }
+
     fn compute_spare_cpu(&self, machine: &Machine) -> u64 {
-        let limit = (machine.core_capacity as f64 * MAX_UTILIZATION) as u64;
+        let limit = (self.compute_total_cpu(machine) as f64 * MAX_UTILIZATION) as u64;
         limit.saturating_sub(self.used.cpu) * u64::from(!self.is_overloaded)
     }
 }
@@ -104,31 +113,36 @@ impl Board {
         let has_connections = workers.iter().any(|worker| worker.connection_count > 0);
         let arrived_memory = used.memory;
         used.memory += machine.used_memory * u64::from(has_connections);
+        let total_cpu: u64 = workers.iter().map(|it| it.compute_total_cpu(machine)).sum();
         let total = Cost {
-            cpu: machine.core_capacity * workers.len() as u64,
+            cpu: total_cpu.min(machine.cpu_quota.unwrap_or(u64::MAX)),
             bandwidth: self.get_link_rate().unwrap_or(Cost::UNKNOWN_LIMIT),
             memory: (machine.available_memory).map_or(Cost::UNKNOWN_LIMIT, |bytes| {
                 bytes + used.memory - arrived_memory
             }),
         };
         let spare_cpu = workers.iter().map(|it| it.compute_spare_cpu(machine));
+        let mut spare = total.scale(MAX_UTILIZATION).saturating_sub(used);
+        spare.cpu = match machine.cpu_quota {
+            Some(_) => spare.cpu.min(spare_cpu.sum()),
+            None => spare_cpu.sum(),
+        };
         NodeLoad {
             used,
-            spare: Cost {
-                cpu: spare_cpu.sum(),
-                ..total.scale(MAX_UTILIZATION).saturating_sub(used)
-            },
+            spare,
             total,
             is_overloaded: workers.iter().any(|worker| worker.is_overloaded),
         }
     }
 
-    /// What worker `index` can still grant. Bandwidth and memory belong to the whole node.
+    /// What worker `index` can still grant. Bandwidth, memory and a CPU quota belong to the whole node.
     pub fn compute_grantable(&self, index: usize) -> Cost {
         let reserved = self.workers.iter().map(|worker| worker.reserved).sum();
+        let node = self.sum_node_load().spare.saturating_sub(reserved);
+        let cpu = self.workers[index].compute_grantable_cpu(&self.machine);
         Cost {
-            cpu: self.workers[index].compute_grantable_cpu(&self.machine),
-            ..self.sum_node_load().spare.saturating_sub(reserved)
+            cpu: self.machine.cpu_quota.map_or(cpu, |_| cpu.min(node.cpu)),
+            ..node
         }
     }
 }

@@ -13,9 +13,11 @@ pub use self::board::{LoadBoard, Machine};
 
 /// The part of each resource that placement may fill. Above it, a worker's p99.9 delay exceeds 10 ms.
 const MAX_UTILIZATION: f64 = 0.85;
-/// A worker that stays behind with this load is overloaded: handshakes or other threads take the
-/// rest of its core. With less, fewer connections would hardly help it.
+/// A worker that stays behind while its load is this part of the CPU time that it can get is
+/// overloaded. With less, fewer connections would hardly help it.
 const MIN_OVERLOAD_UTILIZATION: f64 = 0.5;
+/// With this load, one sample in which the worker is behind shows an overload.
+const SATURATED_UTILIZATION: f64 = 0.95;
 /// The most of a core that one connection counts for, so that any connection fits an idle worker.
 pub const MAX_CONNECTION_UTILIZATION: f64 = 0.9 * MAX_UTILIZATION;
 /// The most of a core or link that counts for bulk transfers. They take whatever is left, and
@@ -67,6 +69,8 @@ pub struct LoadSample {
     pub cpu_time: Duration,
     /// The part of `cpu_time` for connections that had more to send than they could.
     pub bulk_cpu_time: Duration,
+    /// The fraction of its core that the worker would not get if it were always runnable.
+    pub withheld_fraction: f64,
     /// The bytes sent to clients.
     pub sent_bytes: u64,
     /// The part of `sent_bytes` for connections that had more to send than they could.
@@ -122,7 +126,7 @@ pub struct Capacity {
     bulk_factors: (f64, f64),
     /// A decaying sum of the seconds spent on handoffs, and of their number.
     handoff_totals: (f64, f64),
-    max_source_interval: Duration,
+    pub(crate) max_source_interval: Duration,
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
@@ -193,13 +197,13 @@ impl Capacity {
                 count / 2.0 + f64::from(sample.handoff_count),
             );
         }
-        self.update_measured_load(window.as_secs_f64().max(1e-6));
+        self.update_measured_load(window.as_secs_f64().max(1e-6), sample.withheld_fraction);
         self.update_smoothed_cpu(arrived.cpu, sample.duration);
         self.load.connection_count = sample.connection_count;
         self.publish_credit(Cost::default(), sample.is_full || was_behind);
     }
 
-    fn update_measured_load(&mut self, window_seconds: f64) {
+    fn update_measured_load(&mut self, window_seconds: f64, withheld_fraction: f64) {
         let records = &self.records;
         let compute_rate = |get_amount: fn(&LoadSample) -> f64| {
             records.iter().map(|it| get_amount(&it.sample)).sum::<f64>() / window_seconds
@@ -228,8 +232,13 @@ impl Capacity {
             bandwidth: (sent_rate - bulk_rate * (1.0 - self.bulk_factors.1)) as u64,
             memory: 0,
         };
-        self.load.is_overloaded =
-            records.iter().all(|it| it.was_behind) && counted_cores > MIN_OVERLOAD_UTILIZATION;
+        self.load.withheld_cpu = (withheld_fraction * self.core_capacity as f64) as u64;
+        let utilization = counted_cores / (1.0 - withheld_fraction);
+        self.load.is_overloaded = match records.iter().filter(|it| it.was_behind).count() {
+            0 => false,
+            count if count < records.len() => utilization > SATURATED_UTILIZATION,
+            _ => utilization > MIN_OVERLOAD_UTILIZATION,
+        };
 
         // An arrival is missing from the part of the window that came before it.
         let mut elapsed_seconds = 0.0;
@@ -349,7 +358,8 @@ impl Capacity {
         let ((seconds, count), (initial_time, initial_count)) =
             (self.handoff_totals, INITIAL_HANDOFF_TIME);
         let handoff_time = (seconds + initial_time * initial_count) / (count + initial_count);
-        let idle_fraction = 1.0 - self.load.used.cpu as f64 / self.core_capacity as f64;
+        let unavailable_cpu = self.load.used.cpu + self.load.withheld_cpu;
+        let idle_fraction = 1.0 - unavailable_cpu as f64 / self.core_capacity as f64;
         let interval = handoff_time * FOLLOW_UP_FACTOR / (HANDOFF_SHARE * idle_fraction.max(0.01));
         Duration::from_secs_f64(interval).min(max_interval)
     }

@@ -46,7 +46,7 @@ impl Arrivals {
         self.unconfirmed.push_back(Arrival {
             key,
             epoch,
-            check_at: now + CHECK_INTERVAL,
+            check_at: compute_check_time(now),
             check_count: 0,
             failed_check_count: 0,
         });
@@ -91,13 +91,17 @@ impl Arrivals {
                     self.stranded_keys.insert(arrival.key);
                 }
             }
-            arrival.check_at = now + CHECK_INTERVAL;
+            arrival.check_at = compute_check_time(now);
             self.unconfirmed.push_back(arrival);
         }
         if self.unconfirmed.is_empty() {
             self.unconfirmed.shrink_to_fit();
         }
     }
+}
+
+fn compute_check_time(now: Instant) -> Instant {
+    (now + CHECK_INTERVAL).round_up(CHECK_INTERVAL / 50)
 }
 
 fn has_confirmed_client(host: &mut impl Host, is_ipv6: bool) -> bool {

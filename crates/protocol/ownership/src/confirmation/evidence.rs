@@ -89,7 +89,7 @@ pub(super) struct Evidence {
     window_growth: usize,
     paused_until: Instant,
     /// Whether a client of any worker has confirmed the target since its last failure.
-    is_confirmed: bool,
+    pub is_confirmed: bool,
     /// For IPv4 and IPv6, which can fail separately, when the latest confirmed connection moved.
     confirmed_move_times: [Option<Instant>; 2],
     untested_silent_count: u64,

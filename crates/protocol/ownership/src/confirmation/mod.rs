@@ -89,6 +89,8 @@ struct Test {
     start_time: Instant,
     /// Whether the result counts for or against the target.
     is_evidence: bool,
+    /// As [`Watch::is_trial`]. The source must pass the same test as the target.
+    is_trial: bool,
 }
 
 #[derive(Default)]
@@ -188,12 +190,19 @@ impl Confirmations {
     pub fn record_moves(&mut self, now: Instant, target: Peer, keys: &[ConnectionKey]) {
         let evidence = self.evidence.entry(target.worker.server_id).or_default();
         evidence.pending_count += keys.len();
-        let query_at = now + select_interval(evidence);
+        let query_at = compute_query_time(now, select_interval(evidence));
         for keys in keys.chunks(MAX_QUERY_COUNT) {
             let watch = Watch::new(now, target, keys, State::Pending);
             self.watch_count += 1;
             let id = HandoffId(self.watch_count);
-            self.watches.insert(id, Watch { query_at, ..watch });
+            self.watches.insert(
+                id,
+                Watch {
+                    query_at,
+                    is_trial: !evidence.is_confirmed,
+                    ..watch
+                },
+            );
         }
     }
 
@@ -299,6 +308,7 @@ impl Confirmations {
                 moved_at: watch.moved_at,
                 start_time: now,
                 is_evidence,
+                is_trial: watch.is_trial,
             });
             evidence.suspect_count += 1;
             self.test_at = now;
@@ -425,7 +435,8 @@ impl Confirmations {
                 // Slow clients and silent targets get fewer queries.
                 let backoff = ((now - watch.moved_at) / 8).min(LONG_INTERVAL);
                 let retry_interval = interval * (1 << watch.unanswered_count.min(5));
-                watch.query_at = now + retry_interval.min(MAX_RETRY_INTERVAL).max(backoff);
+                let interval = retry_interval.min(MAX_RETRY_INTERVAL).max(backoff);
+                watch.query_at = compute_query_time(now, interval);
                 watch.send_query(context, id);
             }
         }
@@ -448,6 +459,9 @@ impl Confirmations {
         let evidence = self.evidence.entry(test.target).or_default();
         let (now, mut needs_recheck) = (context.now, false);
         let duration = now - test.start_time;
+        if test.is_trial {
+            context.host.require_full_size_confirmation(key);
+        }
         let observation = observe_connection(context.host, key);
         if observation.is_confirmed() {
             self.silent_keys.remove(&key);
@@ -493,6 +507,14 @@ impl Confirmations {
             self.watch_settled(now, test.target, RECHECK_COUNT, State::Rechecked);
         }
         true
+    }
+}
+
+/// Queries that are due together share a datagram, and a wake-up on each side.
+fn compute_query_time(now: Instant, interval: Duration) -> Instant {
+    match interval < LONG_INTERVAL {
+        true => now + interval,
+        false => (now + interval).round_up(SHORT_INTERVAL),
     }
 }
 

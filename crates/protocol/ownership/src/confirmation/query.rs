@@ -29,6 +29,8 @@ pub(super) enum Instruction {
     Keep = 0,
     ReturnUnlessConfirmed = 1,
     Return = 2,
+    /// Keep it, and report it as confirmed only after a full-size packet.
+    RequireFullSize = 3,
 }
 
 /// What the target reports about one connection.
@@ -59,6 +61,9 @@ pub(crate) fn answer_confirmation_query<H: Host>(
     let (mut body, mut recalled_keys) = (Vec::new(), Vec::new());
     for mut entry in query.body.chunks_exact(9).take(MAX_QUERY_COUNT) {
         let (key, instruction) = (ConnectionKey::from_bits(entry.get_u64()), entry.get_u8());
+        if instruction == Instruction::RequireFullSize as u8 {
+            context.host.require_full_size_confirmation(key);
+        }
         let observation = observe_connection(context.host, key);
         if let Observation::Running(response) = observation
             && (instruction == Instruction::Return as u8

@@ -74,6 +74,7 @@ impl<F> Source<F> {
         let mut keys: Vec<_> = keys.iter().map(find_unit).collect();
         keys.sort_unstable();
         keys.dedup();
+        keys.retain(|key| !self.copies.contains_key(key));
         self.scheduler
             .plan_directed_batches(context, worker, &keys, needs_confirmation);
     }
@@ -438,9 +439,15 @@ impl<F> Source<F> {
             return;
         };
         let deadline = context.compute_work_deadline(granted_at);
-        while let Some(plan) = self.scheduler.take_granted_plan() {
+        while let Some(mut plan) = self.scheduler.take_granted_plan() {
+            let path = (self.scheduler).get_path(context, plan.target.worker.server_id);
+            // A directed plan follows no probe, so only its credit shows that the target takes copies.
+            if plan.is_directed && plan.purpose == Purpose::Large {
+                let size = plan.byte_count + plan.copy_bytes;
+                plan.copy_bytes = path.count_copy_bytes(context.host, &plan.keys, size);
+                plan.byte_count = size - plan.copy_bytes;
+            }
             if plan.copy_bytes > 0 && !plan.keys.is_empty() {
-                let path = (self.scheduler).get_path(context, plan.target.worker.server_id);
                 self.copies.0.push(Precopy::start(context, plan, path));
                 continue;
             }

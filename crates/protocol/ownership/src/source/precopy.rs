@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_types::{Instant, SecretBytes, ServerId};
+use quic_handoff_types::{ConnectionKey, Instant, SecretBytes, ServerId};
 
 use super::path::Path;
 use super::scheduler::{Plan, Scheduler};
@@ -120,7 +120,8 @@ impl ChunkSender {
         frozen: &H::Frozen,
         window: &Window,
     ) {
-        let deadline = context.now + context.shared.config.batch_cpu_time;
+        let deadline = context.now + context.shared.config.compute_frozen_cpu_time();
+        let mut flush_at = context.now;
         let max_length = context.shared.config.max_message_size - SEAL_OVERHEAD - CHUNK_HEADER_SIZE;
         self.is_interrupted = false;
         while self.last_index.is_none()
@@ -135,6 +136,11 @@ impl ChunkSender {
             }
             self.send_next(context, data);
             self.is_interrupted = self.last_index.is_none() && context.refresh_clock() >= deadline;
+            if context.now >= flush_at {
+                // The target restores these chunks while the next are encoded.
+                context.host.flush_messages();
+                flush_at = context.now + context.shared.config.batch_cpu_time / 2;
+            }
         }
     }
 
@@ -314,6 +320,10 @@ impl Precopy {
 pub(super) struct Precopies(pub Vec<Precopy>);
 
 impl Precopies {
+    pub fn contains_key(&self, key: &ConnectionKey) -> bool {
+        self.0.iter().any(|copy| copy.plan.keys.contains(key))
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
         self.0.iter().map(Precopy::next_timeout).min()
     }

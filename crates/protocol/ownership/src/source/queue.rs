@@ -150,7 +150,8 @@ impl DrainQueue {
             self.apply_limit(context.host, &mut keys);
         }
         let paced_count = keys.len().clamp(MIN_PACED_COUNT, MAX_PACED_COUNT);
-        let interval = context.shared.config.drain_duration / paced_count as u32;
+        let duration = (context.shared.config.drain_duration).max(context.shared.drain_duration);
+        let interval = duration / paced_count as u32;
         self.pacing_interval = self.pacing_interval.min(interval);
         self.admitted.reserve(keys.len());
         (self.unsorted, self.sort_at) = (keys, context.now);

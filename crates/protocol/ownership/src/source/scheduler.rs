@@ -24,6 +24,8 @@ const MAX_PACING_DEBT: Duration = Duration::from_millis(20);
 /// The memory of a connection besides what its snapshot holds.
 const CONNECTION_MEMORY: u64 = 8 << 10;
 const MAX_PACING_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause while client packets wait for the link.
+const CONGESTION_PAUSE: Duration = Duration::from_millis(1);
 /// The pause after a target refuses credit.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(10);
 /// Large snapshots overlap only while their total predicted time is below this.
@@ -120,6 +122,8 @@ pub(super) struct Scheduler {
     /// When the pace allows the next batch, and the time that it gives each connection.
     next_batch_at: Instant,
     pacing_interval: Duration,
+    /// When the slowest pace requires it, even on a congested link.
+    latest_batch_at: Instant,
     /// The last time that credit was granted, or that no connection needed any.
     progress_at: Instant,
     check_at: Instant,
@@ -311,6 +315,10 @@ impl Scheduler {
         let interval = context.shared.capacity.compute_handoff_interval(now);
         self.pacing_interval = interval.max(self.queue.pacing_interval.min(MAX_PACING_INTERVAL));
         self.next_batch_at = self.next_batch_at.max(now - MAX_PACING_DEBT);
+        if context.host.is_link_congested() {
+            let retry_at = self.latest_batch_at.min(now + CONGESTION_PAUSE);
+            self.next_batch_at = self.next_batch_at.max(retry_at);
+        }
         while self.next_batch_at <= now && self.queue.has_ready() {
             if self.plan_small_batch(context, &mut loads).is_none() {
                 break;
@@ -475,7 +483,8 @@ impl Scheduler {
         );
         let drawn_index = self.draw_worker(context, choice, min_cpu);
         let position = &mut self.paths.get_mut(&choice.server_id)?.next_position;
-        // A key on its home worker is the cheapest to look up.
+        // A key on its home worker is the cheapest to look up, and a gateway's worker then writes to
+        // few links (`journal/gateway-speed.md`).
         if let Some(index) = drawn_index {
             *position = get_first_position(index, choice.worker_count) as u32;
         }
@@ -498,6 +507,14 @@ impl Scheduler {
         };
         if let Some(&key) = keys.first() {
             self.next_batch_at += self.pacing_interval * keys.len() as u32;
+            self.latest_batch_at =
+                context.now + context.shared.capacity.max_source_interval * keys.len() as u32;
+            let spares = &self.paths.get(&choice.server_id)?.spares;
+            let home_index = select_worker(key, choice.worker_count);
+            let drawn_index = drawn_index.filter(|&index| {
+                hottest_cost.is_some()
+                    || !spares.can_use_home_worker(context.now, home_index, index)
+            });
             let worker = choice.get_worker(drawn_index, key);
             self.add_plan(context, loads, worker, Purpose::Small, (keys, byte_count));
         }
@@ -631,6 +648,8 @@ impl Plan {
         let request = Request {
             repeat_interval: self.repeat.interval,
             cost: Some(self.cost),
+            is_directed: self.is_directed,
+            has_group: (self.keys.iter()).any(|key| context.host.list_members(*key).is_some()),
             handoff_id: self.handoff_id,
             sent_at: context.now.as_micros(),
             connection_count: self.keys.len() as u16,

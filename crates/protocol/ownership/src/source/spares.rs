@@ -12,6 +12,8 @@ use crate::message::SpareReport;
 const REFUSAL_PAUSE: Duration = Duration::from_millis(3);
 /// The spare fraction that is assumed for a release that reports none.
 const UNKNOWN_SPARE_FRACTION: f64 = 0.5;
+/// A key's home worker replaces the drawn one if it has this part of that one's spare CPU time.
+const MIN_HOME_SPARE_RATIO: f64 = 0.8;
 
 #[derive(Clone, Copy, Default)]
 struct WorkerSpare {
@@ -67,6 +69,14 @@ impl Spares {
     pub fn draw_worker(&self, now: Instant, min_cpu: u64, random: &mut Random) -> Option<u8> {
         let get_weight = |worker: &WorkerSpare| self.weigh_worker(worker, now, min_cpu);
         Some(self.workers.choose_weighted(random, get_weight).ok()?.index)
+    }
+
+    /// Whether worker `home_index` is nearly as good a target as the one that was drawn.
+    pub fn can_use_home_worker(&self, now: Instant, home_index: u8, drawn_index: u8) -> bool {
+        let [home, drawn] = [home_index, drawn_index].map(|it| self.workers.get(usize::from(it)));
+        home.zip(drawn).is_some_and(|(home, drawn)| {
+            now >= home.paused_until && home.cpu as f64 >= MIN_HOME_SPARE_RATIO * drawn.cpu as f64
+        })
     }
 
     /// A worker that seems to lack `min_cpu` is drawn only if all do. Its answer is a new report.

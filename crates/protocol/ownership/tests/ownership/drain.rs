@@ -1,6 +1,6 @@
 //! The scheduler: pace, placement, slow links, large snapshots and refusals.
 
-use quic_handoff_ownership::Refusal;
+use quic_handoff_ownership::{Refusal, select_worker};
 use quic_handoff_types::{Instant, ServerId};
 
 use crate::network::{Network, milliseconds};
@@ -22,6 +22,19 @@ fn drain_moves_15000_connections_within_a_second() {
         let reported = status.freeze_times.0.max();
         assert!(u128::from(reported) >= network.get_max_stall().as_micros());
     }
+}
+
+#[test]
+fn most_connections_reach_their_home_worker_on_idle_targets() {
+    let mut network = build_loaded_site();
+    network.drain(0, &[1, 2, 3]);
+    let home_counts = network.processes.iter().map(|(id, process)| {
+        let keys = process.worker.entries.keys();
+        keys.filter(|&&key| select_worker(key, 8) == id.index)
+            .count()
+    });
+    let home_count: usize = home_counts.sum();
+    assert!(home_count > 14_000, "{home_count} of 15,000");
 }
 
 #[test]

@@ -199,3 +199,28 @@ fn simultaneous_drains_survive_loss_duplication_and_reordering() {
         );
     }
 }
+
+#[test]
+fn loss_between_distant_nodes_adds_no_round_trip_to_a_freeze() {
+    let freeze_times = [1, 2, 3].map(|seed| {
+        let mut network = Network::new(4, 2, seed);
+        (network.one_way_delay, network.loss_probability) = (milliseconds(15), 0.001);
+        network.add_connections(0, 15_000, 1_000);
+        let (status, _) = network.drain(0, &[1, 2, 3]);
+        status.freeze_times.0.max() / 1_000
+    });
+    assert!(freeze_times.iter().all(|&ms| ms < 70), "{freeze_times:?}");
+}
+
+#[test]
+fn lost_done_does_not_count_as_freeze_time() {
+    let mut network = Network::new(2, 1, 1);
+    network.add_connections(0, 1, 1_000);
+    network.trigger = Some((Step::Activated, vec![Fault::Block(1, 0)]));
+    network.start_drain(0, &[1]);
+    network.run_for(milliseconds(100));
+    network.heal();
+    let (status, _) = network.finish_drain(0);
+    let reported_micros = u128::from(status.freeze_times.0.max());
+    assert!((network.get_max_stall().as_micros()..5_000).contains(&reported_micros));
+}

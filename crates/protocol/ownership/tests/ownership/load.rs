@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quic_handoff_ownership::{LoadSample, Refusal, SAMPLE_INTERVAL};
-use quic_handoff_types::{ConnectionKey, WorkerId};
+use quic_handoff_ownership::{LoadSample, Machine, Refusal, SAMPLE_INTERVAL};
+use quic_handoff_types::{ConnectionKey, Cost, WorkerId};
 
 use crate::network::{Network, get_worker_id, milliseconds};
 
@@ -18,6 +18,8 @@ struct LoadedSite {
     cores: BTreeMap<ConnectionKey, f64>,
     /// Each worker's load besides those connections.
     base_cores: BTreeMap<WorkerId, f64>,
+    /// The part of its core that no worker gets.
+    withheld_fraction: f64,
 }
 
 impl LoadedSite {
@@ -31,6 +33,7 @@ impl LoadedSite {
             network: Network::new(base_cores.len() as u16, base_cores[0].len() as u8, 1),
             cores: BTreeMap::new(),
             base_cores: workers.collect(),
+            withheld_fraction: 0.0,
         }
     }
 
@@ -70,6 +73,7 @@ impl LoadedSite {
                 process.endpoint.capacity_mut().record_sample(LoadSample {
                     duration: SAMPLE_INTERVAL,
                     cpu_time: cpu_times[id],
+                    withheld_fraction: self.withheld_fraction,
                     ..LoadSample::default()
                 });
             }
@@ -113,6 +117,29 @@ fn target_is_not_overloaded_by_several_sources_whose_estimates_are_half_of_the_t
         );
         assert_eq!(status.aborted_count, 0);
     }
+}
+
+#[test]
+fn target_with_half_of_a_core_grants_half_of_the_load() {
+    let mut site = LoadedSite::new(&[&[0.0], &[0.2]]);
+    site.withheld_fraction = 0.5;
+    site.add_connections(0, 400, 1e-3, 1e-3);
+    site.drain_for(&[0], &[1], milliseconds(3_000));
+    let load = site.list_loads(1)[0];
+    assert!((0.4..MAX_CORES / 2.0).contains(&load), "{load}");
+}
+
+#[test]
+fn workers_of_a_target_share_its_cpu_quota() {
+    let mut site = LoadedSite::new(&[&[0.0; 4], &[0.1; 4]]);
+    site.network.get_process(1, 0).board.set_machine(Machine {
+        cpu_quota: Some(Cost::CORE),
+        ..Machine::default()
+    });
+    site.add_connections(0, 1_000, 1e-3, 1e-3);
+    site.drain_for(&[0], &[1], milliseconds(3_000));
+    let load: f64 = site.list_loads(1).iter().sum();
+    assert!((0.8..MAX_CORES).contains(&load), "{load}");
 }
 
 /// The load is `mean_cores` on average, and a tenth lower or higher for 400 ms at a time.
@@ -233,6 +260,43 @@ fn pace_follows_the_idle_time_of_the_busier_side() {
             "{busy} against {idle}"
         );
     }
+}
+
+#[test]
+fn only_the_next_drain_is_spread_over_the_routing_lag() {
+    let mut network = Network::new(2, 1, 1);
+    (network.get_process(0, 0).endpoint).set_drain_duration(milliseconds(500));
+    for expected_ms in [480..700, 0..400] {
+        network.add_connections(0, 3_000, 500);
+        let (_, elapsed) = network.drain(0, &[1]);
+        assert!(expected_ms.contains(&elapsed.as_millis()), "{elapsed:?}");
+        network.get_process(0, 0).endpoint.cancel_drain();
+    }
+}
+
+#[test]
+fn drain_on_a_congested_link_has_the_slowest_pace() {
+    let mut network = Network::new(2, 1, 1);
+    network.get_process(0, 0).worker.is_link_congested = true;
+    network.add_connections(0, 15_000, 500);
+    let (_, elapsed) = network.drain(0, &[1]);
+    assert!((4_400..5_000).contains(&elapsed.as_millis()), "{elapsed:?}");
+}
+
+#[test]
+fn slowest_pace_of_a_target_takes_15_000_connections_within_5_seconds() {
+    let mut network = Network::new(2, 1, 1);
+    network.add_connections(0, 15_000, 500);
+    for process in network.iter_node(1) {
+        process.endpoint.capacity_mut().record_sample(LoadSample {
+            duration: SAMPLE_INTERVAL,
+            handoff_time: Duration::from_secs(1),
+            handoff_count: 1_000,
+            ..LoadSample::default()
+        });
+    }
+    let (_, elapsed) = network.drain(0, &[1]);
+    assert!((3_000..5_000).contains(&elapsed.as_millis()), "{elapsed:?}");
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub enum Fault {
 pub struct Process {
     pub endpoint: HandoffEndpoint<u32>,
     pub worker: Worker,
+    pub board: LoadBoard,
     paused_until: Instant,
 }
 
@@ -116,6 +117,7 @@ impl Network {
                     capacity: 100_000,
                     ..Worker::default()
                 },
+                board: board.clone(),
                 paused_until: now,
             };
             process.endpoint.join_node(board.clone(), directory.clone());

@@ -37,6 +37,7 @@ pub struct Worker {
     pub now: Instant,
     pub entries: BTreeMap<ConnectionKey, Entry>,
     pub capacity: usize,
+    pub is_link_congested: bool,
     /// How long clients are expected to take to confirm a target, if not zero.
     pub client_delays: BTreeMap<ConnectionKey, Duration>,
     /// The fraction of a core that the worker reports for each connection.
@@ -184,6 +185,10 @@ impl Host for Worker {
         }
     }
 
+    fn is_link_congested(&self) -> bool {
+        self.is_link_congested
+    }
+
     fn get_free_capacity(&mut self) -> usize {
         self.capacity.saturating_sub(self.entries.len())
     }
@@ -226,6 +231,8 @@ impl Host for Worker {
             ..ClientResponse::default()
         })
     }
+
+    fn require_full_size_confirmation(&mut self, _: ConnectionKey) {}
 
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {
         self.entries

@@ -97,7 +97,7 @@ impl IdIssuer {
 
     /// Issues a new ID that routes to this worker, for the connection `key`.
     pub fn issue_id(&mut self, key: ConnectionKey) -> (ConnectionId, ResetToken) {
-        if self.issued_count == self.saved_end {
+        if self.issued_count >= self.saved_end {
             self.save_generation(self.issued_count + RESERVED_ID_COUNT);
         }
         let config = self.keyring.active();
@@ -111,6 +111,16 @@ impl IdIssuer {
         self.issued_count += 1;
         let token = compute_token(&self.reset_cipher, self.incarnation, &id);
         (config.encode(self.worker, key, id.serial), token)
+    }
+
+    /// The index of the next ID.
+    pub fn next_index(&self) -> u64 {
+        self.issued_count
+    }
+
+    /// Issues no further ID with an index below `index`.
+    pub fn skip_to_index(&mut self, index: u64) {
+        self.issued_count = self.issued_count.max(index);
     }
 
     /// Makes every ID issued so far ineligible for [`get_reset_token`](Self::get_reset_token). The
@@ -128,7 +138,7 @@ impl IdIssuer {
     /// [`start_generation`](Self::start_generation), or its predecessor did.
     pub fn get_reset_token(&self, id: &DecodedId) -> Option<ResetToken> {
         // After the serial has wrapped around, an index can also be that of an earlier generation.
-        let get_index = |issuer| u64::from(compute_serial_index(issuer, id));
+        let get_index = |issuer| u64::from(compute_serial_index(issuer, id.worker, id.serial));
         let Generation { issuer, indexes } = match get_index(self.incarnation) < self.issued_count {
             true => self.build_generation(self.issued_count),
             false => self.inherited.clone()?,

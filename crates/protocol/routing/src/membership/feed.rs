@@ -1,8 +1,9 @@
-//! Carries the changes of a large site in the heartbeats that routers send anyway.
+//! Carries the changes of a large site in the heartbeats of a few publishers.
 //!
-//! Routers hear every change first hand. Each node follows one of them, whose heartbeats then list
-//! the nodes that have changed since the follower's cursor. Two followers need not notify each
-//! other, so a restart costs the same number of datagrams in a site of any size.
+//! The publishers are the routers, or a few nodes if there is none. They hear every change first
+//! hand. Each other node follows one of them, whose heartbeats then list the nodes that have changed
+//! since the follower's cursor. Two followers need not notify each other, so a restart costs the
+//! same number of datagrams in a site of any size.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -17,6 +18,8 @@ use crate::{Endpoint, MemberState};
 
 /// With up to this many peers, a node tells each of a change, which is a tick faster.
 pub(super) const MAX_NOTIFIED_PEERS: usize = 64;
+/// How many nodes publish in a site without a router. Like a router, each monitors every node.
+const PUBLISHING_NODE_COUNT: usize = 3;
 /// How long a joining node waits for a feed, before it contacts every node itself.
 pub(super) const FEED_TIMEOUT_TICKS: u32 = 3;
 /// With its last entry and its headers, a page of this length still fits in the smallest datagram.
@@ -24,7 +27,7 @@ const PAGE_LENGTH: usize = 900;
 /// How many heartbeats answer one cursor. Two cover a lost datagram, and spare a paused follower.
 const MAX_ANSWER_COUNT: u8 = 2;
 
-/// A router's record of the latest change of each node. Changes are numbered from 1.
+/// A publisher's record of the latest change of each node. Changes are numbered from 1.
 #[derive(Default)]
 pub(super) struct ChangeLog {
     latest_number: u64,
@@ -32,14 +35,14 @@ pub(super) struct ChangeLog {
     entries: BTreeMap<SocketAddr, (u64, PeerSummary)>,
 }
 
-/// The router that a node follows, and the number up to which it has that router's changes.
+/// The member that a node follows, and the number up to which it has that member's changes.
 #[derive(Clone, Copy)]
 pub(super) struct Subscription {
-    pub router: Endpoint,
+    pub publisher: Endpoint,
     pub cursor: u64,
 }
 
-/// What a router knows about a node that follows it.
+/// What a publisher knows about a node that follows it.
 pub(super) struct Follower {
     cursor: u64,
     answer_count: u8,
@@ -65,6 +68,29 @@ impl MemberInfo {
     pub(super) fn is_follower(&self) -> bool {
         self.uses_feed && self.role != Role::Router
     }
+
+    /// Whether it answers a cursor. A node of 8a0f9d9 does not.
+    pub(super) fn is_publisher(&self) -> bool {
+        match self.role {
+            Role::Router => self.uses_feed,
+            Role::Node(_) => self.reads_ingress && !self.uses_feed,
+        }
+    }
+
+    /// The serving nodes with the lowest ranks publish.
+    fn compute_rank(&self) -> u64 {
+        mix_bits(self.endpoint.incarnation.0)
+    }
+}
+
+/// Moves those of a joining node's `members` that may be publishers to the front, and returns
+/// their number. A member list does not say which nodes are serving.
+pub(super) fn partition_likely_publishers(members: &mut [MemberInfo]) -> usize {
+    members.sort_by_key(|info| (info.role != Role::Router, info.compute_rank()));
+    match members.partition_point(|info| info.role == Role::Router) {
+        0 => 3 * PUBLISHING_NODE_COUNT,
+        router_count => router_count,
+    }
 }
 
 impl Membership {
@@ -84,7 +110,7 @@ impl Membership {
         }
     }
 
-    /// Numbers the changes since the previous call. Only routers call it.
+    /// Numbers the changes since the previous call. Followers do not call it.
     pub(super) fn record_changes(&mut self) {
         let log = &mut self.change_log;
         let is_listed = |peer: &Peer| peer.info.role != Role::Router && peer.has_joined();
@@ -132,7 +158,6 @@ impl Membership {
                 feed_page: Some(FeedPage {
                     start,
                     end,
-                    is_last: end == latest_number,
                     entries,
                 }),
                 ..Heartbeat::default()
@@ -143,52 +168,93 @@ impl Membership {
         records
     }
 
-    /// Follows a router if the site is large, and another one if that stops.
+    /// Follows a publisher if the site is large, and another one if that stops.
     pub(super) fn update_subscription(&mut self) {
-        let is_working = |router: Endpoint| {
-            self.peers.get(&router.site_address).is_some_and(|peer| {
-                peer.info.endpoint == router
-                    && peer.info.state == MemberState::Serving
-                    && peer.is_heard()
-            })
-        };
         if self.local.role == Role::Router
-            || (self.subscription).map_or(self.peers.len() <= MAX_NOTIFIED_PEERS, |it| {
-                is_working(it.router)
-            })
+            || self.subscription.is_none() && self.peers.len() <= MAX_NOTIFIED_PEERS
         {
             return;
         }
-        let routers = self.peers.values();
-        let router = (routers.filter(|peer| peer.is_preferred_router() && peer.info.uses_feed))
-            .map(|peer| peer.info.endpoint)
-            .max_by_key(|it| mix_bits(it.incarnation.0 ^ self.local.endpoint.incarnation.0));
+        let publisher = self.select_publisher();
+        if publisher == self.subscription.map(|it| it.publisher) {
+            return;
+        }
         if self.subscription.is_some() {
             (self.peers.values_mut()).for_each(|peer| peer.is_live_in_feed = false);
             self.is_table_stale = true;
         }
-        self.subscription = router.map(|router| {
-            let request = self.requests.entry(router.site_address).or_default();
+        self.subscription = publisher.map(|publisher| {
+            let request = self.requests.entry(publisher.site_address).or_default();
             request.requests_reply = true;
-            Subscription { router, cursor: 0 }
+            Subscription {
+                publisher,
+                cursor: 0,
+            }
         });
-        if std::mem::replace(&mut self.local.uses_feed, router.is_some()) != router.is_some() {
+        if std::mem::replace(&mut self.local.uses_feed, publisher.is_some()) != publisher.is_some()
+        {
             self.announce_change();
         }
     }
 
-    pub(super) fn handle_feed_page(&mut self, router: Endpoint, page: FeedPage) {
+    /// Returns `None` if the local node has to hear every change first hand.
+    fn select_publisher(&self) -> Option<Endpoint> {
+        let current = (self.subscription)
+            .and_then(|it| self.peers.get(&it.publisher.site_address))
+            .filter(|peer| self.is_following(peer) && peer.is_heard())
+            .map(|peer| &peer.info)
+            .filter(|info| info.is_publisher() && info.state == MemberState::Serving);
+        if let Some(router) = current.filter(|info| info.role == Role::Router) {
+            return Some(router.endpoint);
+        }
+        let serving = self
+            .peers
+            .values()
+            .filter(|peer| peer.has_joined() && peer.is_preferred());
+        let serving = serving.map(|peer| &peer.info);
+        let local = self.local.endpoint.incarnation.0;
+        let compute_score = |info: &&MemberInfo| mix_bits(info.endpoint.incarnation.0 ^ local);
+        let routers = (serving.clone()).filter(|it| it.role == Role::Router && it.is_publisher());
+        if let Some(router) = routers.max_by_key(compute_score) {
+            return Some(router.endpoint);
+        }
+        // A node follows only one of a lower rank, so some node always publishes.
+        let local_rank = self.local.compute_rank();
+        let mut nodes: Vec<_> = serving
+            .filter(|it| {
+                it.role != Role::Router && it.reads_ingress && it.compute_rank() < local_rank
+            })
+            .collect();
+        if nodes.len() < PUBLISHING_NODE_COUNT {
+            return None;
+        }
+        nodes.retain(|info| info.is_publisher());
+        nodes.sort_by_key(|info| info.compute_rank());
+        let best = nodes
+            .into_iter()
+            .take(PUBLISHING_NODE_COUNT)
+            .max_by_key(compute_score);
+        current.or(best).map(|info| info.endpoint)
+    }
+
+    pub(super) fn has_follower(&self) -> bool {
+        let mut peers = self.peers.values();
+        !self.local.is_follower() && peers.any(|it| it.follower.is_some() && it.is_heard())
+    }
+
+    pub(super) fn is_following(&self, peer: &Peer) -> bool {
+        (self.subscription).is_some_and(|it| it.publisher == peer.info.endpoint)
+    }
+
+    pub(super) fn handle_feed_page(&mut self, publisher: Endpoint, page: FeedPage) {
         let subscription = self.subscription.as_mut();
         let Some(Subscription { cursor, .. }) =
-            subscription.filter(|it| it.router == router && it.cursor < page.end)
+            subscription.filter(|it| it.publisher == publisher && it.cursor < page.end)
         else {
             return;
         };
         if page.start <= *cursor {
             *cursor = page.end;
-            if page.is_last {
-                self.feed_deadline_tick = 0;
-            }
         }
         for FeedEntry { node, is_live } in page.entries {
             let state_version = node.as_ref().map_or(0, |node| node.state_version);

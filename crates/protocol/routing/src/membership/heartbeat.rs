@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use prost::Message;
 use quic_handoff_types::Instant;
 
-use super::feed::{FEED_TIMEOUT_TICKS, Follower, MAX_NOTIFIED_PEERS};
+use super::feed::{FEED_TIMEOUT_TICKS, Follower, MAX_NOTIFIED_PEERS, partition_likely_publishers};
 use super::message::{Announcement, Heartbeat, decode_address, encode_address};
 use super::peer::Peer;
 use super::{JoinStatus, MemberInfo, Membership, Role};
@@ -122,6 +122,7 @@ impl Membership {
         let follows_local_pause = self.was_tick_late || self.is_tick_late(now);
         let address = info.endpoint.site_address;
         self.unanswered_discoveries.remove(&address);
+        let is_follower = self.local.is_follower();
         let Some(peer) = self.admit_peer(&info, true) else {
             return;
         };
@@ -134,7 +135,9 @@ impl Membership {
         peer.record_announcement(info, state_version);
         (peer.link_check).record_acknowledgment(heartbeat.acknowledged_mtu);
         peer.follower = heartbeat.feed_cursor.map(Follower::new);
-        if peer.follower.is_some() {
+        if peer.follower.is_some()
+            || is_follower && peer.info.is_publisher() && peer.interval_ticks() == 1
+        {
             peer.ticks_until_heartbeat = peer.ticks_until_heartbeat.min(1);
         }
         peer.acknowledged_version = peer.acknowledged_version.max(heartbeat.applied_version);
@@ -170,18 +173,19 @@ impl Membership {
     fn handle_member_list(&mut self, members: Vec<Announcement>) {
         self.has_member_list |= !members.is_empty();
         let mut delay_ticks = members.len() / KNOWN_MEMBERS_PER_TICK;
-        let members: Vec<_> = (members.into_iter().filter_map(Announcement::into_info)).collect();
+        let mut members: Vec<_> =
+            (members.into_iter().filter_map(Announcement::into_info)).collect();
         let expects_feed = self.join_status == JoinStatus::Joining
             && self.local.role != Role::Router
-            && members.len() > MAX_NOTIFIED_PEERS + 1
-            && members.iter().any(|info| info.role == Role::Router);
-        if expects_feed && self.subscription.is_none() {
-            self.feed_deadline_tick = self.tick_count + u64::from(FEED_TIMEOUT_TICKS);
-        }
-        for info in members {
+            && members.len() > MAX_NOTIFIED_PEERS + 1;
+        let contact_count = match expects_feed {
+            true => partition_likely_publishers(&mut members),
+            false => members.len(),
+        };
+        for (index, info) in members.into_iter().enumerate() {
             let address = info.endpoint.site_address;
             // A node with the local server ID must be heard before the join ends.
-            if expects_feed && ![Role::Router, self.local.role].contains(&info.role) {
+            if index >= contact_count && info.role != self.local.role {
                 if !self.peers.contains_key(&address)
                     && let Some(peer) = self.admit_peer(&info, true)
                 {
@@ -317,7 +321,7 @@ impl Membership {
             heartbeat.requests_members = request.requests_members;
             heartbeat.confirmed = request.confirmed;
             heartbeat.acknowledged_mtu = request.acknowledged_mtu;
-            let subscription = (self.subscription).filter(|it| it.router == peer.info.endpoint);
+            let subscription = (self.subscription).filter(|it| it.publisher == peer.info.endpoint);
             heartbeat.feed_cursor = subscription.map(|it| it.cursor);
             let destination = peer.info.endpoint.get_destination(0, Channel::Control);
             let cursor = peer.follower.as_mut().and_then(Follower::take_cursor);

@@ -47,7 +47,7 @@ impl Membership {
 
     /// Whether any router that the local member hears routes by its current state.
     pub fn is_state_applied_by_any_router(&self) -> bool {
-        self.peers.values().any(|peer| {
+        (self.routers.iter().filter_map(|it| self.peers.get(it))).any(|peer| {
             peer.info.role == Role::Router
                 && peer.is_heard()
                 && peer.acknowledged_version >= self.state_change_version.max(1)

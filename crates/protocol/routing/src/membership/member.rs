@@ -70,13 +70,17 @@ pub struct MemberInfo {
     /// does not announce them.
     #[serde(default)]
     pub service_addresses: Vec<SocketAddr>,
-    /// The packets that its fast path has received, if it is a node that has one.
+    /// For a node with the fast path, the source MAC address of a recent frame that a router
+    /// forwarded to it, or 0.
     #[serde(default)]
-    pub steered_packet_count: Option<u64>,
+    pub forwarder_mac: Option<u64>,
     /// Whether a router offers a feed of the nodes' changes, or a node follows one. `Membership`
     /// sets it for a node.
     #[serde(default)]
     pub uses_feed: bool,
+    /// The connections of a node's IDs with a lower index have all left it in a drain, or ended.
+    #[serde(skip)]
+    pub drained_id_limit: u32,
 }
 
 impl MemberInfo {
@@ -98,8 +102,9 @@ impl MemberInfo {
             uptime: Duration::ZERO,
             reads_ingress: true,
             service_addresses: Vec::new(),
-            steered_packet_count: None,
+            forwarder_mac: None,
             uses_feed: role == Role::Router,
+            drained_id_limit: 0,
         }
     }
 

@@ -59,8 +59,6 @@ pub(super) struct FeedPage {
     pub start: u64,
     #[prost(uint64, tag = "2")]
     pub end: u64,
-    #[prost(bool, tag = "3")]
-    pub is_last: bool,
     #[prost(message, repeated, tag = "4")]
     pub entries: Vec<FeedEntry>,
 }
@@ -69,7 +67,7 @@ pub(super) struct FeedPage {
 pub(super) struct FeedEntry {
     #[prost(message, optional, tag = "1")]
     pub node: Option<Announcement>,
-    /// Whether the router reaches the node, or another member has confirmed it to the router.
+    /// Whether the publisher reaches the node, or another member has confirmed it.
     #[prost(bool, tag = "2")]
     pub is_live: bool,
 }
@@ -126,9 +124,11 @@ pub(super) struct Announcement {
     #[prost(bytes = "vec", repeated, tag = "31")]
     service_addresses: Vec<Vec<u8>>,
     #[prost(uint64, optional, tag = "32")]
-    steered_packet_count: Option<u64>,
+    forwarder_mac: Option<u64>,
     #[prost(bool, tag = "40")]
     uses_feed: bool,
+    #[prost(uint32, tag = "41")]
+    drained_id_limit: u32,
 }
 
 impl Announcement {
@@ -170,8 +170,9 @@ impl Announcement {
             uptime_millis: info.uptime.as_millis() as u64,
             acknowledges_forwarding: true,
             reads_ingress: info.reads_ingress,
-            steered_packet_count: info.steered_packet_count,
+            forwarder_mac: info.forwarder_mac,
             uses_feed: info.uses_feed,
+            drained_id_limit: info.drained_id_limit,
             service_addresses: (info.service_addresses.iter().copied().map(encode_address))
                 .collect(),
             ..Self::from_contact(info)
@@ -223,8 +224,9 @@ impl Announcement {
             },
             uptime: std::time::Duration::from_millis(self.uptime_millis),
             reads_ingress: self.reads_ingress,
-            steered_packet_count: self.steered_packet_count,
+            forwarder_mac: self.forwarder_mac,
             uses_feed: self.uses_feed,
+            drained_id_limit: self.drained_id_limit,
             service_addresses: (self.service_addresses.iter())
                 .filter_map(|bytes| decode_address(bytes))
                 .collect(),

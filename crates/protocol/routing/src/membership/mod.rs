@@ -3,7 +3,7 @@
 //! Every member sends every other a heartbeat. Neighbours on a ring of the nodes do so at every
 //! tick, as do pairs that include a router while the site has few routers. The other pairs share a
 //! fixed budget, so a node's cost does not grow with the site. A state change and a suspicion go
-//! to all members at once, except that the nodes of a large site get both from a router's [`feed`].
+//! to all members at once, except that the nodes of a large site get both from a [`feed`].
 
 mod death;
 mod feed;
@@ -95,7 +95,7 @@ pub struct Membership {
     state_version: u32,
     /// The tick of the latest rise of `state_version`.
     announcement_tick: u64,
-    /// The latest tick at which a router had not applied it, so that its feed may have lacked it.
+    /// The latest tick at which a publisher had not applied it, so that its feed may have lacked it.
     unapplied_tick: u64,
     /// Whether `state_version` is also sent to the nodes that get it from a feed.
     notifies_followers: bool,
@@ -121,7 +121,8 @@ pub struct Membership {
     suspects: Vec<SocketAddr>,
     /// The monitored peers that became suspect at the latest tick.
     new_suspects: Vec<SocketAddr>,
-    has_router: bool,
+    /// The site addresses of the live routers at the latest table change.
+    routers: Vec<SocketAddr>,
     /// The ticks between the heartbeats of a router and a node that is not its ring neighbour.
     router_interval: u32,
     routing_lag: Duration,
@@ -132,8 +133,6 @@ pub struct Membership {
     deaths: Deaths,
     change_log: ChangeLog,
     subscription: Option<Subscription>,
-    /// The join waits for a feed until this tick.
-    feed_deadline_tick: u64,
     site_mtu: usize,
     /// The peers and MTUs that the next flush probes.
     due_probes: Vec<(SocketAddr, usize)>,
@@ -171,7 +170,7 @@ impl Membership {
             member_digest: 0,
             suspects: Vec::new(),
             new_suspects: Vec::new(),
-            has_router: false,
+            routers: Vec::new(),
             router_interval: 1,
             announcement_tick: 0,
             unapplied_tick: 0,
@@ -184,7 +183,6 @@ impl Membership {
             deaths: Deaths::default(),
             change_log: ChangeLog::default(),
             subscription: None,
-            feed_deadline_tick: 0,
             site_mtu,
             due_probes: Vec::new(),
             unanswered_discoveries: BTreeMap::new(),
@@ -218,7 +216,7 @@ impl Membership {
     /// Whether [`members`](Self::members) included a router at the latest
     /// [`poll_table`](Self::poll_table).
     pub fn has_router(&self) -> bool {
-        self.has_router
+        !self.routers.is_empty()
     }
 
     /// The latest table that [`poll_table`](Self::poll_table) returned.
@@ -233,6 +231,11 @@ impl Membership {
             self.announce_change();
             self.state_change_version = self.state_version;
         }
+    }
+
+    /// Sets the [`MemberInfo::drained_id_limit`] that the next change of state announces.
+    pub fn set_drained_id_limit(&mut self, limit: u32) {
+        self.local.drained_id_limit = limit;
     }
 
     /// Announces `capacity` like a change of state. A router's changes often, so in a large site it
@@ -258,9 +261,9 @@ impl Membership {
         self.local.load = load;
     }
 
-    /// Sets the [`MemberInfo::steered_packet_count`] that later heartbeats carry.
-    pub fn set_steered_packet_count(&mut self, count: u64) {
-        self.local.steered_packet_count = Some(count);
+    /// Sets the [`MemberInfo::forwarder_mac`] that later heartbeats carry.
+    pub fn set_forwarder_mac(&mut self, mac: u64) {
+        self.local.forwarder_mac = Some(mac);
     }
 
     /// Sets the fingerprints that later heartbeats carry.
@@ -352,7 +355,8 @@ impl Membership {
         self.tick_count += 1;
         self.advance_peers();
         self.update_subscription();
-        if self.local.is_follower() && !self.is_state_applied_by_routers() {
+        if self.local.is_follower() && !self.is_state_acknowledged(|peer| peer.info.is_publisher())
+        {
             self.unapplied_tick = self.tick_count;
         }
         self.check_links();
@@ -446,7 +450,8 @@ impl Membership {
             }
         }
         self.peers.retain(|_, peer| !peer.is_expired());
-        if !self.new_suspects.is_empty() && self.local.role != Role::Router {
+        if !self.new_suspects.is_empty() && self.local.role != Role::Router && !self.has_follower()
+        {
             let mut suspects = self.new_suspects.iter();
             let names_router = suspects.any(|it| self.peers[it].info.role == Role::Router);
             let is_told = |peer: &Peer| {
@@ -514,7 +519,8 @@ impl Membership {
         match (self.local.role, peer.info.role) {
             // The router decides, so that both directions of the link are tested equally often.
             (Role::Node(_), Role::Router) => peer.interval_ticks(),
-            _ if peer.is_monitored || peer.follower.is_some() => 1,
+            _ if peer.is_monitored || peer.follower.is_some() || self.is_following(peer) => 1,
+            _ if self.local.is_follower() && peer.info.is_publisher() => peer.interval_ticks(),
             (Role::Router, Role::Node(_)) => self.router_interval,
             _ => self.unmonitored_interval(),
         }
@@ -536,14 +542,18 @@ impl Membership {
         let router_count = heard_count - distances.len() + usize::from(is_router);
         self.router_interval = router_count.div_ceil(ROUTER_HEARTBEATS_PER_TICK).max(1) as u32;
         let has_few_routers = self.router_interval == 1;
-        let unmonitored_distances =
-            if (is_router && has_few_routers) || distances.len() <= MAX_FULLY_MONITORED_NODES {
-                0..0
-            } else {
-                let end_index = distances.len() - RING_NEIGHBOUR_COUNT;
-                let start = *distances.select_nth_unstable(RING_NEIGHBOUR_COUNT).1;
-                start..*distances.select_nth_unstable(end_index).1
-            };
+        let monitors_all = match is_router {
+            true => has_few_routers,
+            false => self.has_follower(),
+        };
+        let unmonitored_distances = if monitors_all || distances.len() <= MAX_FULLY_MONITORED_NODES
+        {
+            0..0
+        } else {
+            let end_index = distances.len() - RING_NEIGHBOUR_COUNT;
+            let start = *distances.select_nth_unstable(RING_NEIGHBOUR_COUNT).1;
+            start..*distances.select_nth_unstable(end_index).1
+        };
         for peer in self.peers.values_mut() {
             peer.is_monitored = match peer.info.role {
                 Role::Router => has_few_routers,

@@ -44,7 +44,7 @@ pub(super) struct Peer {
     pub is_monitored: bool,
     pub ticks_until_heartbeat: u32,
     pub link_check: LinkCheck,
-    /// Set if the peer follows the local router's feed.
+    /// Set if the peer follows the local member's feed.
     pub follower: Option<Follower>,
     /// Whether the feed that the local node follows lists the peer as live.
     pub is_live_in_feed: bool,
@@ -71,6 +71,7 @@ pub(super) struct PeerSummary {
     is_routable: bool,
     is_live: bool,
     is_preferred_router: bool,
+    follows_local: bool,
 }
 
 impl Peer {
@@ -134,7 +135,7 @@ impl Peer {
         self.ticks_until_heartbeat = tick_count;
     }
 
-    /// Notes that a router has stopped hearing the peer. A drained one is expected to stop, so it is
+    /// Notes that a publisher has stopped hearing the peer. A drained one is expected to stop, so it is
     /// not probed.
     pub(super) fn record_reported_silence(&mut self) {
         if self.interval_ticks > 1 {
@@ -284,8 +285,12 @@ impl Peer {
     }
 
     pub(super) fn is_preferred_router(&self) -> bool {
-        self.info.role == Role::Router
-            && self.info.state == MemberState::Serving
+        self.info.role == Role::Router && self.is_preferred()
+    }
+
+    /// Whether the peer is serving, and has missed no recent heartbeat.
+    pub(super) fn is_preferred(&self) -> bool {
+        self.info.state == MemberState::Serving
             && self.is_reachable()
             && self.overdue_ticks < ROUTER_FAILOVER_TICKS
     }
@@ -305,6 +310,7 @@ impl Peer {
             is_routable: self.is_routable(),
             is_live: self.is_live(),
             is_preferred_router: self.is_preferred_router(),
+            follows_local: self.follower.is_some(),
         }
     }
 }

@@ -30,13 +30,13 @@ impl Membership {
         self.advance_deaths(now);
         let has_changed = std::mem::take(&mut self.is_table_stale);
         if has_changed {
-            if self.local.role == Role::Router {
+            if !self.local.is_follower() {
                 self.record_changes();
             }
             self.select_monitored_peers();
             self.collect_suspects();
-            let has_router = self.members().any(|member| member.role == Role::Router);
-            self.has_router = has_router;
+            let routers = self.members().filter(|member| member.role == Role::Router);
+            self.routers = routers.map(|router| router.endpoint.site_address).collect();
             self.member_digest = self.compute_member_digest();
             // A member that has just started has no earlier table to route by.
             let lag = if self.tick_count <= 1 {

@@ -49,6 +49,8 @@ pub struct SiteReceiver {
     retired_sessions: FxHashMap<u64, u64>,
     retirement_order: VecDeque<u64>,
     next_sweep: Instant,
+    skipped_count: u64,
+    late_count: u64,
     reassembler: Reassembler,
 }
 
@@ -73,6 +75,8 @@ impl SiteReceiver {
             retired_sessions: FxHashMap::default(),
             retirement_order: VecDeque::new(),
             next_sweep: Instant::default(),
+            skipped_count: 0,
+            late_count: 0,
             reassembler: Reassembler::default(),
         }
     }
@@ -86,6 +90,12 @@ impl SiteReceiver {
     /// How many records were abandoned, because a fragment was lost or invalid.
     pub fn count_incomplete_records(&self) -> u64 {
         self.reassembler.abandoned_count
+    }
+
+    /// How many datagrams were missing when a later one of their sender arrived, and how many of
+    /// those came after all. The others were lost, in the network or in a buffer at either end.
+    pub fn count_gaps(&self) -> (u64, u64) {
+        (self.skipped_count, self.late_count)
     }
 
     /// Authenticates one datagram (one GRO segment) and returns its records, which do not borrow
@@ -170,9 +180,12 @@ impl SiteReceiver {
             };
             self.sessions.entry(session_id).or_insert(session)
         };
+        let gap = u64::from(sequence).checked_sub(session.window.end());
         if !session.window.insert(sequence) {
             return Err(OpenError::Replayed(sequence));
         }
+        self.skipped_count += gap.unwrap_or(0);
+        self.late_count += u64::from(gap.is_none());
         session.is_recently_used = true;
         Ok(())
     }

@@ -49,7 +49,9 @@ enum Action {
     Commit,
     Activate,
     Abort,
-    /// The node dies, and the coordinator gets the proof.
+    /// The coordinator hears node 3.
+    Hear,
+    /// The node dies and the coordinator gets the proof, or it has drained and stops.
     Kill(usize),
     SendReport(usize),
     DeliverReport(usize),
@@ -89,10 +91,13 @@ impl State {
             }
             Action::Activate => self.owner = Some(self.target.take().filter(|it| it.1)?.0),
             Action::Abort => drop(self.target.take().filter(|it| !it.1)?),
+            Action::Hear => self.knows_last_node[0] = true,
             Action::Kill(node) => {
+                self.dead_node.is_none().then_some(())?;
                 // The rule assumes that some surviving member knows each node that takes a handoff.
-                let is_last_witness = self.knows_last_node[node] && !self.knows_last_node[0];
-                (self.dead_node.is_none() && !is_last_witness).then_some(())?;
+                if let 1 | 2 = node {
+                    self.knows_last_node[3 - node] |= self.knows_last_node[node];
+                }
                 self.dead_node = Some(node);
                 self.owner.take_if(|owner| *owner == node);
                 self.target.take_if(|target| target.0 == node);
@@ -160,7 +165,7 @@ impl Model for Site {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         if !state.is_complete && state.census.round() < MAX_ROUND {
-            actions.extend([Commit, Activate, Abort, Advance]);
+            actions.extend([Commit, Activate, Abort, Hear, Advance]);
             for node in NODES {
                 actions.extend([Prepare, Kill, SendReport, DeliverReport].map(|it| it(node)));
             }
@@ -229,6 +234,8 @@ fn each_shortcut_resets_a_live_connection() {
         Mutation::CountSilenceAsDenial,
         Mutation::IgnoreUnknownProcesses,
         Mutation::AcceptStaleReport,
+        Mutation::IgnoreDepartures,
+        Mutation::IgnoreNewcomers,
     ] {
         let site = Site {
             mutation: Some(mutation),

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use quic_handoff_routing::{Incarnation, MemberState, Role};
-use quic_handoff_types::ServerId;
+use quic_handoff_routing::{IdFormat, IdIssuer, Incarnation, MemberState, Role};
+use quic_handoff_types::{ConnectionKey, ServerId};
 
 use crate::virtual_site::VirtualSite;
+use crate::{create_id_keyring, create_worker_id};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -212,4 +213,111 @@ fn silent_node_is_counted_and_is_surveyed_as_soon_as_it_returns() {
     site.stopped.remove(&2);
     wait_for_verdicts(&mut site, dead, SECOND / 20);
     assert_eq!(site.members[0].count_silent_nodes(), 0);
+}
+
+/// Every 150 ms one node drains, an earlier one stops, and a still earlier one starts again.
+#[test]
+fn census_ends_during_a_fast_rollout() {
+    let mut site = VirtualSite::start(100, 2, Duration::ZERO);
+    site.run_while_asserting(3 * SECOND, |_| true);
+    site.loss_rate = 0.01;
+    let dead = get_incarnation(&site, 99);
+    for index in 1..=24 {
+        site.members[index].set_state(MemberState::Drained);
+        site.stopped.extend((index > 4).then(|| index - 4));
+        if index > 10 {
+            restart_node(&mut site, index - 10);
+        }
+        if index == 15 {
+            restart_node(&mut site, 99);
+        }
+        site.run_while_asserting(Duration::from_millis(150), |_| true);
+    }
+    assert!(
+        site.members[30..]
+            .iter()
+            .all(|it| it.deaths().has_verdict(dead))
+    );
+}
+
+/// Node 4 has missed the drain of node 3, and the other nodes that have seen it restart one by one.
+fn start_site_with_a_stale_node() -> (VirtualSite, Incarnation) {
+    let mut site = VirtualSite::start(8, 1, Duration::ZERO);
+    let drained = get_incarnation(&site, 3);
+    site.stopped.insert(4);
+    for index in [3, 1, 2, 5, 6, 7] {
+        site.members[index].set_state(MemberState::Drained);
+        site.run_while_asserting(SECOND, |_| true);
+        restart_node(&mut site, index);
+        site.stopped.insert(3);
+    }
+    site.stopped.remove(&4);
+    site.run_while_asserting(3 * SECOND, |_| true);
+    (site, drained)
+}
+
+#[test]
+fn stopped_node_whose_drain_one_member_has_missed_blocks_no_verdict() {
+    for index in [1, 2, 5, 6, 7] {
+        let (mut site, _) = start_site_with_a_stale_node();
+        let dead = restart_node(&mut site, index);
+        site.run_until(SECOND, |site| site.members[4].deaths().is_proven_dead(dead));
+        wait_for_verdicts(&mut site, dead, SECOND / 3);
+    }
+}
+
+#[test]
+fn restart_of_a_node_whose_drain_one_member_has_missed_is_no_crash() {
+    let (mut site, drained) = start_site_with_a_stale_node();
+    restart_node(&mut site, 3);
+    site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, drained).0 == 0);
+}
+
+#[test]
+fn census_of_a_drained_node_covers_no_id_that_it_issues_later() {
+    let mut site = VirtualSite::start(4, 0, Duration::ZERO);
+    let (worker, drained) = (create_worker_id(3, 0), get_incarnation(&site, 3));
+    let mut issuer = IdIssuer::new(create_id_keyring(IdFormat::Encrypted), worker, drained);
+    let [earlier, later] = [0, 7].map(|index| {
+        issuer.skip_to_index(index);
+        let (id, _) = issuer.issue_id(ConnectionKey::from_bits(index));
+        issuer.keyring().decode(&id).unwrap()
+    });
+    site.members[3].set_drained_id_limit(7);
+    site.members[3].set_state(MemberState::Drained);
+    let has_ended =
+        |site: &VirtualSite, id| site.members[2].deaths().find_issuer_of_ended(id) == Some(drained);
+    let ids = [earlier, later].map(|id| (worker, id.serial));
+    site.run_while_asserting(SECOND, |_| true);
+    site.members[2].report_unresolved_ids(site.now, &ids);
+    site.run_while_asserting(SECOND, |site| !has_ended(site, &earlier));
+
+    // Afterwards no member has heard the issuer itself.
+    site.stopped.insert(3);
+    for index in 0..3 {
+        site.members[index].set_state(MemberState::Drained);
+        site.run_while_asserting(SECOND / 50, |_| true);
+        restart_node(&mut site, index);
+        site.run_while_asserting(SECOND, |_| true);
+    }
+    let dead = restart_node(&mut site, 1);
+    wait_for_verdicts(&mut site, dead, SECOND);
+    site.members[2].report_unresolved_ids(site.now, &ids);
+    site.run_until(SECOND / 20, |site| has_ended(site, &earlier));
+    assert!(!has_ended(&site, &later));
+}
+
+#[test]
+fn declaration_covers_the_interim_node() {
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    site.start_member(4, Role::Node(ServerId(2).to_interim().unwrap()));
+    site.run_while_asserting(SECOND, |_| true);
+    for (stopped_index, expected_count) in [(2, None), (4, Some(2))] {
+        site.stopped.insert(stopped_index);
+        site.run_while_asserting(2 * SECOND, |_| true);
+        let declared = site.members[0].declare_dead(site.now, ServerId(2));
+        assert_eq!(declared.ok().map(|it| it.len()), expected_count);
+    }
+    let interim = get_incarnation(&site, 4);
+    wait_for_verdicts(&mut site, interim, SECOND / 20);
 }

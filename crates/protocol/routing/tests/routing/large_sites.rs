@@ -1,4 +1,4 @@
-//! Sites whose nodes follow a router's feed.
+//! Sites whose nodes follow a feed.
 
 use std::time::Duration;
 
@@ -50,8 +50,8 @@ fn drain_node(site: &mut VirtualSite, index: usize) {
 }
 
 /// The datagrams that the site sends for one node's drain, stop and start.
-fn measure_restart_cost(node_count: usize) -> i64 {
-    let mut site = start_site(node_count, 1);
+fn measure_restart_cost(node_count: usize, router_count: usize) -> i64 {
+    let mut site = start_site(node_count, router_count);
     // In this time each pair of nodes exchanges one heartbeat.
     let period = TICK * node_count as u32 / 4;
     let initial_count = count_sent_datagrams(&site);
@@ -70,63 +70,110 @@ fn measure_restart_cost(node_count: usize) -> i64 {
 
 #[test]
 fn restart_costs_fewer_datagrams_than_one_notification_of_each_node() {
-    let cost = measure_restart_cost(120);
-    assert!(cost < 2 * 120, "{cost}");
+    assert_restart_cost_is_bounded(120);
 }
 
 #[test]
 #[ignore = "needs a release build to be quick"]
 fn restart_costs_fewer_datagrams_than_one_notification_of_each_node_at_400_nodes() {
-    let cost = measure_restart_cost(400);
-    println!("{cost} datagrams");
-    assert!(cost < 2 * 400, "{cost}");
+    assert_restart_cost_is_bounded(400);
+}
+
+fn assert_restart_cost_is_bounded(node_count: usize) {
+    for router_count in [1, 0] {
+        let cost = measure_restart_cost(node_count, router_count);
+        println!("{node_count} nodes, {router_count} routers: {cost} datagrams");
+        assert!(cost < 2 * node_count as i64);
+    }
+}
+
+fn list_publishing_nodes(site: &VirtualSite) -> Vec<usize> {
+    (0..SITE_SIZE)
+        .filter(|&index| !site.members[index].local().uses_feed)
+        .collect()
+}
+
+#[track_caller]
+fn assert_drained_in_every_table(site: &VirtualSite, index: usize) {
+    for observer in (0..SITE_SIZE).filter(|it| !site.stopped.contains(it)) {
+        let state = site.get_entry(observer, index).unwrap().state;
+        assert_eq!(
+            state,
+            MemberState::Drained,
+            "node {index} at node {observer}"
+        );
+    }
+}
+
+#[test]
+fn rollout_without_a_router_replaces_each_publisher() {
+    let mut site = start_site(SITE_SIZE, 0);
+    for index in 0..SITE_SIZE {
+        drain_node(&mut site, index);
+        assert_drained_in_every_table(&site, index);
+        site.start_member(index, Role::Node(ServerId(index as u16)));
+        site.run_until(SECOND, has_converged);
+    }
+    site.run_while_asserting(SECOND, has_converged);
+    assert_eq!(list_publishing_nodes(&site).len(), 3);
+    site.start_member(SITE_SIZE, Role::Router);
+    site.run_until(SECOND, |site| list_publishing_nodes(site).is_empty());
 }
 
 #[test]
 fn every_node_knows_that_a_node_is_drained_before_it_may_stop() {
-    for stops_router in [false, true] {
-        let mut site = start_site(SITE_SIZE, 2);
-        site.stopped.extend(stops_router.then_some(SITE_SIZE));
+    for (router_count, stops_publisher) in [(2, false), (2, true), (0, true)] {
+        let mut site = start_site(SITE_SIZE, router_count);
+        let publisher = find_publisher(&site);
+        site.stopped.extend(stops_publisher.then_some(publisher));
         drain_node(&mut site, 5);
-        for observer in 0..SITE_SIZE {
-            let state = site.get_entry(observer, 5).unwrap().state;
-            assert_eq!(state, MemberState::Drained, "at node {observer}");
-        }
+        assert_drained_in_every_table(&site, 5);
     }
+}
+
+/// The first node that publishes a feed, or else the first router.
+fn find_publisher(site: &VirtualSite) -> usize {
+    *list_publishing_nodes(site).first().unwrap_or(&SITE_SIZE)
 }
 
 #[test]
 fn tables_converge_after_restarts_with_10_percent_loss() {
-    let mut site = start_site(SITE_SIZE, 2);
-    site.loss_rate = 0.1;
-    for index in 1..20 {
-        drain_node(&mut site, index);
-        site.start_member(index, Role::Node(ServerId(index as u16)));
+    for router_count in [2, 0] {
+        let mut site = start_site(SITE_SIZE, router_count);
+        site.loss_rate = 0.1;
+        for index in 1..20 {
+            drain_node(&mut site, index);
+            site.start_member(index, Role::Node(ServerId(index as u16)));
+        }
+        site.run_until(3 * SECOND, has_converged);
     }
-    site.run_until(3 * SECOND, has_converged);
 }
 
 #[test]
 fn followers_remove_a_dead_node_and_add_it_when_it_resumes() {
-    let mut site = start_site(SITE_SIZE, 1);
-    site.stopped.insert(5);
-    site.run_until(12 * TICK, has_converged);
-    site.run_while_asserting(3 * SECOND, |site| site.get_entry(9, 5).is_none());
-    site.stopped.clear();
-    site.run_until(3 * TICK, has_converged);
+    for router_count in [1, 0] {
+        let mut site = start_site(SITE_SIZE, router_count);
+        site.stopped.insert(5);
+        site.run_until(12 * TICK, has_converged);
+        site.run_while_asserting(3 * SECOND, |site| site.get_entry(9, 5).is_none());
+        site.stopped.clear();
+        site.run_until(3 * TICK, has_converged);
+    }
 }
 
 #[test]
 fn slow_node_is_not_probed_by_every_other() {
-    let mut site = start_site(SITE_SIZE, 1);
-    let initial_count = site.members[5].counters().received_datagrams;
-    for _ in 0..10 {
-        site.pause_member(5, 4 * TICK);
-        site.run_while_asserting(TICK, has_converged);
+    for router_count in [1, 0] {
+        let mut site = start_site(SITE_SIZE, router_count);
+        let initial_count = site.members[5].counters().received_datagrams;
+        for _ in 0..10 {
+            site.pause_member(5, 4 * TICK);
+            site.run_while_asserting(TICK, has_converged);
+        }
+        let rate = (site.members[5].counters().received_datagrams - initial_count) / 5;
+        // An idle node gets 90 a second, and there are two pauses a second.
+        assert!(rate < 90 + 2 * SITE_SIZE as u64, "{rate} datagrams/s");
     }
-    let rate = (site.members[5].counters().received_datagrams - initial_count) / 5;
-    // An idle node gets 90 a second, and there are two pauses a second.
-    assert!(rate < 90 + 2 * SITE_SIZE as u64, "{rate} datagrams/s");
 }
 
 #[test]
@@ -142,8 +189,13 @@ fn node_that_its_router_cannot_reach_stays_in_the_other_tables() {
 
 #[test]
 fn isolated_member_returns_and_removes_no_node_from_other_tables() {
-    for isolated in [5, SITE_SIZE] {
-        let mut site = start_site(SITE_SIZE, 1);
+    for (router_count, is_publisher) in [(1, false), (1, true), (0, false), (0, true)] {
+        let mut site = start_site(SITE_SIZE, router_count);
+        let isolated = if is_publisher {
+            find_publisher(&site)
+        } else {
+            5
+        };
         let links = (0..=SITE_SIZE).flat_map(|index| [(isolated, index), (index, isolated)]);
         site.cut_links.extend(links);
         let keeps_nodes =
@@ -156,13 +208,14 @@ fn isolated_member_returns_and_removes_no_node_from_other_tables() {
 }
 
 #[test]
-fn nodes_notify_each_other_once_the_last_router_has_stopped() {
+fn nodes_publish_once_the_last_router_has_stopped() {
     let mut site = start_site(SITE_SIZE, 1);
     site.stopped.insert(SITE_SIZE);
     site.start_member(7, Role::Node(ServerId(7)));
     site.run_while_asserting(SECOND, |_| true);
+    assert_eq!(list_publishing_nodes(&site).len(), 3);
     site.members[5].set_state(MemberState::Cordoned);
-    site.run_until(TICK / 20, has_converged);
+    site.run_until(TICK + TICK / 20, has_converged);
 }
 
 #[test]
@@ -180,13 +233,53 @@ fn widened_announcement_is_acknowledged_by_every_node() {
 
 #[test]
 fn duplicate_server_id_is_refused_in_a_large_site() {
+    for router_count in [1, 0] {
+        let mut site = start_site(SITE_SIZE, router_count);
+        site.start_member(SITE_SIZE + router_count, Role::Node(ServerId(5)));
+        site.run_while_asserting(SECOND, |site| {
+            site.members[SITE_SIZE + router_count].join_status() != JoinStatus::Joined
+        });
+        assert_ne!(
+            site.members[SITE_SIZE + router_count].join_status(),
+            JoinStatus::Joining
+        );
+    }
+}
+
+/// Runs one tick, and counts the MTU probes that member `index` receives.
+fn count_probes_in_tick(site: &mut VirtualSite, index: usize) -> usize {
+    let count_in_step = |_| {
+        site.run_step();
+        (site
+            .in_flight
+            .iter()
+            .filter(|it| it.0 == index && it.1.len() > 1400))
+        .count()
+    };
+    (0..TICK.as_millis()).map(count_in_step).sum()
+}
+
+#[test]
+fn links_are_probed_in_turns_and_not_again_after_an_outage() {
     let mut site = start_site(SITE_SIZE, 1);
-    site.start_member(SITE_SIZE + 1, Role::Node(ServerId(5)));
-    site.run_while_asserting(SECOND, |site| {
-        site.members[SITE_SIZE + 1].join_status() != JoinStatus::Joined
-    });
-    assert_ne!(
-        site.members[SITE_SIZE + 1].join_status(),
-        JoinStatus::Joining
+    let router = SITE_SIZE + 1;
+    site.start_member(router, Role::Router);
+    site.run_while_asserting(TICK / 10, |_| true);
+    let counts: Vec<_> = (0..10)
+        .map(|_| count_probes_in_tick(&mut site, router))
+        .collect();
+    assert!(
+        counts.iter().sum::<usize>() > SITE_SIZE * 3 / 4,
+        "{counts:?}"
     );
+    assert!(
+        counts.iter().all(|&count| count < SITE_SIZE / 2),
+        "{counts:?}"
+    );
+    site.pause_member(router, 3 * SECOND);
+    let count: usize = (0..20)
+        .map(|_| count_probes_in_tick(&mut site, router))
+        .sum();
+    // A member list fills a few datagrams too.
+    assert!(count < SITE_SIZE / 4, "{count}");
 }

@@ -139,6 +139,16 @@ fn full_size_client_packets_survive_reordering() {
 }
 
 #[test]
+fn gaps_count_lost_and_overtaken_datagrams() {
+    let (mut sender, mut receiver) = create_pair(1500);
+    let mut datagrams = send_records(&mut sender, &vec![create_record(0, 1000); 10]);
+    datagrams.drain(2..5);
+    datagrams.swap(4, 5);
+    receive_all(&mut receiver, &datagrams);
+    assert_eq!(receiver.count_gaps(), (4, 1));
+}
+
+#[test]
 fn longest_peer_message_fills_one_datagram_and_longest_payload_is_the_limit() {
     let (mut sender, mut receiver) = create_pair(1500);
     let relayed_message = create_record(17, sender.max_peer_message_length());

@@ -106,3 +106,23 @@ proptest! {
         prop_assert!(route.is_none_or(|route| route.worker.server_id == ServerId(1)));
     }
 }
+
+#[test]
+fn replacement_shares_the_machine_and_has_as_many_workers_unless_the_source_is_interim() {
+    let node = build_table(&[(Serving, 1)]).nodes()[0];
+    let interim_id = node.server_id.to_interim().unwrap();
+    for (server_id, host, worker_count, expected) in [
+        (interim_id, 1, 4, [true, true]),
+        (interim_id, 1, 3, [false, true]),
+        (interim_id, 2, 4, [false, false]),
+        (ServerId(1), 1, 4, [false, false]),
+    ] {
+        let mut other = NodeEntry { server_id, ..node };
+        other.endpoint.site_address.set_ip([127, 0, 0, host].into());
+        other.endpoint.worker_count = worker_count;
+        let table = MemberTable::new(vec![node, other], Vec::new());
+        let directions = [(node.server_id, server_id), (server_id, node.server_id)];
+        let results = directions.map(|(source, target)| table.is_replacement(source, target));
+        assert_eq!(results, expected, "{other:?}");
+    }
+}

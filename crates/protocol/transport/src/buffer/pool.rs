@@ -3,7 +3,9 @@
 const MIN_BLOCK_SIZE: usize = 256;
 /// Blocks of 256 bytes to 2 MiB are reused.
 const SIZE_CLASS_COUNT: usize = 14;
-/// The most bytes that one free list retains.
+/// A free list retains this many blocks, within these bounds on their bytes.
+const FREE_LIST_LENGTH: usize = 32;
+const MIN_FREE_LIST_BYTES: usize = 256 << 10;
 const MAX_FREE_LIST_BYTES: usize = 2 << 20;
 
 /// The unused storage blocks of one worker, in power-of-two size classes.
@@ -30,8 +32,10 @@ impl BufferPool {
     /// Takes back a block from [`Self::take_block`], or an empty slice.
     #[inline]
     pub(super) fn return_block(&mut self, block: Box<[u8]>) {
+        let max_bytes =
+            (FREE_LIST_LENGTH * block.len()).clamp(MIN_FREE_LIST_BYTES, MAX_FREE_LIST_BYTES);
         if let Some(free_list) = self.find_free_list(block.len())
-            && free_list.len() * block.len() < MAX_FREE_LIST_BYTES
+            && free_list.len() * block.len() < max_bytes
         {
             free_list.push(block);
         }

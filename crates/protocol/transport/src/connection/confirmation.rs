@@ -19,9 +19,16 @@ impl Connection {
         }
     }
 
+    /// Until the next handoff, makes only a packet of 1,200 bytes or more confirm an owner. A path
+    /// that drops those cannot carry QUIC ([RFC 9000 §14](https://www.rfc-editor.org/rfc/rfc9000#section-14)).
+    pub fn require_full_size_confirmation(&mut self) {
+        self.recovery.require_full_size_confirmation();
+    }
+
     /// Gives the client a packet to acknowledge, if it has had none since then. Returns whether
     /// there is new output.
     pub fn request_confirmation(&mut self) -> bool {
-        self.is_established() && self.recovery.request_confirmation()
+        let can_pad = self.paths.active.is_validated();
+        self.is_established() && self.recovery.request_confirmation(can_pad)
     }
 }

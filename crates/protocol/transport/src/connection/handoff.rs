@@ -96,13 +96,13 @@ impl Connection {
             streams,
             datagrams,
             session,
-            control:
-                Control {
-                    local_ids,
-                    remote_ids,
-                    final_flight,
-                },
+            control,
         } = self;
+        let Control {
+            local_ids,
+            remote_ids,
+            final_flight,
+        } = &**control;
         prefetch_value(self);
         self.prefetch_saved_allocations();
         snapshot::Transport {
@@ -331,16 +331,26 @@ impl Prepared {
             )?,
             session: TlsParameters::from_snapshot(require_present(session, "session")?)?,
             key,
-            control: Control {
+            control: Box::new(Control {
                 local_ids: LocalIds::from_snapshot(require_present(local_ids, "local_ids")?)?,
                 remote_ids,
                 final_flight: final_flight
                     .as_ref()
                     .map(|flight| FinalFlight::from_snapshot(flight, context.buffers))
                     .transpose()?,
-            },
+            }),
         });
         Ok(Self { connection, base })
+    }
+
+    /// Starts to load the connection into the cache, for [`Self::activate`].
+    pub fn prefetch(&self) {
+        prefetch_value(&*self.connection);
+    }
+
+    /// Starts to load its allocations too. It waits for [`Self::prefetch`].
+    pub fn prefetch_allocations(&self) {
+        self.connection.recovery.prefetch();
     }
 
     /// As [`Connection::initial_destination_id`].

@@ -82,7 +82,8 @@ pub struct Connection {
     datagrams: Datagrams,
     session: TlsParameters,
     key: ConnectionKey,
-    control: Control,
+    /// Few packets need it. Inline, it would take the connection to the allocator's next size class.
+    control: Box<Control>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,7 +107,7 @@ impl Connection {
         address: SocketAddr,
         is_address_validated: bool,
     ) -> Box<Self> {
-        let control = Control::new(ids.server, reset_token, ids.client);
+        let control = Box::new(Control::new(ids.server, reset_token, ids.client));
         Box::new(Self {
             phase: Phase::Handshaking,
             is_established_event_pending: false,

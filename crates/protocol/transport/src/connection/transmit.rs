@@ -128,6 +128,9 @@ impl Connection {
         if contents.is_ack_eliciting {
             self.append_ack_request(now, &mut draft, datagram);
         }
+        contents.is_padded |= permission == Permission::Probe
+            && self.recovery.take_padding_request()
+            && size_limit >= MIN_DATAGRAM_SIZE;
         draft.pad(
             datagram,
             if contents.is_padded {

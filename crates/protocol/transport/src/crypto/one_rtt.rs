@@ -93,6 +93,11 @@ impl DerivedKeys {
         run_and_clear_stack(|| restore_secrets(saved).map(|(suite, it)| Self::new(suite, it)))
     }
 
+    /// Starts to load what the restore reads into the cache.
+    pub fn prefetch(&self) {
+        prefetch_value(&*self.schedule);
+    }
+
     fn new(suite: CipherSuite, secrets: Secrets) -> Self {
         let [read_secret, write_secret, read_header_key, write_header_key] = secrets;
         let read_deriver = KeyDeriver::new(suite, &read_secret);

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use quic_handoff_types::{ClientResponse, Instant};
 
-use super::Recovery;
+use super::sent_packets::SentPacket;
+use super::{ACK_ELICITING, MTU_PROBE, Recovery};
 use crate::frame::Ack;
+use crate::packet::MIN_DATAGRAM_SIZE;
 
 /// A client is silent after this many consecutive probe timeouts.
 const SILENT_PTO_COUNT: u8 = 2;
@@ -21,6 +23,28 @@ pub(super) struct Restart {
     was_silent: bool,
     was_active: bool,
     is_previous_packet_acked: bool,
+    /// Whether only a packet of at least [`MIN_DATAGRAM_SIZE`] confirms an owner.
+    requires_full_size: bool,
+    /// Whether the client has acknowledged such a packet of this owner, and of the previous one.
+    is_full_size_acked: bool,
+    is_previous_full_size_acked: bool,
+    /// Whether the next probe must be such a packet.
+    is_padding_due: bool,
+}
+
+impl Restart {
+    #[inline]
+    pub(super) fn record_acked_packet(&mut self, packet: &SentPacket) {
+        if is_full_size(packet) {
+            self.is_full_size_acked |= packet.number >= self.first_number;
+            self.is_previous_full_size_acked |= packet.number < self.first_number;
+        }
+    }
+}
+
+#[inline]
+fn is_full_size(packet: &SentPacket) -> bool {
+    usize::from(packet.size) >= MIN_DATAGRAM_SIZE
 }
 
 impl Recovery {
@@ -31,7 +55,7 @@ impl Recovery {
             was_silent: self.pto_count >= SILENT_PTO_COUNT,
             was_active: now - self.application.received.largest_received_at < self.pto()
                 || self.is_awaiting_ack(),
-            is_previous_packet_acked: false,
+            ..Restart::default()
         };
     }
 
@@ -48,7 +72,19 @@ impl Recovery {
 
     #[inline]
     fn is_restart_confirmed(&self) -> bool {
-        self.application.sent.largest_acked >= Some(self.restart.first_number)
+        match self.restart.requires_full_size {
+            true => self.restart.is_full_size_acked,
+            false => self.application.sent.largest_acked >= Some(self.restart.first_number),
+        }
+    }
+
+    pub fn require_full_size_confirmation(&mut self) {
+        self.restart.requires_full_size = true;
+    }
+
+    /// Whether the probe that is being written must be padded to [`MIN_DATAGRAM_SIZE`].
+    pub fn take_padding_request(&mut self) -> bool {
+        std::mem::take(&mut self.restart.is_padding_due)
     }
 
     /// The fields of [`ClientResponse`] that depend on acknowledgments. A client that has gone
@@ -59,7 +95,10 @@ impl Recovery {
         let is_silent = self.pto_count >= SILENT_PTO_COUNT;
         ClientResponse {
             is_confirmed: self.is_restart_confirmed() && !is_silent,
-            is_previous_owner_confirmed: self.restart.is_previous_packet_acked,
+            is_previous_owner_confirmed: match self.restart.requires_full_size {
+                true => self.restart.is_previous_full_size_acked,
+                false => self.restart.is_previous_packet_acked,
+            },
             was_silent: self.restart.was_silent || self.handshake.is_some(),
             was_active: self.restart.was_active,
             is_sending: received_at > self.restart.time + pto,
@@ -75,14 +114,18 @@ impl Recovery {
     /// Makes the next 1-RTT packet ack-eliciting whatever the congestion window is, unless an
     /// ack-eliciting one has been sent since the restart
     /// ([RFC 9002 §7.5](https://www.rfc-editor.org/rfc/rfc9002#section-7.5)). Returns whether it did.
-    pub fn request_confirmation(&mut self) -> bool {
+    pub fn request_confirmation(&mut self, can_pad: bool) -> bool {
+        let must_pad = self.restart.requires_full_size && can_pad;
         let is_requested = (self.application.sent.iter_outstanding()).any(|(_, packet)| {
-            packet.number >= self.restart.first_number && packet.has_any(super::ACK_ELICITING)
+            packet.number >= self.restart.first_number
+                && packet.has_any(ACK_ELICITING)
+                && (!must_pad || is_full_size(packet) && !packet.has_any(MTU_PROBE))
         });
         let is_needed = !is_requested && !self.is_restart_confirmed() && self.handshake.is_none();
         if is_needed {
             let sent = &mut self.application.sent;
             sent.probe_count = sent.probe_count.max(1);
+            self.restart.is_padding_due = must_pad;
         }
         is_needed
     }

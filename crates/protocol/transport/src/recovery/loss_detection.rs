@@ -71,6 +71,9 @@ impl Recovery {
             }
             self.mtu
                 .on_packet_acked(packet.size, packet.has_any(MTU_PROBE));
+            if space == Space::Application {
+                self.restart.record_acked_packet(packet);
+            }
         };
         state.sent.apply_ack(ack, on_packet, sink)?;
         state.received.confirm_report(summary.ack_end);

@@ -208,7 +208,10 @@ impl FrameLog {
 #[inline]
 pub(super) fn shrink_if_sparse<T>(queue: &mut VecDeque<T>) {
     const RETAINED_CAPACITY: usize = 32;
-    if queue.capacity() > RETAINED_CAPACITY.max(queue.len() * 16) {
+    const IDLE_CAPACITY: usize = 8;
+    if queue.is_empty() {
+        queue.shrink_to(IDLE_CAPACITY);
+    } else if queue.capacity() > RETAINED_CAPACITY.max(queue.len() * 16) {
         queue.shrink_to(RETAINED_CAPACITY.max(queue.len() * 2));
     }
 }

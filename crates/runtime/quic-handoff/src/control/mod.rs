@@ -60,6 +60,7 @@ pub(crate) struct WorkerReport {
     pub(crate) sample_time: Instant,
     pub(crate) status: Status,
     pub(crate) sockets: SocketCounters,
+    pub(crate) forwarder_mac: Option<u64>,
     pub(crate) application_metrics: crate::Metrics,
 }
 
@@ -167,8 +168,9 @@ impl ControlThread {
                 tracing::info!("stopping");
                 return Ok(());
             }
-            let table = self.controller.membership().table();
-            if !Arc::ptr_eq(table, &previous_table) {
+            let membership = self.controller.membership();
+            let table = membership.table();
+            if !Arc::ptr_eq(table, &previous_table) && membership.list_open_surveys().is_empty() {
                 thread::sleep(TABLE_INTERVAL_PER_NODE * table.nodes().len() as u32);
             }
         }
@@ -195,12 +197,8 @@ impl ControlThread {
         match event {
             Event::Status(report) => {
                 self.socket_counters[report.worker_index] = report.sockets;
-                if self.shared.fast_path.is_some() {
-                    let counts = self
-                        .socket_counters
-                        .iter()
-                        .map(|it| it.fast_received_datagrams);
-                    self.controller.set_steered_packet_count(counts.sum());
+                if let Some(mac) = report.forwarder_mac {
+                    self.controller.set_forwarder_mac(mac);
                 }
                 self.application_metrics[report.worker_index] = report.application_metrics;
                 self.controller.handle_status(

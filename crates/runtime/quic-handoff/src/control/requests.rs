@@ -48,14 +48,16 @@ impl ControlThread {
     ) {
         let controller = &mut self.controller;
         let outcome = match request {
-            Request::GetStatus => Ok((Condition::FreshStatus, STATUS_TIMEOUT)),
+            Request::GetStatus | Request::ReserveUpgrade => {
+                Ok((Condition::FreshStatus, STATUS_TIMEOUT))
+            }
             Request::PlanDrain(options) => {
                 controller.refresh_targets();
                 Ok((Condition::Plan(options), MAX_WAIT))
             }
             // The other node of the upgrade may hold connections, on this same machine.
             Request::StartDrain(_)
-                if controller.has_upgrade_peer() || self.shared.lock_process().is_taking_over =>
+                if controller.has_upgrade_peer() || self.shared.is_upgrading() =>
             {
                 Err("an upgrade in place is in progress; drain the node when it has ended".into())
             }

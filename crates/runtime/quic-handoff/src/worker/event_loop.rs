@@ -11,8 +11,9 @@ use quic_handoff_fast_path::FastReceiver;
 use quic_handoff_io::{Datagram, Moderator, Poller, ReceiveBatch, Timer, read_clock};
 use quic_handoff_node::{NodeShared, Output, Worker, WorkerConfig};
 use quic_handoff_routing::Channel;
-use quic_handoff_types::{ConnectionKey, Instant};
+use quic_handoff_types::{ConnectionKey, Ecn, Instant};
 
+use super::local_tunnel::LocalBatch;
 use super::machine::Packing;
 use super::sockets::{HANDOFF, Sockets, TUNNEL};
 use super::{Inspection, Message};
@@ -46,6 +47,7 @@ pub(super) struct EventLoop<A: Application> {
     control: Mailbox<Event>,
     handoff_batch: ReceiveBatch,
     client_batch: ReceiveBatch,
+    local_batch: LocalBatch,
     is_status_requested: bool,
     /// Whether this iteration may have left client packets in a socket.
     has_backlog: bool,
@@ -55,15 +57,17 @@ pub(super) struct EventLoop<A: Application> {
 
 impl<A: Application> EventLoop<A> {
     pub(super) fn new(
-        (config, node): (WorkerConfig, NodeShared),
+        (mut config, node): (WorkerConfig, NodeShared),
         application: A,
-        sockets: Sockets,
+        mut sockets: Sockets,
         poller: Poller,
         messages: Receiver<Message>,
         control: Mailbox<Event>,
         packing: Packing,
     ) -> io::Result<Self> {
-        packing.register_worker();
+        let drain_duration = &mut config.handoff.drain_duration;
+        *drain_duration = application.min_drain_duration().max(*drain_duration);
+        sockets.run_queue_meter = packing.register_worker();
         Ok(Self {
             index: config.id.index.into(),
             worker: Worker::new(read_clock(), config, application, rand::make_rng())
@@ -77,6 +81,7 @@ impl<A: Application> EventLoop<A> {
             control,
             handoff_batch: ReceiveBatch::new(RECEIVE_SLOT_COUNT, ReceiveBatch::MAX_SLOT_SIZE),
             client_batch: ReceiveBatch::new(RECEIVE_SLOT_COUNT, ReceiveBatch::MAX_SLOT_SIZE),
+            local_batch: LocalBatch::default(),
             is_status_requested: false,
             has_backlog: false,
             input_delay: Duration::ZERO,
@@ -91,8 +96,16 @@ impl<A: Application> EventLoop<A> {
         let mut is_readable = vec![false; application_index + 1];
         let (mut previous_wake_time, mut mean_gap) = (Instant::default(), TIMER_SLACK);
         let mut slack = Duration::ZERO;
+        let mut batch_time = Instant::default();
         loop {
-            self.wait_for_input(deadline, slack, &mut is_readable)?;
+            let mut reads_input = true;
+            if batch_time.min(deadline) > read_clock() {
+                reads_input = self.wait_for_batch(batch_time, &mut is_readable)?;
+                deadline = Instant::default();
+            }
+            if reads_input {
+                self.wait_for_input(deadline, slack, &mut is_readable)?;
+            }
             let wake_time = read_clock();
             if self.handle_messages(wake_time).is_break() {
                 return Ok(());
@@ -106,11 +119,12 @@ impl<A: Application> EventLoop<A> {
                     &mut self.handoff_batch,
                 )?;
                 // Held packets follow a COMMIT, and their replies then share packets with the new IDs.
-                is_readable[TUNNEL] = true;
+                is_readable[TUNNEL] = reads_input;
             }
             for index in (TUNNEL..socket_count).filter(|&index| is_readable[index]) {
                 self.receive_client_packets(index)?;
             }
+            self.receive_local_packets()?;
             self.receive_steered_packets()?;
             let now = read_clock();
             deadline = self
@@ -120,29 +134,46 @@ impl<A: Application> EventLoop<A> {
             if !is_flushed {
                 deadline = deadline.min(now + FLUSH_RETRY_DELAY);
             }
-            self.worker.finish_iteration(now, &mut self.sockets);
+            let end_time = read_clock();
+            (self.worker).finish_iteration(wake_time..end_time, deadline, &mut self.sockets);
             let has_backlog = std::mem::take(&mut self.has_backlog);
-            if !has_backlog {
-                self.input_delay = Duration::ZERO;
+            self.input_delay = match has_backlog {
+                true => self.input_delay + (end_time - wake_time),
+                false => now - wake_time,
+            };
+            if has_backlog {
+                batch_time = Instant::default();
+            } else if reads_input {
+                batch_time = self.worker.application().next_batch_time();
+            } else {
+                deadline = deadline.min(batch_time);
             }
-            self.input_delay += now - wake_time;
-            if std::mem::take(&mut self.is_status_requested) {
+            if reads_input && std::mem::take(&mut self.is_status_requested) {
                 self.report_status(wake_time, is_flushed);
             }
             let is_urgent = !is_flushed || self.worker.is_handoff_in_progress();
             let gap = wake_time - std::mem::replace(&mut previous_wake_time, wake_time);
             mean_gap = (15 * mean_gap + gap.min(4 * TIMER_SLACK)) / 16;
             slack = TIMER_SLACK * u32::from(mean_gap < FREQUENT_ITERATION_GAP && !is_urgent);
-            (self.moderator).finish_iteration(
-                wake_time,
-                read_clock(),
-                self.worker.count_connections(),
-            );
+            (self.moderator).finish_iteration(wake_time, end_time, self.worker.count_connections());
             let is_busy = has_backlog || self.moderator.sleep_time().is_some();
             if is_busy || self.worker.is_handoff_in_progress() {
                 self.packing.request_all_cores();
             }
         }
+    }
+
+    /// Waits until `batch_time`. Returns false if a handoff or a command needs the worker earlier.
+    fn wait_for_batch(
+        &mut self,
+        batch_time: Instant,
+        is_readable: &mut [bool],
+    ) -> io::Result<bool> {
+        let timeout = batch_time.min(self.worker.next_handoff_timeout()) - read_clock();
+        let sources = [self.sockets.get_socket(HANDOFF)];
+        is_readable.fill(false);
+        is_readable[HANDOFF] = self.poller.wait(sources, timeout)?.count() > 0;
+        Ok(read_clock() >= batch_time)
     }
 
     /// Waits for input, or until at most `slack` after `deadline`. Input can wait within `slack` too.
@@ -259,6 +290,27 @@ impl<A: Application> EventLoop<A> {
         )
     }
 
+    fn receive_local_packets(&mut self) -> io::Result<()> {
+        let source = (self.sockets.local_tunnel).receive_batch(self.index, &mut self.local_batch);
+        let datagrams = self.local_batch.iter_mut().map(|payload| Datagram {
+            source,
+            ecn: Ecn::NotEct,
+            receive_time: None,
+            payload,
+        });
+        if datagrams.len() == 0 {
+            return Ok(());
+        }
+        self.moderator.record_datagrams(datagrams.len());
+        handle_client_packets(
+            &mut self.worker,
+            &mut self.sockets,
+            &mut self.handoff_batch,
+            Source::Tunnel,
+            datagrams,
+        )
+    }
+
     fn receive_steered_packets(&mut self) -> io::Result<()> {
         let Some(mut receiver) = self.sockets.fast_receiver.take() else {
             return Ok(());
@@ -282,7 +334,7 @@ impl<A: Application> EventLoop<A> {
         Ok(())
     }
 
-    fn report_status(&self, sample_time: Instant, is_flushed: bool) {
+    fn report_status(&mut self, sample_time: Instant, is_flushed: bool) {
         let mut status = self.worker.get_status();
         // Forwarded packets that wait in a send queue are still held by this node.
         status.is_handoff_idle &= is_flushed && self.worker.application().is_idle();
@@ -294,6 +346,8 @@ impl<A: Application> EventLoop<A> {
             sample_time,
             status,
             sockets: self.sockets.sum_counters(),
+            forwarder_mac: (self.sockets.fast_receiver.as_mut())
+                .and_then(FastReceiver::take_forwarder_mac),
         };
         self.control.post(Event::Status(Box::new(report)));
     }

@@ -2,6 +2,7 @@
 
 mod event_loop;
 mod generation_files;
+mod local_tunnel;
 mod machine;
 mod port;
 mod sockets;
@@ -25,6 +26,7 @@ use crate::mailbox::{Mailbox, create_mailbox};
 use crate::{ApplicationError, Error};
 use event_loop::EventLoop;
 use generation_files::GenerationFiles;
+use local_tunnel::LocalTunnel;
 pub(crate) use sockets::SocketCounters;
 use sockets::Sockets;
 
@@ -88,20 +90,22 @@ impl WorkerThreads {
     ) -> Result<(Self, ApplicationInfo), Error> {
         let create_application = Arc::new(create_application);
         let mut workers = Self::default();
-        workers.node.is_balancing_disabled = config.handoff.balance_workers != Some(true);
         let board = workers.node.load_board.clone();
         workers.machine_monitor = Some(machine::start_machine_monitor(config, board)?);
         let packing = machine::Packing::default();
         packing.start(config.workers)?;
         let mut descriptor = None;
         let mut paths = workers.start_fast_path(config)?.into_iter();
-        for index in (0..=u8::MAX).take(config.workers) {
+        let pollers = (0..config.workers).map(|_| Poller::new());
+        let pollers = pollers.collect::<Result<Vec<_>, _>>()?;
+        let local_tunnel = LocalTunnel::new(config.site.reachable_address(), &pollers);
+        for (index, poller) in (0..=u8::MAX).zip(pollers) {
             let worker_id = WorkerId {
                 server_id: config.server_id,
                 index,
             };
-            let poller = Poller::new()?;
-            let sockets = Sockets::bind(config, index, paths.next().unwrap_or_default())?;
+            let path = paths.next().unwrap_or_default();
+            let sockets = Sockets::bind(config, index, path, local_tunnel.clone())?;
             let (mailbox, messages) = create_mailbox(&poller);
             let (descriptor_sender, descriptor_receiver) = mpsc::channel();
             let (config_sender, config_receiver) = mpsc::channel();

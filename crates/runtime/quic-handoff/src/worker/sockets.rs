@@ -10,6 +10,8 @@ use quic_handoff_node::Output;
 use quic_handoff_routing::Channel;
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
 
+use super::local_tunnel::LocalTunnel;
+use super::machine::RunQueueMeter;
 use super::port::{Port, QUEUE_CAPACITY};
 
 /// The index of the socket of [`Channel::Handoff`], which carries no client packets.
@@ -20,11 +22,14 @@ pub(super) const TUNNEL: usize = 1;
 pub(super) struct Sockets {
     handoff_socket: UdpSocket,
     handoff_queue: SendQueue,
+    pub(super) local_tunnel: LocalTunnel,
     /// The tunnel's port, and then those on the service addresses.
     ports: Vec<Port>,
     /// It has the first choice of replies, before the ports on the service addresses.
     xdp: Option<FastSender>,
     pub(super) fast_receiver: Option<FastReceiver>,
+    /// The worker's thread sets it.
+    pub(super) run_queue_meter: Option<RunQueueMeter>,
     /// Replies to an address family that has no service address.
     unroutable_count: u64,
     #[cfg(feature = "failpoints")]
@@ -48,6 +53,7 @@ impl Sockets {
         config: &NodeConfig,
         worker_index: u8,
         mut path: WorkerPath,
+        local_tunnel: LocalTunnel,
     ) -> io::Result<Self> {
         let options = SocketOptions::default();
         let bind_channel = |channel: Channel| {
@@ -77,8 +83,10 @@ impl Sockets {
         }
         Ok(Self {
             handoff_socket,
+            local_tunnel,
             handoff_queue: SendQueue::new(QUEUE_CAPACITY),
             ports,
+            run_queue_meter: None,
             unroutable_count: 0,
             xdp: path.sender,
             fast_receiver: path.receiver,
@@ -147,7 +155,12 @@ impl Sockets {
 
 impl Output for Sockets {
     fn read_cpu_time(&mut self) -> Option<std::time::Duration> {
-        Some(super::machine::read_thread_cpu_time())
+        Some(quic_handoff_io::read_thread_cpu_time())
+    }
+
+    fn take_run_queue_waits(&mut self) -> (std::time::Duration, u32) {
+        let waits = self.run_queue_meter.as_mut().and_then(|it| it.take_waits());
+        waits.unwrap_or_default()
     }
 
     #[inline]
@@ -189,6 +202,9 @@ impl Output for Sockets {
 
     #[inline]
     fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]) {
+        if self.local_tunnel.send_datagram(destination, datagram) {
+            return;
+        }
         if channel == Channel::Handoff {
             self.handoff_queue.push(destination, Ecn::NotEct, datagram);
         } else {

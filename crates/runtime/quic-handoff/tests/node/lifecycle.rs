@@ -1,8 +1,9 @@
 //! Starting, reloading and stopping.
 
-use quic_handoff::{Error, Node};
+use quic_handoff::admin::{DrainOptions, Request, Response};
+use quic_handoff::{Error, Node, take_over_node};
 
-use crate::support::{IdleApplication, TestSite, get_status};
+use crate::support::{IdleApplication, TestSite, get_status, wait_until};
 
 #[test]
 fn stopped_node_releases_its_ports() {
@@ -92,7 +93,7 @@ fn node_joins_through_a_seed_that_is_a_host_name() {
     site.layout.nodes[1].site.seeds = vec![seed.parse().unwrap()];
     site.layout.write_configs().unwrap();
     let nodes = [site.start_node(0, "idle"), site.start_node(1, "idle")];
-    crate::support::wait_until(|| get_status(&nodes[1]).node_count == 2);
+    wait_until(|| get_status(&nodes[1]).node_count == 2);
 }
 
 #[test]
@@ -103,4 +104,25 @@ fn start_disables_core_dumps() {
     let _node = site.start_node(0, "idle");
     assert_eq!(dumpable_behavior().unwrap(), DumpableBehavior::NotDumpable);
     assert_eq!(getrlimit(Resource::Core).maximum, Some(0));
+}
+
+#[test]
+fn drain_is_refused_while_the_application_of_an_upgrade_starts() {
+    let mut site = TestSite::generate(1);
+    let mut ports = quic_handoff_cluster::PortRange::reserve(16).unwrap();
+    site.layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
+    site.layout.write_configs().unwrap();
+    let node = site.start_node(0, "idle");
+    let handle = node.handle();
+    let start_drain = move || handle.handle_request(Request::StartDrain(DrainOptions::default()));
+    let start_early_drain = start_drain.clone();
+    let result = take_over_node::<IdleApplication>(&site.layout.node_config_path(0), move |_| {
+        Err(format!("{:?}", start_early_drain()).into())
+    });
+    let message = result.unwrap_err().to_string();
+    assert!(
+        message.contains("an upgrade in place is in progress"),
+        "{message}"
+    );
+    wait_until(|| matches!(start_drain(), Response::Progress(_)));
 }

@@ -44,6 +44,7 @@ pub(super) struct ControlThread<'a> {
     is_reload_requested: Arc<AtomicBool>,
     stop: Option<Stop>,
     active_workers: ActiveWorkers,
+    has_draining_node: bool,
     forwarding_table: Option<ForwardingTable>,
 }
 
@@ -81,6 +82,7 @@ impl<'a> ControlThread<'a> {
         Ok(Self {
             config,
             active_workers: ActiveWorkers::new(read_clock(), endpoint.worker_count),
+            has_draining_node: false,
             forwarding_table: (shared.fast_path.clone())
                 .filter(|_| config.service.mode == ReplyMode::Direct)
                 .map(ForwardingTable::new),
@@ -153,6 +155,12 @@ impl<'a> ControlThread<'a> {
 
     /// The router announces the count as its capacity, and nodes reply through those workers.
     fn update_active_workers(&mut self, now: Instant, wakers: &[Waker]) {
+        // Each moved client exchanges its connection IDs, so a drain adds packets within milliseconds.
+        let has_draining_node = (self.membership.members())
+            .any(|it| it.role != Role::Router && it.state == MemberState::Draining);
+        if !std::mem::replace(&mut self.has_draining_node, has_draining_node) && has_draining_node {
+            self.active_workers.double_count(now);
+        }
         let is_behind = self.shared.has_backlog.swap(false, Ordering::Relaxed);
         let count = (self.active_workers).update(now, self.shared.sum_work(), is_behind);
         if let Some(fast_path) = &self.shared.fast_path {

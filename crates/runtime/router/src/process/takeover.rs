@@ -78,10 +78,6 @@ impl RunningRouter {
 /// Like [`run_router`](super::run_router), in place of the router that runs with the same site
 /// address. If that fails, the old one keeps running.
 pub fn take_over_router(config: &RouterConfig) -> Result<()> {
-    ensure!(
-        !config.fast_path.enabled,
-        "fast_path.enabled = true: two routers cannot share an interface; withdraw this one's route and restart it"
-    );
     RunningRouter::find(config)?;
     let interim = Instance::start(RouterConfig {
         site: (config.site.create_interim(config.workers)).map_err(|error| anyhow!(error))?,
@@ -109,6 +105,7 @@ pub fn take_over_router(config: &RouterConfig) -> Result<()> {
     interim.lifecycle.is_replaced.store(true, Ordering::Relaxed);
     interim.join()?;
     start_listener(config, router.lifecycle.clone());
+    tracing::info!("the takeover is complete");
     router.join()
 }
 

@@ -1,5 +1,6 @@
 //! The event loop of one connector thread.
 
+mod migration;
 mod transfer;
 
 use std::io;
@@ -11,16 +12,17 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use quic_handoff_application::{Instant, Metrics};
-use quic_handoff_io::read_clock;
+use quic_handoff_io::{read_clock, read_thread_cpu_time};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{Event, EventFlags};
 
+use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
 use super::descriptors::DescriptorBudget;
 use super::{Connector, LinkId, Readiness};
 use crate::ConnectorConfig;
 use crate::link::{Epoll, LinkCounters, LinkEnd, Mailbox, READ_BUFFER_SIZE, get_link_id};
-use crate::pacer::Pacer;
+use crate::pacer::{CONNECTOR_TICK, Pacer};
 use crate::protocol::{Frame, read_frames};
 
 /// Tokens with this bit are links, and lower ones are backend sockets.
@@ -100,12 +102,21 @@ impl Worker {
         let mut events = Vec::with_capacity(MAX_EVENT_COUNT);
         let mut backend_events = Vec::new();
         let mut pacer = Pacer::default();
+        let (mut now, mut core_share) = (read_clock(), CoreShare::default());
         loop {
             let batch_time = pacer.next_batch_time().min(self.connector.next_timeout());
-            std::thread::sleep(batch_time - read_clock());
+            let end_time = read_clock();
+            if core_share.record_pass(
+                end_time - now,
+                read_thread_cpu_time(),
+                batch_time > end_time,
+            ) {
+                let _ = move_to_another_core();
+            }
+            std::thread::sleep(batch_time - end_time);
             let timeout = (self.connector.next_timeout() - read_clock()).min(MAX_WAIT);
             self.registry.epoll.wait(&mut events, timeout);
-            let now = read_clock();
+            now = read_clock();
             let socket_ids = self.registry.socket_ids.borrow();
             let resolve = |event: &Event| {
                 Some((
@@ -116,7 +127,7 @@ impl Worker {
             backend_events.extend(events.iter().filter_map(resolve));
             drop(socket_ids);
             pacer.record_events(backend_events.len());
-            pacer.record_batch(now);
+            pacer.record_batch(now, CONNECTOR_TICK);
             for (id, readiness) in backend_events.drain(..) {
                 self.connector.handle_readiness(id, readiness);
             }

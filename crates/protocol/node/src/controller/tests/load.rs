@@ -37,6 +37,17 @@ fn plan_drain(site: &mut Site) -> DrainPlan {
     }
 }
 
+/// Starts a drain of the first node, of whose clients 100 have confirmed the second.
+fn start_confirmed_drain(site: &mut Site) {
+    site.start_drain(0, DrainOptions::default());
+    site.run_for(Duration::from_millis(50));
+    let report = TargetReport {
+        confirmed_count: 100,
+        ..TargetReport::default()
+    };
+    (site.nodes[0].status.confirmations.targets).insert(ServerId(2), report);
+}
+
 #[test]
 fn full_site_is_refused_within_a_second_with_the_missing_capacity() {
     let mut site = start_site(&[(0.7, 1.0), (0.8, 1.0), (0.8, 1.0)]);
@@ -95,13 +106,7 @@ fn node_serves_again_if_its_targets_stay_full_during_its_drain() {
 #[test]
 fn overloaded_target_is_asked_for_connections_back_before_the_source_stops() {
     let mut site = start_site(&[(0.3, 1.0), (0.3, 1.0)]);
-    site.start_drain(0, DrainOptions::default());
-    site.run_for(Duration::from_millis(50));
-    let report = TargetReport {
-        confirmed_count: 100,
-        ..TargetReport::default()
-    };
-    (site.nodes[0].status.confirmations.targets).insert(ServerId(2), report);
+    start_confirmed_drain(&mut site);
     site.nodes[1].status.node_load = Some(NodeLoad {
         is_overloaded: true,
         ..create_load(1.0, 1.0)
@@ -119,6 +124,36 @@ fn overloaded_target_is_asked_for_connections_back_before_the_source_stops() {
 }
 
 #[test]
+fn target_that_is_overloaded_repeatedly_gets_no_connections_for_a_doubling_time() {
+    let mut site = start_site(&[(0.3, 1.0), (0.3, 1.0), (0.3, 1.0)]);
+    site.nodes[0].refuses_handoffs = true;
+    start_confirmed_drain(&mut site);
+    let is_target = |site: &Site| {
+        let mut commands = site.nodes[0].commands.iter().rev();
+        commands.find_map(|command| match command {
+            Command::SetTargets(targets) | Command::StartDrain { targets, .. } => {
+                Some(targets.contains(&ServerId(2)))
+            }
+            _ => None,
+        })
+    };
+    for expected_seconds in [0, 2, 4, 8] {
+        let start_time = site.now;
+        for is_overloaded in [true, false] {
+            site.nodes[1].status.node_load = Some(NodeLoad {
+                is_overloaded,
+                ..create_load(0.3, 1.0)
+            });
+            site.run_for(Duration::from_millis(300));
+        }
+        while is_target(&site) == Some(false) {
+            site.run_step();
+        }
+        assert_eq!((site.now - start_time).as_secs(), expected_seconds);
+    }
+}
+
+#[test]
 fn routing_lag_overlaps_the_transfer_and_routers_switch_only_after_it() {
     assert_routing_lag_overlaps_transfer(Site::start(&[400, 0], |_, _| {}));
 }
@@ -129,6 +164,21 @@ fn lag_of_an_earlier_state_lets_a_longer_transfer_overlap() {
     site.nodes[0].controller.cordon(site.now).unwrap();
     site.run_for(Duration::from_secs(1));
     assert_routing_lag_overlaps_transfer(site);
+}
+
+#[test]
+fn transfer_is_spread_over_most_of_the_routing_lag() {
+    let mut site = Site::start(&[600, 0], |_, _| {});
+    site.nodes[0].controller.cordon(site.now).unwrap();
+    site.run_for(Duration::from_secs(1));
+    site.start_drain(0, DrainOptions::default());
+    site.wait_for_drain(0);
+    assert!(
+        site.nodes[0]
+            .commands
+            .iter()
+            .any(|it| matches!(it, Command::SetDrainDuration(time) if time.as_millis() == 425))
+    );
 }
 
 /// One connection moves in each millisecond.

@@ -1,9 +1,11 @@
 //! Chooses the path of everything that a worker sends.
 
 mod reply_route;
+mod router_delay;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quic_handoff_ownership::Route;
 use quic_handoff_routing::{
@@ -17,11 +19,12 @@ use super::transmit_window::TransmitWindow;
 use super::{Output, ReplyMode};
 pub(crate) use reply_route::ReplyRoute;
 use reply_route::RouterSockets;
+use router_delay::RouterDelays;
 
 pub(crate) struct Egress {
     id: WorkerId,
     worker_count: u8,
-    reply_mode: ReplyMode,
+    pub(crate) reply_mode: ReplyMode,
     pub(crate) sender: SiteSender,
     pub(crate) window: TransmitWindow,
     members: Arc<MemberTable>,
@@ -29,6 +32,7 @@ pub(crate) struct Egress {
     /// progress must still reach its outcome.
     last_endpoints: FxHashMap<ServerId, Endpoint>,
     routers: RouterSockets,
+    pub(crate) router_delays: RouterDelays,
     /// Whether only some workers of the node have connections. Each then uses all router workers.
     pub(crate) is_node_concentrated: bool,
 }
@@ -49,6 +53,7 @@ impl Egress {
             members: Arc::default(),
             last_endpoints: FxHashMap::default(),
             routers: RouterSockets::default(),
+            router_delays: RouterDelays::default(),
             is_node_concentrated: false,
         }
     }
@@ -67,6 +72,7 @@ impl Egress {
         let nodes = members.nodes().iter();
         (self.last_endpoints).extend(nodes.map(|node| (node.server_id, node.endpoint)));
         self.routers.update(&members);
+        self.router_delays.retain_members(&members);
         self.sender.set_mtu_limit(members.mtu_limit());
         self.members = members;
     }
@@ -98,16 +104,40 @@ impl Egress {
                     client_address,
                     ecn,
                 };
-                let sockets = self.routers.get_sockets(ingress);
-                let worker_count = if self.is_node_concentrated {
-                    1
-                } else {
-                    self.worker_count
-                };
-                let index = select_router_worker(self.id, worker_count, key, sockets.len());
-                (sockets.get(index)).is_some_and(|router| self.sender.push(router, kind, datagram))
+                self.select_router(key, ingress).is_some_and(|router| {
+                    self.router_delays.record_reply(&router);
+                    self.sender.push(&router, kind, datagram)
+                })
             }
         }
+    }
+
+    #[inline]
+    fn select_router(
+        &mut self,
+        key: ConnectionKey,
+        ingress: Option<IngressId>,
+    ) -> Option<Destination> {
+        let sockets = self.routers.get_sockets(ingress);
+        let worker_count = match self.is_node_concentrated {
+            true => 1,
+            false => self.worker_count,
+        };
+        let index = select_router_worker(self.id, worker_count, key, sockets.len());
+        sockets.get(index).copied()
+    }
+
+    /// The least time between two turns of the connection `key`, if its router is behind.
+    #[inline]
+    pub(crate) fn get_send_interval(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        ingress: Option<IngressId>,
+    ) -> Option<Duration> {
+        self.router_delays.is_any_behind(now).then_some(())?;
+        let router = self.select_router(key, ingress)?;
+        self.router_delays.get_send_interval(now, &router)
     }
 
     /// Queues a record for `worker`, and returns whether there was a way to.
@@ -184,6 +214,10 @@ impl Egress {
 
     /// Passes every queued record to `output`.
     pub(crate) fn flush(&mut self, now: Instant, output: &mut impl Output) {
+        while let Some((router, echo)) = self.router_delays.poll_echo(now) {
+            let (kind, relay_to) = (RecordKind::Peer { origin: self.id }, Some(self.id));
+            (self.sender).push(&router, RecordHeader { kind, relay_to }, &echo);
+        }
         self.sender.flush(now, |gso_batch| {
             for datagram in gso_batch.datagrams() {
                 output.send_to_site(gso_batch.channel, gso_batch.address, datagram);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use quic_handoff_application::Application;
 use quic_handoff_ownership::{Host, SAMPLE_INTERVAL};
 use quic_handoff_types::{Instant, WorkerId};
+use rand::seq::SliceRandom;
 
-use crate::worker::host::HandoffHost;
 use crate::worker::{Output, Worker};
 
 /// A group that has arrived by a handoff stays this long, so that its source can still recall it.
@@ -19,35 +19,46 @@ const MIN_SPARE_CORES: f64 = 0.2;
 const MIN_DIFFERENCE_CORES: f64 = 0.2;
 /// Moving a group that costs less would relieve no worker.
 const MIN_GROUP_CORES: f64 = 0.001;
+/// A sample examines further groups only below this many members, each of which is a cache miss.
+const MAX_EXAMINED_MEMBER_COUNT: usize = 512;
 
 impl<A: Application> Worker<A> {
-    /// Moves at most one group for each load sample: the costliest that evens out the two workers.
+    /// Moves at most one group for each load sample: of some random ones, the costliest that evens
+    /// out the two workers.
     pub(super) fn balance_groups(&mut self, now: Instant, output: &mut impl Output) -> Option<()> {
         let core = &mut self.core;
-        if now < core.groups.balance_at {
+        if now < self.groups.balance_at {
             return None;
         }
-        core.groups.balance_at = now + SAMPLE_INTERVAL;
+        self.groups.balance_at = now + SAMPLE_INTERVAL;
         let spares = self.handoff.capacity().list_worker_spares();
         let get_spare = |index: u8| f64::from(spares[usize::from(index)]) / f64::from(u8::MAX);
-        let index = (0..core.worker_count).max_by_key(|index| spares[usize::from(*index)])?;
+        let index =
+            (0..self.admission.worker_count).max_by_key(|index| spares[usize::from(*index)])?;
         let (own_spare, target) = (get_spare(core.id.index), WorkerId { index, ..core.id });
         let difference = get_spare(index) - own_spare;
         if own_spare >= MIN_SPARE_CORES || difference < MIN_DIFFERENCE_CORES {
             return None;
         }
-        let groups = &core.groups;
+        let groups = &self.groups;
         let keys = groups.list_running_groups();
-        let keys: Vec<_> = keys
+        let mut keys: Vec<_> = keys
             .filter(|key| now >= groups.entries[key].stay_end)
             .collect();
-        let host = &mut HandoffHost { now, core, output };
+        keys.shuffle(&mut core.transport.random);
+        let mut member_count = 0;
+        keys.retain(|key| {
+            let is_examined = member_count < MAX_EXAMINED_MEMBER_COUNT;
+            member_count += groups.get_members(*key).len();
+            is_examined
+        });
+        let (handoff, host) = &mut self.borrow_handoff(now, output);
         let costs = keys.into_iter().map(|key| (host.get_usage(key).cores, key));
         let (_, key) = costs
             .filter(|(cores, _)| (MIN_GROUP_CORES..=difference / 2.0).contains(cores))
             .max_by(|left, right| left.0.total_cmp(&right.0))?;
-        let mut members = host.core.groups.get_members(key).to_vec().into_iter();
+        let mut members = host.groups.get_members(key).to_vec().into_iter();
         (members.all(|member| host.can_change_worker(member)))
-            .then(|| self.handoff.move_connections(now, target, &[key], host))
+            .then(|| handoff.move_connections(now, target, &[key], host))
     }
 }

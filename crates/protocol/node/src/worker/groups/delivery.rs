@@ -8,8 +8,8 @@ use quic_handoff_directory::{Holder, MailAction, Process, Recipient};
 use quic_handoff_routing::{MemberState, MemberTable};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
+use super::Groups;
 use crate::worker::core::Core;
-use crate::worker::host::HandoffHost;
 use crate::worker::table::Phase;
 use crate::worker::{Output, Worker};
 
@@ -26,17 +26,17 @@ impl<A: Application> Worker<A> {
                     self.locate_connection(now, key, was_wrong);
                 }
                 Some(MailAction::Locate(recipient @ Recipient::Group(name), _)) => {
-                    match core.groups.keys_by_name.contains_key(&name) {
-                        true => core.set_location(now, recipient, core.id),
-                        false => core.groups.directory.send_query(name, false),
+                    match self.groups.keys_by_name.contains_key(&name) {
+                        true => self.groups.set_location(core, now, recipient, core.id),
+                        false => self.groups.directory.send_query(name, false),
                     }
                 }
                 Some(MailAction::Send(worker, bytes)) if worker == core.id => {
-                    core.handle_mail(now, worker, &bytes);
+                    self.groups.handle_mail(&mut self.core, now, worker, &bytes);
                 }
                 Some(MailAction::Send(worker, bytes)) => {
-                    let host = &mut HandoffHost { now, core, output };
-                    self.handoff.send_mail(now, worker, &bytes, host);
+                    let (handoff, host) = &mut self.borrow_handoff(now, output);
+                    handoff.send_mail(now, worker, &bytes, host);
                 }
                 Some(MailAction::Report(number, result)) => {
                     let delivery = match result {
@@ -62,45 +62,59 @@ impl<A: Application> Worker<A> {
         }
         let local = self.core.table.find_by_key(key).map(|_| self.core.id);
         match local.or(self.handoff.get_redirect(now, key)) {
-            Some(worker) => (self.core).set_location(now, Recipient::Connection(key), worker),
+            Some(worker) => {
+                self.groups
+                    .set_location(&mut self.core, now, Recipient::Connection(key), worker)
+            }
             None => self.handoff.start_lookup(now, key),
         }
     }
 }
 
-impl<A: Application> Core<A> {
-    pub(crate) fn set_group_members(&mut self, now: Instant, members: Arc<MemberTable>) {
-        let mail = &mut self.requests.mail;
+impl<A: Application> Groups<A> {
+    pub(crate) fn set_group_members(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        members: Arc<MemberTable>,
+    ) {
+        let mail = &mut core.requests.mail;
         mail.retain_locations(now, |it| find_process(&members, it.server_id) == Some(it));
-        if (members.get_node(self.id.server_id)).is_some_and(|it| it.state == MemberState::Drained)
+        if (members.get_node(core.id.server_id)).is_some_and(|it| it.state == MemberState::Drained)
         {
             mail.shorten_timeouts(now);
         }
-        self.groups.members = members;
+        self.members = members;
     }
 
     /// Handles a message of `origin`'s mail.
-    pub(crate) fn handle_mail(&mut self, now: Instant, origin: WorkerId, bytes: &[u8]) {
+    pub(crate) fn handle_mail(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        origin: WorkerId,
+        bytes: &[u8],
+    ) {
         // Without groups the worker never polls its mail, so an answer would stay queued.
-        if !self.requests.is_enabled {
+        if !core.requests.is_enabled {
             return;
         }
-        let Some(incoming) = self.requests.mail.handle_message(now, origin, bytes) else {
+        let Some(incoming) = core.requests.mail.handle_message(now, origin, bytes) else {
             return;
         };
         let payload = &incoming.payload;
         let is_handled = match incoming.recipient {
-            Recipient::Connection(key) if self.is_established(key) => {
-                self.send_notice(now, key, Notice::Message(payload));
+            Recipient::Connection(key) if core.table.is_established(key) => {
+                core.send_notice(now, key, Notice::Message(payload));
                 Some(true)
             }
             Recipient::Connection(key) => {
-                let phase = self.table.get_by_key(key).map(|entry| &entry.phase);
+                let phase = core.table.get_by_key(key).map(|entry| &entry.phase);
                 (!matches!(phase, Some(Phase::Suspended(_)))).then_some(false)
             }
-            Recipient::Group(name) => match self.groups.keys_by_name.get(&name) {
-                Some(&key) if self.groups.entries[&key].group.is_some() => {
-                    self.call_group(now, key, |group, members| {
+            Recipient::Group(name) => match self.keys_by_name.get(&name) {
+                Some(&key) if self.entries[&key].group.is_some() => {
+                    self.call_group(core, now, key, |group, members| {
                         group.handle_message(members, None, payload)
                     });
                     Some(true)
@@ -110,14 +124,20 @@ impl<A: Application> Core<A> {
             },
         };
         if let Some(is_handled) = is_handled {
-            self.requests.mail.answer_attempt(&incoming, is_handled);
+            core.requests.mail.answer_attempt(&incoming, is_handled);
         }
     }
 
-    pub(super) fn set_location(&mut self, now: Instant, recipient: Recipient, worker: WorkerId) {
-        if let Some(process) = find_process(&self.groups.members, worker.server_id) {
+    pub(super) fn set_location(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        recipient: Recipient,
+        worker: WorkerId,
+    ) {
+        if let Some(process) = find_process(&self.members, worker.server_id) {
             let index = worker.index;
-            (self.requests.mail).set_location(now, recipient, Some(Holder { process, index }));
+            (core.requests.mail).set_location(now, recipient, Some(Holder { process, index }));
         }
     }
 }

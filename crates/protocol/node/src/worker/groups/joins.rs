@@ -16,7 +16,6 @@ use rustc_hash::FxHashMap;
 
 use super::{GroupEntry, Groups};
 use crate::worker::core::Core;
-use crate::worker::table::ApplicationSession;
 
 /// It outlasts the founding of a site, the detection of a dead node and a drain of the group's node.
 pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -66,7 +65,7 @@ impl Joins {
     }
 }
 
-impl<State> Groups<State> {
+impl<A: Application> Groups<A> {
     pub(super) fn insert_join(
         &mut self,
         now: Instant,
@@ -111,122 +110,133 @@ impl<State> Groups<State> {
             }
         }
     }
-}
 
-impl<A: Application> Core<A> {
-    pub(super) fn start_join(&mut self, now: Instant, key: ConnectionKey, name: String) {
-        self.groups.insert_join(now, key, name, JOIN_TIMEOUT);
-        self.advance_join(now, key);
+    pub(super) fn start_join(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+        name: String,
+    ) {
+        self.insert_join(now, key, name, JOIN_TIMEOUT);
+        self.advance_join(core, now, key);
     }
 
-    pub(super) fn poll_joins(&mut self, now: Instant) {
-        while let Some(&(due_at, key)) = self.groups.joins.schedule.first()
+    pub(super) fn poll_joins(&mut self, core: &mut Core<A>, now: Instant) {
+        while let Some(&(due_at, key)) = self.joins.schedule.first()
             && due_at <= now
         {
-            self.advance_join(now, key);
+            self.advance_join(core, now, key);
         }
     }
 
-    pub(super) fn handle_resolutions(&mut self, now: Instant) {
-        while let Some((name, resolution)) = self.groups.directory.poll_resolution() {
+    pub(super) fn handle_resolutions(&mut self, core: &mut Core<A>, now: Instant) {
+        while let Some((name, resolution)) = self.directory.poll_resolution() {
             let recipient = Recipient::Group(name);
             match resolution {
-                Resolution::Create(id) => self.create_group(now, id),
+                Resolution::Create(id) => self.create_group(core, now, id),
                 Resolution::Found(holder) => {
-                    self.set_location(now, recipient, holder.into());
-                    let (joins, holder) = (&mut self.groups.joins, WorkerId::from(holder));
+                    self.set_location(core, now, recipient, holder.into());
+                    let (joins, holder) = (&mut self.joins, WorkerId::from(holder));
                     for key in joins.list_keys(name) {
                         let join = joins
                             .entries
                             .get_mut(&key)
                             .expect("the index has no others");
                         join.holder = Some(holder);
-                        if std::mem::take(&mut join.is_asking) && holder != self.id {
+                        if std::mem::take(&mut join.is_asking) && holder != core.id {
                             joins.moves.push((holder, key));
                         }
                     }
                 }
-                Resolution::Absent => self.requests.mail.set_location(now, recipient, None),
+                Resolution::Absent => core.requests.mail.set_location(now, recipient, None),
             }
         }
     }
 
-    pub(super) fn is_established(&mut self, key: ConnectionKey) -> bool {
-        let running = (self.table.find_by_key(key)).and_then(|slot| self.table.get_running(slot));
-        matches!(running, Some((_, _, ApplicationSession::Established(_))))
-    }
-
-    fn advance_join(&mut self, now: Instant, key: ConnectionKey) {
-        let is_running = self.is_established(key);
-        let groups = &mut self.groups;
-        let Some(join) = groups.joins.entries.get_mut(&key) else {
+    fn advance_join(&mut self, core: &mut Core<A>, now: Instant, key: ConnectionKey) {
+        let is_running = core.table.is_established(key);
+        let Some(join) = self.joins.entries.get_mut(&key) else {
             return;
         };
-        groups.joins.schedule.remove(&(join.retry.due_at, key));
+        self.joins.schedule.remove(&(join.retry.due_at, key));
         join.retry.poll(now);
-        groups.joins.schedule.insert((join.retry.due_at, key));
+        self.joins.schedule.insert((join.retry.due_at, key));
         if !is_running {
             return;
         }
-        let local = groups.keys_by_name.get(&join.hash).copied();
-        if let Some(group_key) = local.filter(|key| groups.entries[key].group.is_some()) {
-            self.admit_member(now, group_key, key);
+        let local = self.keys_by_name.get(&join.hash).copied();
+        if let Some(group_key) = local.filter(|key| self.entries[key].group.is_some()) {
+            self.admit_member(core, now, group_key, key);
         } else if now >= join.deadline {
             let holder = join.holder.map(|holder| holder.server_id);
             let error = holder.map_or(JoinError::ExistenceUnknown, JoinError::Unreachable);
-            self.fail_join(now, key, error);
+            self.fail_join(core, now, key, error);
         } else if local.is_none() {
             join.is_asking = true;
-            groups.directory.send_query(join.hash, true);
+            self.directory.send_query(join.hash, true);
         } else {
-            join.holder = Some(self.id);
+            join.holder = Some(core.id);
         }
     }
 
-    fn fail_join(&mut self, now: Instant, key: ConnectionKey, error: JoinError<'_>) {
+    fn fail_join(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+        error: JoinError<'_>,
+    ) {
         tracing::debug!(connection = %key, %error, "join failed");
-        self.groups.remove_join(key);
-        self.send_notice(now, key, Notice::JoinFailed(error));
+        self.remove_join(key);
+        core.send_notice(now, key, Notice::JoinFailed(error));
     }
 
-    fn create_group(&mut self, now: Instant, id: GroupId) {
-        let mut keys = self.groups.joins.list_keys(id.name);
-        keys.retain(|key| self.is_established(*key));
+    fn create_group(&mut self, core: &mut Core<A>, now: Instant, id: GroupId) {
+        let mut keys = self.joins.list_keys(id.name);
+        keys.retain(|key| core.table.is_established(*key));
         let Some(first) = keys.first() else {
-            return self.groups.directory.end_group(id);
+            return self.directory.end_group(id);
         };
-        let name = self.groups.joins.entries[first].name.clone();
-        let created = catch_unwind(AssertUnwindSafe(|| self.application.create_group(&name)))
+        let name = self.joins.entries[first].name.clone();
+        let created = catch_unwind(AssertUnwindSafe(|| core.application.create_group(&name)))
             .unwrap_or_else(|_| Err("the application panicked".into()));
         match created {
             Ok(group) => {
                 let mut entry = GroupEntry::new(id, name, 0, now, Duration::ZERO);
                 tracing::debug!(group = ?entry.name, key = %entry.metadata.key, "group created");
                 entry.group = Some(group);
-                self.groups.insert(entry);
-                keys.into_iter().for_each(|key| self.advance_join(now, key));
+                self.insert(entry);
+                keys.into_iter()
+                    .for_each(|key| self.advance_join(core, now, key));
             }
             Err(reason) => {
-                self.groups.directory.end_group(id);
+                self.directory.end_group(id);
                 for key in keys {
-                    self.fail_join(now, key, JoinError::Refused(&reason));
+                    self.fail_join(core, now, key, JoinError::Refused(&reason));
                 }
             }
         }
     }
 
-    fn admit_member(&mut self, now: Instant, group_key: ConnectionKey, key: ConnectionKey) {
-        self.groups.remove_join(key);
-        self.groups.keys_by_member.insert(key, group_key);
-        let result = self.call_group(now, group_key, |group, members| {
+    fn admit_member(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        group_key: ConnectionKey,
+        key: ConnectionKey,
+    ) {
+        self.remove_join(key);
+        self.keys_by_member.insert(key, group_key);
+        let result = self.call_group(core, now, group_key, |group, members| {
             members.add_member(key);
             (group.join(members, key)).inspect_err(|_| members.remove_member(key))
         });
         match result {
-            Some(Ok(())) => self.send_notice(now, key, Notice::Joined),
+            Some(Ok(())) => core.send_notice(now, key, Notice::Joined),
             Some(Err(reason)) => {
-                self.groups.keys_by_member.remove(&key);
-                self.fail_join(now, key, JoinError::Refused(&reason));
+                self.keys_by_member.remove(&key);
+                self.fail_join(core, now, key, JoinError::Refused(&reason));
             }
             // The group has panicked, which closes the connection.
             None => {}

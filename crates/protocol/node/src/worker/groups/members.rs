@@ -10,7 +10,7 @@ use quic_handoff_application::{
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 use rustc_hash::FxHashMap;
 
-use super::GroupEntry;
+use super::{GroupEntry, Groups};
 use crate::worker::access::Access;
 use crate::worker::core::Core;
 use crate::worker::prefetch::PREFETCH_GROUP_SIZE;
@@ -21,29 +21,30 @@ pub(super) struct GroupHandle<'a, State> {
     connections: Access<'a, State>,
 }
 
-impl<A: Application> Core<A> {
+impl<A: Application> Groups<A> {
     /// Calls `action` if the group `key` is running. Afterwards the group ends if it has panicked,
     /// or has neither a member nor a timer.
     pub(super) fn call_group<T>(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         key: ConnectionKey,
         action: impl FnOnce(&mut dyn Group<A::State>, &mut GroupHandle<'_, A::State>) -> T,
     ) -> Option<T> {
-        let entry = self.groups.entries.get_mut(&key)?;
+        let entry = self.entries.get_mut(&key)?;
         let mut group = entry.group.take()?;
         let previous_timer = entry.metadata.application_timer;
         let mut handle = GroupHandle {
             entry,
-            keys_by_member: &self.groups.keys_by_member,
+            keys_by_member: &self.keys_by_member,
             connections: Access {
                 now,
                 is_descriptor_readable: false,
-                server_id: self.id.server_id,
-                table: &mut self.table,
-                run_queue: &mut self.run_queue,
-                buffers: &mut self.transport.buffers,
-                requests: &mut self.requests,
+                server_id: core.id.server_id,
+                table: &mut core.table,
+                run_queue: &mut core.run_queue,
+                buffers: &mut core.transport.buffers,
+                requests: &mut core.requests,
                 panicked_slots: Vec::new(),
             },
         };
@@ -52,22 +53,22 @@ impl<A: Application> Core<A> {
         entry.group = Some(group);
         let timer = entry.metadata.application_timer;
         if timer != previous_timer {
-            self.groups.timers.remove(&(previous_timer, key));
+            self.timers.remove(&(previous_timer, key));
         }
         if timer != Instant::NEVER {
-            self.groups.timers.insert((timer, key));
+            self.timers.insert((timer, key));
         }
         if result.is_none() {
             tracing::error!(group = ?entry.name, "ending the group after a panic");
-            self.counters.application_panics += 1;
+            core.counters.application_panics += 1;
         }
         if result.is_none() || entry.members.is_empty() && timer == Instant::NEVER {
-            for slot in self.end_group(key) {
-                self.close_after_panic(now, slot);
+            for slot in self.end_group(core, key) {
+                core.close_after_panic(now, slot);
             }
         }
         for slot in panicked_slots {
-            self.close_after_panic(now, slot);
+            core.close_after_panic(now, slot);
         }
         result
     }

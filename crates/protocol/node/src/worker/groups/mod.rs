@@ -15,7 +15,7 @@ use quic_handoff_application::{Application, Group, Members, Notice};
 use quic_handoff_directory::{Directory, GroupId, Holder, NameHash, Process};
 use quic_handoff_ownership::Route;
 use quic_handoff_routing::{Incarnation, MemberTable, RecordKind};
-use quic_handoff_types::{ConnectionKey, Instant, Random, WorkerId};
+use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, Random, WorkerId};
 use rand::SeedableRng;
 use rustc_hash::FxHashMap;
 
@@ -31,10 +31,10 @@ use super::{Output, Worker};
 /// Requests cause further requests. After this many generations the worker serves its packets.
 const MAX_REQUEST_GENERATIONS: usize = 8;
 
-pub(crate) struct Groups<State> {
+pub(crate) struct Groups<A: Application> {
     pub(crate) directory: Directory,
     /// Each group has a key like a connection's, by which a handoff knows it.
-    entries: FxHashMap<ConnectionKey, GroupEntry<State>>,
+    entries: FxHashMap<ConnectionKey, GroupEntry<A::State>>,
     /// Clients choose names, so the hash is keyed.
     keys_by_name: HashMap<NameHash, ConnectionKey>,
     keys_by_member: FxHashMap<ConnectionKey, ConnectionKey>,
@@ -54,11 +54,14 @@ struct GroupEntry<State> {
     members: Vec<ConnectionKey>,
     /// Until then it does not move to another worker of the node.
     stay_end: Instant,
+    /// A source asks about each member, so these keep one query from repeating the group's part.
+    response: Option<(Instant, ClientResponse)>,
+    full_size_required_at: Option<Instant>,
     /// It is `None` during a handoff, whose batch then owns the group, and during a call of it.
     group: Option<Box<dyn Group<State>>>,
 }
 
-impl<State> Groups<State> {
+impl<A: Application> Groups<A> {
     pub(crate) fn new(
         id: WorkerId,
         incarnation: Incarnation,
@@ -101,6 +104,10 @@ impl<State> Groups<State> {
         self.entries.contains_key(&key)
     }
 
+    pub(crate) fn is_running(&self, key: ConnectionKey) -> bool {
+        self.entries.get(&key).is_some_and(|it| it.group.is_some())
+    }
+
     /// The key of the group that `member` is in.
     #[inline]
     pub(crate) fn find_group(&self, member: ConnectionKey) -> Option<ConnectionKey> {
@@ -124,14 +131,14 @@ impl<State> Groups<State> {
         running.map(|(key, _)| *key)
     }
 
-    fn insert(&mut self, entry: GroupEntry<State>) {
+    fn insert(&mut self, entry: GroupEntry<A::State>) {
         let key = entry.metadata.key;
         self.keys_by_name.insert(entry.id.name, key);
         (self.keys_by_member).extend(entry.members.iter().map(|member| (*member, key)));
         self.entries.insert(key, entry);
     }
 
-    fn remove(&mut self, key: ConnectionKey) -> Option<GroupEntry<State>> {
+    fn remove(&mut self, key: ConnectionKey) -> Option<GroupEntry<A::State>> {
         let entry = self.entries.remove(&key)?;
         if self.keys_by_name.get(&entry.id.name) == Some(&key) {
             self.keys_by_name.remove(&entry.id.name);
@@ -152,6 +159,8 @@ impl<State> GroupEntry<State> {
             metadata: Metadata::new(ConnectionKey::from_bits(id.nonce), epoch, now, age),
             members: Vec::new(),
             stay_end: now,
+            response: None,
+            full_size_required_at: None,
             group: None,
         }
     }
@@ -169,12 +178,7 @@ pub struct GroupSummary<'a> {
 impl<A: Application> Worker<A> {
     /// Summarizes the groups that are running.
     pub fn list_groups(&self) -> impl Iterator<Item = GroupSummary<'_>> {
-        let Core {
-            groups,
-            table,
-            requests,
-            ..
-        } = &self.core;
+        let (groups, table, requests) = (&self.groups, &self.core.table, &self.core.requests);
         // A member that has just ended is about to leave.
         let is_absent = |key: &&ConnectionKey| {
             let entry = table.find_by_key(**key).and_then(|slot| table.get(slot));
@@ -194,21 +198,20 @@ impl<A: Application> Worker<A> {
     /// Runs the groups, the joins and the messages. It costs one comparison in a worker without any.
     #[inline]
     pub(super) fn poll_groups(&mut self, now: Instant, output: &mut impl Output) {
-        if self.core.next_group_timeout() > now {
+        if self.groups.next_group_timeout(&self.core) > now {
             return;
         }
         self.poll_mail(now, output);
         self.balance_groups(now, output);
-        let core = &mut self.core;
-        core.run_groups(now);
-        let mut moves = std::mem::take(&mut core.groups.joins.moves);
-        let server_id = core.id.server_id;
-        let host = &mut HandoffHost { now, core, output };
+        self.groups.run_groups(&mut self.core, now);
+        let mut moves = std::mem::take(&mut self.groups.joins.moves);
+        let server_id = self.core.id.server_id;
+        let (handoff, host) = &mut self.borrow_handoff(now, output);
         moves.retain(|(worker, key)| worker.server_id != server_id || host.can_change_worker(*key));
         moves.sort_unstable();
         for moves in moves.chunk_by(|left, right| left.0 == right.0) {
             let keys: Vec<_> = moves.iter().map(|(_, key)| *key).collect();
-            self.handoff.move_connections(now, moves[0].0, &keys, host);
+            handoff.move_connections(now, moves[0].0, &keys, host);
         }
     }
 }
@@ -221,126 +224,112 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     }
 }
 
-impl<A: Application> Core<A> {
-    fn run_groups(&mut self, now: Instant) {
-        let timers = self.groups.timers.iter().take_while(|timer| timer.0 <= now);
+impl<A: Application> Groups<A> {
+    fn run_groups(&mut self, core: &mut Core<A>, now: Instant) {
+        let timers = self.timers.iter().take_while(|timer| timer.0 <= now);
         for (deadline, key) in timers.copied().collect::<Vec<_>>() {
-            self.groups.timers.remove(&(deadline, key));
+            self.timers.remove(&(deadline, key));
             // A group in a handoff sets its timer again when it runs.
-            self.call_group(now, key, |group, members| {
+            self.call_group(core, now, key, |group, members| {
                 members.set_timer(None);
                 group.handle_timer(members);
             });
         }
-        self.handle_requests(now);
-        self.poll_joins(now);
-        self.poll_directory(now);
-        self.handle_resolutions(now);
-        self.handle_requests(now);
+        self.handle_requests(core, now);
+        self.poll_joins(core, now);
+        self.poll_directory(core, now);
+        self.handle_resolutions(core, now);
+        self.handle_requests(core, now);
     }
 
     /// When [`Worker::poll_groups`] has work.
     #[inline]
-    pub(crate) fn next_group_timeout(&self) -> Instant {
-        let (groups, requests) = (&self.groups, &self.requests);
+    pub(crate) fn next_group_timeout(&self, core: &Core<A>) -> Instant {
+        let requests = &core.requests;
         if !requests.is_enabled {
             return Instant::NEVER;
         } else if !requests.is_empty() {
             return Instant::default();
         }
-        (groups
-            .timers
-            .first()
-            .map_or(Instant::NEVER, |first| first.0))
-        .min(groups.joins.next_timeout())
-        .min(groups.directory.next_timeout())
-        .min(requests.mail.next_timeout())
+        (self.timers.first().map_or(Instant::NEVER, |first| first.0))
+            .min(self.joins.next_timeout())
+            .min(self.directory.next_timeout())
+            .min(requests.mail.next_timeout())
     }
 
     /// Ends every running group, because the node is closing their members.
-    pub(crate) fn end_groups(&mut self) {
-        for key in self.groups.list_running_groups().collect::<Vec<_>>() {
-            self.end_group(key);
+    pub(crate) fn end_groups(&mut self, core: &mut Core<A>) {
+        for key in self.list_running_groups().collect::<Vec<_>>() {
+            self.end_group(core, key);
         }
     }
 
-    fn poll_directory(&mut self, now: Instant) {
-        if self.groups.directory.next_timeout() > now {
+    fn poll_directory(&mut self, core: &mut Core<A>, now: Instant) {
+        if self.directory.next_timeout() > now {
             return;
         }
-        let (members, origin) = (self.groups.members.clone(), self.id);
-        self.groups.directory.poll(
+        let (members, origin) = (self.members.clone(), core.id);
+        self.directory.poll(
             now,
             |process| members.is_proven_dead(Incarnation(process.incarnation)),
             |worker, message| {
                 let kind = RecordKind::Peer { origin };
-                self.egress
+                core.egress
                     .send_record(worker, Route::Direct, kind, message);
             },
         );
     }
 
     /// Carries out what connections have asked for in their callbacks.
-    fn handle_requests(&mut self, now: Instant) {
+    fn handle_requests(&mut self, core: &mut Core<A>, now: Instant) {
         for _ in 0..MAX_REQUEST_GENERATIONS {
-            if self.requests.is_empty() {
+            if core.requests.is_empty() {
                 return;
             }
-            let mut batch = self.requests.take_batch();
+            let mut batch = core.requests.take_batch();
             for (key, request) in batch.requests.drain(..) {
                 match request {
                     Request::Join(name) => {
-                        self.leave_group(now, key);
-                        self.start_join(now, key, name);
+                        self.leave_group(core, now, key);
+                        self.start_join(core, now, key, name);
                     }
-                    Request::Leave => self.leave_group(now, key),
+                    Request::Leave => self.leave_group(core, now, key),
                     Request::Send(range) => {
-                        if let Some(group_key) = self.groups.find_group(key) {
-                            self.call_group(now, group_key, |group, members| {
+                        if let Some(group_key) = self.find_group(key) {
+                            self.call_group(core, now, group_key, |group, members| {
                                 group.handle_message(members, Some(key), &batch.bytes[range]);
                             });
                         }
                     }
                 }
             }
-            self.requests.recycle_batch(batch);
+            core.requests.recycle_batch(batch);
         }
     }
 
-    fn leave_group(&mut self, now: Instant, member: ConnectionKey) {
-        self.groups.remove_join(member);
-        if let Some(key) = self.groups.find_group(member) {
-            self.call_group(now, key, |group, members| {
+    fn leave_group(&mut self, core: &mut Core<A>, now: Instant, member: ConnectionKey) {
+        self.remove_join(member);
+        if let Some(key) = self.find_group(member) {
+            self.call_group(core, now, key, |group, members| {
                 group.leave(members, member);
                 members.remove_member(member);
             });
-            self.groups.keys_by_member.remove(&member);
-            self.send_notice(now, member, Notice::Left);
-        }
-    }
-
-    fn send_notice(&mut self, now: Instant, key: ConnectionKey, notice: Notice<'_>) {
-        if let Some(slot) = self.table.find_by_key(key) {
-            self.isolate_panic(now, slot, |core| {
-                core.call_application(now, slot, |application, state, handle| {
-                    application.handle_notice(state, handle, notice);
-                });
-            });
-            self.schedule(slot);
+            self.keys_by_member.remove(&member);
+            core.send_notice(now, member, Notice::Left);
         }
     }
 
     /// Frees the name of a running group, and returns any members that it still had.
-    fn end_group(&mut self, key: ConnectionKey) -> Vec<Slot> {
-        let Some(entry) = self.groups.remove(key) else {
+    fn end_group(&mut self, core: &mut Core<A>, key: ConnectionKey) -> Vec<Slot> {
+        let Some(entry) = self.remove(key) else {
             return Vec::new();
         };
         tracing::debug!(group = ?entry.name, %key, "group ended");
-        self.groups.directory.end_group(entry.id);
-        self.count_panic(key, |_| drop(entry.group));
+        self.directory.end_group(entry.id);
+        core.count_panic(key, |_| drop(entry.group));
         let members = entry.members.into_iter();
         members
-            .filter_map(|member| self.table.find_by_key(member))
+            .filter_map(|member| core.table.find_by_key(member))
             .collect()
     }
 }

@@ -5,12 +5,12 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use quic_handoff_application::{Application, Group, MAX_GROUP_NAME_LENGTH};
+use quic_handoff_application::{Application, Bytes, Group, MAX_GROUP_NAME_LENGTH};
 use quic_handoff_directory::{GroupId, HolderState, NameHash};
 use quic_handoff_ownership::{Candidate, Host, Outcome, Refusal, Snapshot, compute_cooldown};
 use quic_handoff_snapshot::{self as snapshot, Bundle, bundle_header::Content};
 use quic_handoff_types::mutation::Mutation;
-use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId};
+use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId, timing};
 
 use super::balance::MIN_STAY;
 use super::joins::JOIN_TIMEOUT;
@@ -18,8 +18,8 @@ use super::{GroupEntry, Groups};
 use crate::worker::Output;
 use crate::worker::core::Core;
 use crate::worker::host::HandoffHost;
-use crate::worker::precopy::check_state_size;
 use crate::worker::table::{FrozenConnection, Metadata, Phase, Restored};
+use crate::worker::transfer_state::Transfers;
 
 /// The bytes that a group's snapshot has for each member besides that member's snapshot.
 const MEMBER_OVERHEAD: usize = 16;
@@ -56,7 +56,7 @@ impl<C, State> Unit<C, State> {
     }
 }
 
-impl<State> Groups<State> {
+impl<A: Application> Groups<A> {
     /// The size of the saved state of the group `key`, unless it cannot be frozen now.
     pub(crate) fn estimate_state_size(&self, key: ConnectionKey) -> Option<usize> {
         let entry = self.entries.get(&key)?;
@@ -65,31 +65,40 @@ impl<State> Groups<State> {
         let size = catch_unwind(AssertUnwindSafe(estimate_size)).ok()??;
         Some(size.max(entry.metadata.saved_state_size as usize))
     }
-}
 
-impl<A: Application> Core<A> {
-    /// Saves the state of the group `key` for a copy, and lets the group run on.
+    /// Saves the state of the group `key` for a copy, as pages or else in `bytes`, and lets it run on.
     pub(crate) fn copy_group_state(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         key: ConnectionKey,
         bytes: &mut Vec<u8>,
-    ) {
-        self.call_group(now, key, |group, members| {
-            if group.can_freeze() {
+    ) -> Option<Vec<Bytes>> {
+        self.call_group(core, now, key, |group, members| {
+            let pages = group.can_freeze().then(|| group.save_pages())?;
+            if pages.is_none() {
                 group.save(bytes);
-                group.activate(members);
             }
-        });
+            group.activate(members);
+            pages
+        })?
     }
 
-    /// Like [`Self::save_state`], for the group `key`.
-    fn save_group_state(&mut self, now: Instant, key: ConnectionKey) -> Option<Vec<u8>> {
-        let (mut bytes, has_copy) = self.transfers.copies.take_state_buffer(key);
-        self.call_group(now, key, |group, members| {
-            group.can_freeze().then(|| group.save(&mut bytes))?;
+    /// Like [`Transfers::save_state`], for the group `key`.
+    fn save_group_state(
+        &mut self,
+        core: &mut Core<A>,
+        transfers: &mut Transfers<A>,
+        now: Instant,
+        key: ConnectionKey,
+    ) -> Option<Vec<u8>> {
+        let copies = &mut transfers.copies;
+        self.call_group(core, now, key, |group, members| {
+            let bytes = (group.can_freeze()).then(|| {
+                copies.save_frozen_state(key, || group.save_pages(), |it| group.save(it))
+            })?;
             let metadata = &mut members.entry.metadata;
-            if has_copy || check_state_size(metadata, bytes.len(), || group.estimate_state_size()) {
+            if copies.check_state_size(metadata, bytes.len(), || group.estimate_state_size()) {
                 return Some(bytes);
             }
             group.activate(members);
@@ -101,16 +110,18 @@ impl<A: Application> Core<A> {
 impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     /// Like [`Host::check_candidate`], for the group `key`.
     pub(crate) fn check_group(&mut self, key: ConnectionKey) -> Candidate {
-        let entry = &self.core.groups.entries[&key];
+        let entry = &self.groups.entries[&key];
         if entry.group.is_none() {
             return Candidate::Gone;
         } else if self.now < entry.metadata.cooldown_end {
             return Candidate::Delayed(Refusal::Cooldown);
         }
-        let Some(mut total_size) = self.core.groups.estimate_state_size(key) else {
+        let Some(mut total_size) = self.groups.estimate_state_size(key) else {
             return Candidate::Delayed(Refusal::ApplicationDelayed);
         };
-        for member in entry.members.clone() {
+        let members = entry.members.clone();
+        for (index, &member) in members.iter().enumerate() {
+            self.core.table.prefetch_members(&members, index);
             // The cooldowns of members do not count, or frequent joins would keep a group forever.
             match self.check_connection(member, Instant::NEVER) {
                 Candidate::Movable { snapshot_size } => {
@@ -132,17 +143,17 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         key: ConnectionKey,
         target: ServerId,
     ) -> Result<(FrozenUnit<A::State>, Snapshot), Refusal> {
-        self.core.handle_requests(self.now);
-        let (frozen, snapshot) = if self.core.groups.is_group(key) {
+        self.groups.handle_requests(self.core, self.now);
+        let (frozen, snapshot) = if self.groups.is_group(key) {
             self.freeze_group(key, target)?
-        } else if self.core.groups.find_group(key).is_none() {
+        } else if self.groups.find_group(key).is_none() {
             let (frozen, snapshot) = self.freeze_connection(key, target)?;
             (Unit::Connection(frozen), self.attach_join(key, snapshot))
         } else {
             return Err(Refusal::ApplicationDelayed);
         };
         // The last events of a connection can make requests, which would stay behind.
-        let is_frozen = |sender| sender == key || self.core.groups.find_group(sender) == Some(key);
+        let is_frozen = |sender| sender == key || self.groups.find_group(sender) == Some(key);
         if self.core.requests.list_senders().any(is_frozen) {
             self.resume(key, frozen, Duration::ZERO);
             return Err(Refusal::ApplicationDelayed);
@@ -151,7 +162,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     }
 
     fn attach_join(&self, key: ConnectionKey, snapshot: Snapshot) -> Snapshot {
-        let Some(join) = self.core.groups.joins.entries.get(&key) else {
+        let Some(join) = self.groups.joins.entries.get(&key) else {
             return snapshot;
         };
         let content = Content::Join(snapshot::Join {
@@ -169,8 +180,10 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         key: ConnectionKey,
         target: ServerId,
     ) -> Result<(FrozenUnit<A::State>, Snapshot), Refusal> {
-        let state = self.core.save_group_state(self.now, key);
-        let (Some(state), Some(entry)) = (state, self.core.groups.entries.get_mut(&key)) else {
+        let state = self
+            .groups
+            .save_group_state(self.core, self.transfers, self.now, key);
+        let (Some(state), Some(entry)) = (state, self.groups.entries.get_mut(&key)) else {
             return Err(Refusal::ApplicationDelayed);
         };
         let metadata = &entry.metadata;
@@ -181,8 +194,8 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         );
         let epoch = metadata.epoch;
         let mut application = snapshot::Application {
-            name: self.core.transfers.descriptor.name.clone(),
-            version: self.core.transfers.descriptor.state_version,
+            name: self.transfers.descriptor.name.clone(),
+            version: self.transfers.descriptor.state_version,
             state,
             state_patch: Vec::new(),
             connection_age_micros: ages.0.as_micros() as u64,
@@ -192,12 +205,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             name: entry.name.clone(),
             nonce: entry.id.nonce,
             epoch,
-            copy_id: (self
-                .core
-                .transfers
-                .copies
-                .patch_state(key, &mut application))
-            .unwrap_or(0),
+            copy_id: (self.transfers.copies.patch_state(key, &mut application)).unwrap_or(0),
             application: Some(application),
         });
         let mut frozen = SuspendedGroup {
@@ -278,7 +286,9 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         let restored = match Bundle::decode(snapshot) {
             Ok(None) => return self.finish_connection(key, outcome),
             Ok(Some(bundle)) => self.restore_bundle(key, &bundle, |host, member, bytes| {
-                let restored = host.core.restore_snapshot(host.now, member, bytes);
+                let restored = host
+                    .transfers
+                    .restore_snapshot(host.core, host.now, member, bytes);
                 restored.map(Unit::Connection)
             }),
             Err(_) => Err(Refusal::InvalidSnapshot),
@@ -290,7 +300,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     }
 
     fn drop_unit(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
-        self.core.groups.remove_join(key);
+        self.groups.remove_join(key);
         for member in self.release_group(key).unwrap_or_else(|| vec![key]) {
             self.finish_connection(member, outcome);
         }
@@ -298,7 +308,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
 
     /// Forgets a group that can no longer run here, and returns its members.
     fn release_group(&mut self, key: ConnectionKey) -> Option<Vec<ConnectionKey>> {
-        let groups = &mut self.core.groups;
+        let groups = &mut self.groups;
         let entry = groups.remove(key)?;
         groups.directory.release_group(entry.id);
         groups.wake_joins(entry.id.name);
@@ -318,7 +328,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         else {
             return self.prepare_connection(key, bytes).map(Unit::Connection);
         };
-        let (groups, table) = (&self.core.groups, &self.core.table);
+        let (groups, table) = (&self.groups, &self.core.table);
         let is_present = |bits| table.find_by_key(ConnectionKey::from_bits(bits)).is_some();
         if groups.is_group(key) || bundle.parts.iter().any(|part| is_present(part.0)) {
             return Err(Refusal::Duplicate);
@@ -334,7 +344,9 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         if unit.is_err() {
             // Nothing has been held for the members that were restored.
             for &(member, _) in &bundle.parts {
-                self.core.remove_suspended(ConnectionKey::from_bits(member));
+                self.core
+                    .table
+                    .remove_suspended(ConnectionKey::from_bits(member));
             }
         }
         unit
@@ -355,18 +367,15 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             (Content::Join(join), &[(member, bytes)]) if member == key.to_bits() => {
                 let unit = restore(self, key, bytes)?;
                 let timeout = Duration::from_micros(join.timeout_micros).min(JOIN_TIMEOUT);
-                self.core.groups.remove_join(key);
-                (self.core.groups).insert_join(self.now, key, join.name.clone(), timeout);
+                self.groups.remove_join(key);
+                (self.groups).insert_join(self.now, key, join.name.clone(), timeout);
                 return Ok(unit);
             }
             (Content::Group(saved), _) if ConnectionKey::from_bits(saved.nonce) == key => saved,
             _ => return Err(Refusal::InvalidSnapshot),
         };
         let application = &mut saved.application.clone().ok_or(Refusal::InvalidSnapshot)?;
-        let (copies, pool) = (
-            &mut self.core.transfers.copies,
-            &mut self.core.transport.buffers,
-        );
+        let (copies, pool) = (&mut self.transfers.copies, &mut self.core.transport.buffers);
         (copies.take_copy((saved.copy_id, key), Some(application), pool))
             .or(Err(Refusal::InvalidSnapshot))?;
         let group = self.restore_group(key, application)?;
@@ -393,8 +402,8 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         let age = Duration::from_micros(application.connection_age_micros);
         let mut entry = GroupEntry::new(id, saved.name.clone(), saved.epoch, self.now, age);
         entry.members = members.iter().map(|(member, _)| *member).collect();
-        self.core.groups.insert(entry);
-        (self.core.groups.directory).hold_group(id, HolderState::Prepared);
+        self.groups.insert(entry);
+        (self.groups.directory).hold_group(id, HolderState::Prepared);
         let ages = (age, application.timer_age_micros.map(Duration::from_micros));
         Ok(Unit::Group(SuspendedGroup {
             group,
@@ -406,18 +415,17 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     fn restore_group(
         &mut self,
         key: ConnectionKey,
-        saved: &snapshot::Application,
+        saved: &mut snapshot::Application,
     ) -> Result<Box<dyn Group<A::State>>, Refusal> {
-        if !self
-            .core
-            .transfers
-            .can_read_state(&saved.name, saved.version)
-        {
+        if !self.transfers.can_read_state(&saved.name, saved.version) {
             return Err(Refusal::Incompatible);
         }
         (self.core)
-            .count_panic(key, |application| {
-                application.restore_group(saved.version, &saved.state)
+            .count_panic(key, |it| match saved.state_patch.is_empty() {
+                true => it.restore_group(saved.version, &saved.state),
+                false => {
+                    it.restore_group_pages(saved.version, std::mem::take(&mut saved.state).into())
+                }
             })
             .unwrap_or_else(|| Err("the application panicked".into()))
             .map_err(|error| {
@@ -426,16 +434,33 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             })
     }
 
+    /// The members whose clients can confirm the group `key`.
+    fn list_confirming_members(&self, key: ConnectionKey) -> Vec<ConnectionKey> {
+        let entry = self.groups.entries.get(&key).into_iter();
+        let members = entry.flat_map(|entry| entry.members.iter().copied());
+        members.take(CONFIRMING_MEMBER_COUNT).collect()
+    }
+
+    /// Like [`Host::require_full_size_confirmation`], for the members that confirm the group `key`.
+    pub(crate) fn require_full_size_group_confirmation(&mut self, key: ConnectionKey) {
+        if let Some(entry) = self.groups.entries.get_mut(&key)
+            && entry.full_size_required_at.replace(self.now) != Some(self.now)
+        {
+            entry.response = None;
+            for member in self.list_confirming_members(key) {
+                self.require_full_size_confirmation(member);
+            }
+        }
+    }
+
     /// The response of the most responsive member. A group without members needs no confirmation.
     pub(crate) fn poll_group_response(&mut self, key: ConnectionKey) -> Option<ClientResponse> {
-        let entry = &self.core.groups.entries[&key];
+        let entry = &self.groups.entries[&key];
         entry.group.as_ref()?;
-        let members: Vec<_> = entry
-            .members
-            .iter()
-            .take(CONFIRMING_MEMBER_COUNT)
-            .copied()
-            .collect();
+        if let Some((_, response)) = entry.response.filter(|it| it.0 == self.now) {
+            return Some(response);
+        }
+        let members = self.list_confirming_members(key);
         let responses =
             (members.into_iter()).filter_map(|member| self.poll_connection_response(member));
         let best = responses.min_by_key(|response| {
@@ -446,11 +471,13 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
                 response.expected_delay,
             )
         });
-        Some(best.unwrap_or(ClientResponse {
+        let response = best.unwrap_or(ClientResponse {
             was_silent: true,
             expected_delay: Duration::MAX,
             ..ClientResponse::default()
-        }))
+        });
+        self.groups.entries.get_mut(&key)?.response = Some((self.now, response));
+        Some(response)
     }
 
     pub(crate) fn activate_group(
@@ -460,15 +487,21 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         epoch: u64,
         frozen_for: Duration,
     ) {
-        let entry =
-            (self.core.groups.entries.get_mut(&key)).expect("a prepared group has an entry");
+        let entry = (self.groups.entries.get_mut(&key)).expect("a prepared group has an entry");
         let epoch_increase = epoch.saturating_sub(entry.metadata.epoch);
         let (age, timer_age) = prepared.ages;
         entry.stay_end = self.now + MIN_STAY;
+        // Until the samples show an arrival, its estimate counts twice.
+        self.groups.balance_at = self.now + timing::LOAD_WINDOW;
         entry.metadata = Metadata::new(key, epoch, self.now, age.saturating_add(frozen_for));
         entry.metadata.set_application_timer(self.now, timer_age);
         let skipped_count = usize::from(Mutation::ActivateGroupPartly.is_active());
-        for (member, connection) in prepared.members.into_iter().skip(skipped_count) {
+        let mut members = prepared.members.into_iter();
+        members.by_ref().take(skipped_count).for_each(drop);
+        while let Some((member, connection)) = members.next() {
+            let get_next = |distance: usize| members.as_slice().get(distance)?.1.get_connection(0);
+            get_next(3).inspect(|next| next.transport.prefetch());
+            get_next(1).inspect(|next| next.transport.prefetch_allocations());
             if let Unit::Connection(restored) = &connection {
                 let epoch = restored.epoch.saturating_add(epoch_increase);
                 self.activate(member, connection, epoch, frozen_for);
@@ -498,18 +531,22 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         frozen_for: Duration,
     ) {
         if Mutation::RunMembersBeforeGroup.is_active() {
-            self.core.handle_requests(self.now);
+            self.groups.handle_requests(self.core, self.now);
         }
-        let groups = &mut self.core.groups;
+        let groups = &mut self.groups;
         let entry = groups
             .entries
             .get_mut(&key)
             .expect("a suspended group has an entry");
         entry.group = Some(group);
+        (entry.response, entry.full_size_required_at) = (None, None);
         entry.metadata.cooldown_end = self.now + compute_cooldown(frozen_for);
         let (id, epoch) = (entry.id, entry.metadata.epoch);
         groups.directory.hold_group(id, HolderState::Running(epoch));
         groups.wake_joins(id.name);
-        (self.core).call_group(self.now, key, |group, members| group.activate(members));
+        self.groups
+            .call_group(self.core, self.now, key, |group, members| {
+                group.activate(members)
+            });
     }
 }

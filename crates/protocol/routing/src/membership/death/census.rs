@@ -2,8 +2,9 @@
 //!
 //! The coordinator asks every process that may hold a connection, in rounds. A connection can move
 //! from a process that has yet to report to one that has reported. Each report therefore has a
-//! version, which changes whenever such a connection arrives. If two successive rounds have the same
-//! processes and versions, whoever held a connection between them also held it in the first.
+//! version, which counts the arrivals of such connections. If no version differs between two
+//! successive rounds, whoever held a connection between them also held it in the first. A process
+//! that joins between them must therefore have version 0, and one that leaves must still report.
 
 use std::collections::BTreeMap;
 
@@ -39,7 +40,7 @@ impl Findings {
 /// One process's answer in one round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Report {
-    /// Changes whenever a connection that the dead process once owned arrives.
+    /// How often a connection that the dead process once owned has arrived at the reporter.
     pub version: u64,
     /// What the process knows.
     pub findings: Findings,
@@ -51,7 +52,7 @@ pub struct Census {
     round: u32,
     versions: BTreeMap<Incarnation, u64>,
     findings: Findings,
-    /// The versions and findings of the previous round.
+    /// The versions of the processes that the previous round required, and its findings.
     previous: Option<(BTreeMap<Incarnation, u64>, Findings)>,
 }
 
@@ -98,16 +99,27 @@ impl Census {
         if Mutation::IgnoreArrivals.is_active() {
             versions.values_mut().for_each(|version| *version = 0);
         }
-        versions.retain(|process, _| required.contains(process));
+        let is_unchanged = |earlier: &BTreeMap<_, _>| {
+            let mut newcomers = required.iter().filter(|it| !earlier.contains_key(*it));
+            earlier
+                .iter()
+                .all(|(process, version)| match versions.get(process) {
+                    None => Mutation::IgnoreDepartures.is_active(),
+                    Some(latest) => latest == version,
+                })
+                && (newcomers.all(|it| versions.get(it).is_none_or(|&version| version == 0))
+                    || Mutation::IgnoreNewcomers.is_active())
+        };
         let mut findings = std::mem::take(&mut self.findings);
         self.round += 1;
         match self.previous.take() {
-            Some((earlier_versions, earlier)) if earlier_versions == versions => {
+            Some((earlier_versions, earlier)) if is_unchanged(&earlier_versions) => {
                 findings.merge(&earlier);
                 CensusProgress::Complete(findings)
             }
             _ if Mutation::SingleCrashCensusRound.is_active() => CensusProgress::Complete(findings),
             _ => {
+                versions.retain(|process, _| required.contains(process));
                 self.previous = Some((versions, findings));
                 CensusProgress::NextRound
             }

@@ -7,12 +7,13 @@ use prost::Message as _;
 use quic_handoff_types::Instant;
 
 use super::message::{Kind, Message};
-use super::roster::{Process, Roster};
-use super::{Census, CensusProgress, Findings, Outbox, Peers, is_heard, is_repeat_due};
-use crate::{Endpoint, Incarnation, Role};
+use super::roster::Roster;
+use super::{Census, CensusProgress, Findings, Outbox, Peers, Subject, is_heard, is_repeat_due};
+use crate::{Endpoint, Incarnation, MemberState, Role};
 
-/// A router of 8a0f9d9 does not answer, so a round waits for routers only for this many ticks.
-const ROUTER_TIMEOUT_TICKS: u32 = 2;
+/// How long a round waits for a member that holds no connection. A drained node may have stopped,
+/// and a router of 8a0f9d9 does not answer.
+const WITNESS_TIMEOUT_TICKS: u32 = 2;
 /// A round that lasts this many ticks logs the nodes that it waits for.
 const WARNING_TICKS: u32 = 10;
 /// A node of 8a0f9d9 does not acknowledge a verdict, so none gets more copies than this.
@@ -21,7 +22,7 @@ const MAX_VERDICT_COUNT: u8 = 20;
 const MAX_BURST_LENGTH: usize = 2 << 20;
 
 pub(super) struct Coordinator {
-    subject: Process,
+    subject: Subject,
     pub census: Census,
     round_ticks: u32,
     /// How often each process was asked in this round, or has been sent the verdict.
@@ -29,7 +30,7 @@ pub(super) struct Coordinator {
 }
 
 impl Coordinator {
-    pub(super) fn new(subject: Process) -> Self {
+    pub(super) fn new(subject: Subject) -> Self {
         Self {
             subject,
             census: Census::default(),
@@ -47,19 +48,17 @@ impl Coordinator {
         outbox: &mut Outbox,
     ) -> Option<Arc<Findings>> {
         self.round_ticks += u32::from(is_tick);
-        // A drained node holds nothing, but it may have committed connections to the dead one.
-        let nodes: Vec<_> = (roster.iter())
-            .filter(|node| node.is_active() || !node.is_dead && is_heard(peers, &node.endpoint))
-            .map(|node| node.endpoint)
-            .collect();
-        // Routers hold nothing either, but may know a node that no other node has heard.
-        let routers: Vec<_> = (peers.values())
-            .filter(|peer| peer.info.role == Role::Router && peer.is_heard())
+        let active = roster.iter().filter(|node| node.is_active());
+        let nodes: Vec<_> = active.map(|node| node.endpoint).collect();
+        // These hold nothing. But a drained node may have committed connections to the subject, and
+        // a router may know a node that no other node has heard.
+        let witnesses: Vec<_> = (peers.values().filter(|peer| peer.is_heard()))
+            .filter(|it| it.info.role == Role::Router || it.info.state == MemberState::Drained)
             .map(|peer| peer.info.endpoint)
             .collect();
-        let awaits_router = self.round_ticks < ROUTER_TIMEOUT_TICKS
-            && (routers.iter()).any(|router| !self.census.has_reported(router.incarnation));
-        if !awaits_router {
+        let awaits_witness = self.round_ticks < WITNESS_TIMEOUT_TICKS
+            && (witnesses.iter()).any(|it| !self.census.has_reported(it.incarnation));
+        if !awaits_witness {
             let required: Vec<_> = nodes.iter().map(|node| node.incarnation).collect();
             let progress = self.census.finish_round(&required);
             if progress != CensusProgress::Waiting {
@@ -75,26 +74,34 @@ impl Coordinator {
                 .filter(|node| node.is_active() && !self.census.has_reported(node.incarnation()));
             for node in silent {
                 tracing::warn!(
-                    crashed = %self.subject.server_id, silent = %node.server_id, site_address = %node.endpoint.site_address,
+                    crashed = %self.subject.process.server_id, silent = %node.server_id, site_address = %node.endpoint.site_address,
                     "the census waits for a node, so no client is reset; if its machine is off, run `quic-handoff declare-dead`"
                 );
             }
         }
         let is_repeat = is_tick && is_repeat_due(self.round_ticks);
-        let recipients: Vec<_> = (nodes.into_iter().chain(routers))
-            .filter(|member| !self.census.has_reported(member.incarnation))
+        // One report can name a silent node that a member which has already reported saw drain.
+        let is_missing = |it: &Endpoint| !self.census.has_reported(it.incarnation);
+        let asks_all = is_tick
+            && self.round_ticks.is_power_of_two()
+            && nodes
+                .iter()
+                .any(|it| is_missing(it) && !is_heard(peers, it));
+        let recipients: Vec<_> = (nodes.iter().copied().chain(witnesses))
+            .filter(|member| asks_all || is_missing(member))
             .filter(|member| {
                 // A survey for a silent member does not count, so it is asked when it returns.
                 let count = u8::from(is_heard(peers, member));
-                self.send_counts.insert(member.incarnation, count) < Some(count) || is_repeat
+                self.send_counts.insert(member.incarnation, count) < Some(count)
+                    || is_repeat
+                    || asks_all
             })
             .collect();
         if !recipients.is_empty() {
-            let active = roster.iter().filter(|process| process.is_active());
             let survey = Message {
                 round: self.census.round(),
-                active: active.map(|process| process.incarnation().0).collect(),
-                ..self.build_message(Kind::Survey, now)
+                active: nodes.iter().map(|node| node.incarnation.0).collect(),
+                ..self.subject.build_message(Kind::Survey, now)
             };
             outbox.push((recipients, survey));
         }
@@ -119,7 +126,7 @@ impl Coordinator {
         if recipients.is_empty() {
             return;
         }
-        let verdict = (self.build_message(Kind::Verdict, now)).with_findings(findings);
+        let verdict = (self.subject.build_message(Kind::Verdict, now)).with_findings(findings);
         recipients.sort_by_key(get_count);
         recipients.truncate(MAX_BURST_LENGTH / verdict.encoded_len());
         for node in &recipients {
@@ -130,9 +137,5 @@ impl Coordinator {
 
     pub(super) fn record_verdict_ack(&mut self, node: Incarnation) {
         self.send_counts.insert(node, MAX_VERDICT_COUNT);
-    }
-
-    fn build_message(&self, kind: Kind, now: Instant) -> Message {
-        Message::new(kind, self.subject.incarnation(), &[self.subject], now)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_types::{ConnectionKey, Instant, ServerId};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
 use super::super::message::{decode_address, encode_address};
 use super::roster::Process;
@@ -22,6 +22,8 @@ pub(super) enum Kind {
     /// The findings of a complete census.
     Verdict = 4,
     VerdictAck = 5,
+    /// Asks for a census of the drained process that issued each of `unresolved_ids`.
+    UnresolvedIds = 6,
 }
 
 #[derive(Clone, prost::Message)]
@@ -35,7 +37,7 @@ pub(super) struct Message {
     /// Entries for the receiver's roster.
     #[prost(message, repeated, tag = "4")]
     pub processes: Vec<ProcessEntry>,
-    /// The incarnation of the dead process.
+    /// Identifies the census: see [`Subject::id`](super::Subject::id).
     #[prost(fixed64, tag = "5")]
     pub subject: u64,
     #[prost(uint32, tag = "6")]
@@ -51,6 +53,11 @@ pub(super) struct Message {
     pub survivor_differences: Vec<u32>,
     #[prost(fixed64, repeated, tag = "11")]
     pub committed_keys: Vec<u64>,
+    #[prost(uint32, optional, tag = "12")]
+    pub id_limit: Option<u32>,
+    /// Each has a server ID, a worker index and a serial, from the high bits to the low.
+    #[prost(fixed64, repeated, tag = "13")]
+    pub unresolved_ids: Vec<u64>,
 }
 
 /// The wire form of [`Process`].
@@ -70,6 +77,8 @@ pub(super) struct ProcessEntry {
     is_drained: bool,
     #[prost(bool, tag = "7")]
     is_dead: bool,
+    #[prost(uint32, tag = "8")]
+    drained_id_limit: u32,
 }
 
 impl Message {
@@ -87,6 +96,7 @@ impl Message {
             state_version: process.state_version,
             is_drained: process.is_drained,
             is_dead: process.is_dead,
+            drained_id_limit: process.drained_id_limit,
         };
         Self {
             kind: kind.into(),
@@ -100,6 +110,21 @@ impl Message {
         (self.survivor_shift, self.survivor_differences) = findings.survivors.encode();
         self.committed_keys = (findings.committed_keys.iter().map(|key| key.to_bits())).collect();
         self
+    }
+
+    pub(super) fn with_unresolved_ids(mut self, ids: &[(WorkerId, u32)]) -> Self {
+        let encode = |&(worker, serial): &(WorkerId, u32)| {
+            u64::from(worker.server_id.0) << 40 | u64::from(worker.index) << 32 | u64::from(serial)
+        };
+        self.unresolved_ids = ids.iter().map(encode).collect();
+        self
+    }
+
+    pub(super) fn decode_unresolved_ids(&self) -> impl Iterator<Item = (WorkerId, u32)> {
+        self.unresolved_ids.iter().map(|&bits| {
+            let (server_id, index) = (ServerId((bits >> 40) as u16), (bits >> 32) as u8);
+            (WorkerId { server_id, index }, bits as u32)
+        })
     }
 
     pub(super) fn set_sender(&mut self, sender: &Endpoint) {
@@ -120,6 +145,7 @@ impl Message {
                 state_version: entry.state_version,
                 is_drained: entry.is_drained,
                 is_dead: entry.is_dead,
+                drained_id_limit: entry.drained_id_limit,
             })
         };
         self.processes.iter().map(decode).collect()

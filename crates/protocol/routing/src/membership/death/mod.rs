@@ -7,9 +7,11 @@
 
 mod census;
 mod coordinator;
+mod drained;
 mod filter;
 mod message;
 mod roster;
+mod subject;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,23 +27,17 @@ use coordinator::Coordinator;
 pub use filter::KeyFilter;
 use message::{Kind, Message};
 use roster::{Process, Roster};
+use subject::{CensusRecord, Subject, Survey, select_coordinator};
 pub use table::DeathTable;
 
 use super::peer::Peer;
 use super::{MemberInfo, Membership, Role};
-use crate::table::mix_bits;
 use crate::{Channel, Endpoint, Incarnation, MemberState, RecordKind};
 
 /// How long a crash's connections are reset: ten minutes, which exceeds common idle timeouts.
 const CRASH_LIFETIME_TICKS: u32 = 6_000;
-/// How long workers keep counting arrivals after the latest survey.
-const SURVEY_LIFETIME_TICKS: u32 = 50;
 /// An unanswered message is repeated at each of this many ticks, and then at one of this many.
 const FAST_REPEAT_TICKS: u32 = 10;
-/// After this many ticks without a verdict the next node starts a census too, because a link of the
-/// first may be cut.
-const COORDINATOR_TIMEOUT_TICKS: u32 = 5;
-const MAX_COORDINATOR_COUNT: u32 = 3;
 
 type Peers = BTreeMap<SocketAddr, Peer>;
 /// Messages, each with its recipients.
@@ -52,39 +48,22 @@ pub(super) struct Deaths {
     /// Whether the local process never joins, and only proves its predecessors dead.
     pub is_reporter: bool,
     roster: Roster,
-    crashes: BTreeMap<Incarnation, Crash>,
+    censuses: BTreeMap<Incarnation, CensusRecord>,
     /// The processes whose successors were told of them since the latest tick.
     notified_predecessors: Vec<Incarnation>,
     /// The site addresses at which a peer may be the successor of an active process.
     pub contested_addresses: BTreeSet<SocketAddr>,
     has_silent_interim_node: bool,
+    /// Whether unresolved IDs were reported since the latest tick.
+    has_reported_ids: bool,
+    /// The local state version at which the drained processes were last passed on.
+    passed_version: u32,
     outbox: Outbox,
     has_work: bool,
     has_survey_change: bool,
     last_tick: u64,
     is_table_stale: bool,
     table: Arc<DeathTable>,
-}
-
-/// A process that has died while it may have held connections.
-struct Crash {
-    process: Process,
-    age_ticks: u32,
-    verdict: Option<Arc<Findings>>,
-    coordinator: Option<Coordinator>,
-    /// The node that was last told of the death, and whether it has sent a survey since.
-    informed_node: Option<(Incarnation, bool)>,
-    /// The unanswered surveys, by coordinator.
-    surveys: BTreeMap<Incarnation, Survey>,
-    survey_ticks_left: u32,
-}
-
-struct Survey {
-    coordinator: Endpoint,
-    round: u32,
-    active: Vec<u64>,
-    /// Whether [`Membership::poll_surveys`] has returned since it arrived.
-    is_dispatched: bool,
 }
 
 impl Membership {
@@ -168,22 +147,26 @@ impl Membership {
         }
     }
 
-    /// Takes an operator's word that node `server_id` has stopped for good, and returns its
-    /// known processes. Fails if the node is live.
+    /// Takes an operator's word that node `server_id` and its interim node have stopped for good, and
+    /// returns their known processes. Fails if either is live.
     pub fn declare_dead(
         &mut self,
         now: Instant,
         server_id: ServerId,
     ) -> Result<Vec<Incarnation>, String> {
-        let role = Role::Node(server_id);
-        let mut peers = self.peers.values().filter(|peer| peer.info.role == role);
-        if self.local.role == role || peers.any(|peer| peer.is_heard() || peer.is_live()) {
+        let ids = [server_id, server_id.to_interim().unwrap_or(server_id)];
+        let roles = ids.map(Role::Node);
+        let mut peers = self
+            .peers
+            .values()
+            .filter(|peer| roles.contains(&peer.info.role));
+        if roles.contains(&self.local.role) || peers.any(|peer| peer.is_heard() || peer.is_live()) {
             return Err(format!(
                 "node {server_id} is not dead: it answers heartbeats, or did within the last second"
             ));
         }
         let known = self.deaths.roster.iter().copied();
-        let processes: Vec<_> = known.filter(|it| it.server_id == server_id).collect();
+        let processes: Vec<_> = known.filter(|it| ids.contains(&it.server_id)).collect();
         for &process in &processes {
             let is_dead = true;
             self.merge_process(now, Process { is_dead, ..process });
@@ -196,10 +179,11 @@ impl Membership {
     /// [`answer_survey`](Self::answer_survey).
     pub fn poll_surveys(&mut self) -> Option<Vec<(ServerId, Incarnation)>> {
         std::mem::take(&mut self.deaths.has_survey_change).then(|| {
-            let crashes = self.deaths.crashes.values_mut();
-            let subjects = crashes.filter(|it| it.survey_ticks_left > 0).map(|crash| {
-                (crash.surveys.values_mut()).for_each(|survey| survey.is_dispatched = true);
-                (crash.process.server_id, crash.process.incarnation())
+            let censuses = self.deaths.censuses.values_mut();
+            let subjects = censuses.filter(|it| !it.surveys.is_empty()).map(|record| {
+                (record.surveys.values_mut()).for_each(|survey| survey.is_dispatched = true);
+                let process = record.subject.process;
+                (process.server_id, process.incarnation())
             });
             subjects.collect()
         })
@@ -207,24 +191,27 @@ impl Membership {
 
     /// The dead processes for which [`answer_survey`](Self::answer_survey) is due.
     pub fn list_open_surveys(&self) -> Vec<Incarnation> {
-        let crashes = self.deaths.crashes.iter();
-        let open = crashes.filter(|(_, crash)| crash.surveys.values().any(|it| it.is_dispatched));
-        open.map(|(&subject, _)| subject).collect()
+        let censuses = self.deaths.censuses.iter();
+        let open =
+            censuses.filter(|(_, record)| record.surveys.values().any(|it| it.is_dispatched));
+        open.map(|(_, record)| record.subject.process.incarnation())
+            .collect()
     }
 
     /// Sends the local node's report about `subject` to the coordinators that have asked for it.
     pub fn answer_survey(&mut self, now: Instant, subject: Incarnation, report: &Report) {
         self.observe_members(now);
-        let Some(crash) = self.deaths.crashes.get_mut(&subject) else {
-            return;
-        };
-        let due = crash
-            .surveys
-            .extract_if(.., |_, survey| survey.is_dispatched);
-        for (_, survey) in due.collect::<Vec<_>>() {
-            self.deaths.send_report(now, subject, &survey, report);
+        let mut due = Vec::new();
+        for record in self.deaths.censuses.values_mut() {
+            if record.subject.process.incarnation() == subject {
+                let surveys = record.surveys.extract_if(.., |_, it| it.is_dispatched);
+                due.extend(surveys.map(|(_, survey)| (record.subject.id, survey)));
+            }
         }
-        self.deaths.has_work = true;
+        for (id, survey) in due {
+            self.deaths.send_report(now, id, &survey, report);
+        }
+        (self.deaths.has_work, self.deaths.has_survey_change) = (true, true);
     }
 
     /// Whether `info` is from a dead process, which is then told so.
@@ -257,10 +244,11 @@ impl Membership {
         if is_tick || self.is_table_stale {
             self.notify_successors(now);
             self.report_silent_nodes(now);
+            self.pass_on_drained_processes(now);
             self.deaths.has_work = true;
         }
         while std::mem::take(&mut self.deaths.has_work) {
-            self.advance_crashes(now, std::mem::take(&mut is_tick));
+            self.advance_censuses(now, std::mem::take(&mut is_tick));
             self.send_death_messages(now);
         }
         if std::mem::take(&mut self.deaths.is_table_stale) {
@@ -286,14 +274,26 @@ impl Membership {
             let notice = Message::new(Kind::Notice, subject, &processes, now);
             deaths.outbox.push((vec![sender], notice));
         }
-        if let (Kind::Survey | Kind::Verdict, [process]) = (kind, &processes[..]) {
-            // The local node may have seen it drain, which the coordinator has missed.
-            (deaths.crashes.entry(subject)).or_insert_with(|| Crash::new(*process));
+        for (worker, serial) in message.decode_unresolved_ids() {
+            deaths.start_census_of_issuer(worker, serial);
         }
-        let Some(crash) = deaths.crashes.get_mut(&subject) else {
+        if let (Kind::Notice | Kind::Survey | Kind::Verdict, &[process]) = (kind, &processes[..])
+            && subject != Incarnation::UNKNOWN
+        {
+            let (id, id_limit) = (subject, message.id_limit);
+            let create_record = || {
+                CensusRecord::new(Subject {
+                    id,
+                    process,
+                    id_limit,
+                })
+            };
+            deaths.censuses.entry(id).or_insert_with(create_record);
+        }
+        let Some(record) = deaths.censuses.get_mut(&subject) else {
             return Some(());
         };
-        match (kind, &mut crash.coordinator) {
+        match (kind, &mut record.coordinator) {
             (Kind::Survey, _) => {
                 let survey = Survey {
                     coordinator: sender,
@@ -305,7 +305,7 @@ impl Membership {
                     self.observe_members(now);
                     (self.deaths).send_report(now, subject, &survey, &Report::default());
                 } else {
-                    deaths.has_survey_change |= crash.record_survey(survey);
+                    deaths.has_survey_change |= record.record_survey(survey);
                 }
             }
             (Kind::Report, Some(coordinator)) => {
@@ -314,15 +314,15 @@ impl Membership {
                 (coordinator.census).record_report(message.round, sender.incarnation, &report);
             }
             (Kind::Verdict, _) => {
-                if crash.verdict.is_none() {
-                    (crash.verdict, deaths.is_table_stale) = (Some(Arc::new(findings)), true);
+                if record.verdict.is_none() {
+                    (record.verdict, deaths.is_table_stale) = (Some(Arc::new(findings)), true);
                 }
                 let ack = Message::new(Kind::VerdictAck, subject, &[], now);
                 deaths.outbox.push((vec![sender], ack));
             }
             (Kind::Notice, _) => {
-                if let Some(findings) = &crash.verdict {
-                    let verdict = Message::new(Kind::Verdict, subject, &[crash.process], now);
+                if let Some(findings) = &record.verdict {
+                    let verdict = record.subject.build_message(Kind::Verdict, now);
                     (deaths.outbox).push((vec![sender], verdict.with_findings(findings)));
                 }
             }
@@ -345,7 +345,10 @@ impl Membership {
             tracing::info!(node = %dead.server_id, incarnation = %dead.incarnation(), "a process is proven dead");
             (deaths.has_work, deaths.is_table_stale) = (true, true);
             if !dead.is_drained {
-                deaths.crashes.insert(dead.incarnation(), Crash::new(dead));
+                deaths.censuses.insert(
+                    dead.incarnation(),
+                    CensusRecord::new(Subject::new_crashed(dead)),
+                );
             }
             (self.peers).retain(|_, peer| peer.info.endpoint.incarnation != endpoint.incarnation);
         }
@@ -367,6 +370,7 @@ impl Membership {
                     uptime: (now, info.uptime),
                     state_version,
                     is_drained: info.state == MemberState::Drained,
+                    drained_id_limit: info.drained_id_limit,
                     is_dead: false,
                 };
                 self.deaths.roster.merge(now, process);
@@ -403,39 +407,43 @@ impl Membership {
         }
     }
 
-    fn advance_crashes(&mut self, now: Instant, is_tick: bool) {
+    fn advance_censuses(&mut self, now: Instant, is_tick: bool) {
         let Deaths {
             roster,
-            crashes,
+            censuses,
             outbox,
             is_table_stale,
             ..
         } = &mut self.deaths;
         let (local, peers) = (self.local.endpoint, &self.peers);
-        for crash in crashes.values_mut() {
-            let subject = crash.process;
-            if crash.verdict.is_none()
-                && crash.coordinator.is_none()
-                && let Some(node) = select_coordinator(crash, &local, roster, peers)
+        for record in censuses.values_mut() {
+            let subject = record.subject;
+            // A member that has missed a drain takes the restart for a crash.
+            if record.verdict.is_none() && roster.get(subject.id).is_some_and(|it| it.is_drained) {
+                continue;
+            }
+            if record.verdict.is_none()
+                && record.coordinator.is_none()
+                && let Some(node) = select_coordinator(record, &local, roster, peers)
             {
                 if node.incarnation == local.incarnation {
-                    crash.coordinator = Some(Coordinator::new(subject));
-                } else if crash.needs_to_inform(node.incarnation, is_tick) {
-                    let notice = Message::new(Kind::Notice, subject.incarnation(), &[subject], now);
+                    record.coordinator = Some(Coordinator::new(subject));
+                } else if record.needs_to_inform(node.incarnation, is_tick) {
+                    let notice = subject.build_message(Kind::Notice, now);
                     outbox.push((vec![node], notice));
                 }
             }
-            let Some(coordinator) = &mut crash.coordinator else {
+            let Some(coordinator) = &mut record.coordinator else {
                 continue;
             };
-            if crash.verdict.is_none() {
-                crash.verdict = coordinator.advance_census((now, is_tick), roster, peers, outbox);
-                if crash.verdict.is_some() {
-                    tracing::info!(node = %subject.server_id, "every node has reported; the crashed node's clients are reset");
+            if record.verdict.is_none() {
+                record.verdict = coordinator.advance_census((now, is_tick), roster, peers, outbox);
+                if record.verdict.is_some() {
+                    tracing::info!(node = %subject.process.server_id, "every node has reported; the node's ended connections are reset");
                     *is_table_stale = true;
                 }
             }
-            if let Some(findings) = &crash.verdict {
+            if let Some(findings) = &record.verdict {
                 coordinator.distribute_verdict((now, is_tick), findings, peers, outbox);
             }
         }
@@ -458,20 +466,22 @@ impl Membership {
 }
 
 impl Deaths {
+    /// The crashed processes that have a verdict.
+    fn iter_crashes(&self) -> impl Iterator<Item = &CensusRecord> {
+        (self.censuses.values()).filter(|it| it.verdict.is_some() && it.subject.id_limit.is_none())
+    }
+
     fn advance_tick(&mut self, now: Instant) {
         self.notified_predecessors.clear();
+        self.has_reported_ids = false;
         if self.last_tick.is_multiple_of(CRASH_LIFETIME_TICKS.into()) {
             self.roster.remove_expired(now);
             self.is_table_stale |= !self.table.dead.is_empty();
         }
-        self.crashes.retain(|_, crash| {
-            crash.age_ticks += 1;
-            let is_expired = crash.age_ticks >= CRASH_LIFETIME_TICKS;
-            if crash.survey_ticks_left == 1 || is_expired {
-                crash.surveys.clear();
-                self.has_survey_change = true;
-            }
-            crash.survey_ticks_left = crash.survey_ticks_left.saturating_sub(1);
+        self.censuses.retain(|_, record| {
+            record.age_ticks += 1;
+            let is_expired = record.age_ticks >= CRASH_LIFETIME_TICKS;
+            self.has_survey_change |= is_expired;
             self.is_table_stale |= is_expired;
             !is_expired
         });
@@ -485,10 +495,9 @@ impl Deaths {
         report: &Report,
     ) {
         let is_listed = |it: &Process| survey.active.binary_search(&it.incarnation().0).is_ok();
-        let disputed = self
-            .roster
-            .iter()
-            .filter(|it| it.is_active() != is_listed(it));
+        let disputed = self.roster.iter().filter(|it| {
+            it.is_active() != is_listed(it) || it.is_drained && it.incarnation() == subject
+        });
         let disputed: Vec<_> = disputed.copied().collect();
         let message = Message {
             round: survey.round,
@@ -499,86 +508,24 @@ impl Deaths {
     }
 
     fn build_table(&self, now: Instant, local: &Endpoint) -> DeathTable {
-        let verdicts: Vec<_> = (self.crashes.iter())
-            .filter_map(|(&subject, crash)| Some((subject, crash.verdict.clone()?)))
+        let verdicts: Vec<_> = (self.censuses.values())
+            .filter_map(|record| Some((record.subject, record.verdict.clone()?)))
             .collect();
         let mut issuers: Vec<_> = (self.roster.iter().filter(|_| !verdicts.is_empty()))
             .map(|it| (it.server_id, it.incarnation(), it.compute_age(now)))
             .collect();
         issuers.sort();
         let dead = self.roster.iter().filter(|process| process.is_dead);
-        let predecessors = self.crashes.values().filter(|crash| {
-            crash.verdict.is_some() && crash.process.endpoint.site_address == local.site_address
-        });
-        let predecessor = predecessors.min_by_key(|crash| crash.process.compute_age(now));
+        let predecessor = (self.iter_crashes().map(|record| record.subject.process))
+            .filter(|process| process.endpoint.site_address == local.site_address)
+            .min_by_key(|process| process.compute_age(now));
         DeathTable {
-            predecessor: predecessor.map(|crash| crash.process.incarnation()),
+            predecessor: predecessor.map(|process| process.incarnation()),
             dead: dead.map(Process::incarnation).collect(),
             verdicts,
             issuers,
         }
     }
-}
-
-impl Crash {
-    fn new(process: Process) -> Self {
-        Self {
-            process,
-            age_ticks: 0,
-            verdict: None,
-            coordinator: None,
-            informed_node: None,
-            surveys: BTreeMap::new(),
-            survey_ticks_left: 0,
-        }
-    }
-
-    /// Returns whether the survey needs a new report.
-    fn record_survey(&mut self, survey: Survey) -> bool {
-        let coordinator = survey.coordinator.incarnation;
-        self.informed_node = Some((coordinator, true));
-        self.survey_ticks_left = SURVEY_LIFETIME_TICKS;
-        let is_new = (self.surveys.get(&coordinator)).is_none_or(|it| it.round < survey.round);
-        if is_new {
-            self.surveys.insert(coordinator, survey);
-        }
-        is_new
-    }
-
-    /// Whether to tell `node`, which should be the coordinator, of the death now.
-    fn needs_to_inform(&mut self, node: Incarnation, is_tick: bool) -> bool {
-        match self.informed_node {
-            Some((informed, has_surveyed)) if informed == node => {
-                !has_surveyed && is_tick && is_repeat_due(self.age_ticks)
-            }
-            _ => {
-                self.informed_node = Some((node, false));
-                true
-            }
-        }
-    }
-}
-
-/// Members with different views may select different nodes, which only repeats the census. The
-/// successor of `subject` is the last choice, so that its joining changes nothing.
-fn select_coordinator(
-    crash: &Crash,
-    local: &Endpoint,
-    roster: &Roster,
-    peers: &Peers,
-) -> Option<Endpoint> {
-    let candidates = roster.iter().filter(|process| {
-        process.is_active()
-            && (process.incarnation() == local.incarnation || is_heard(peers, &process.endpoint))
-    });
-    let (subject, mut candidates) = (&crash.process, candidates.collect::<Vec<_>>());
-    candidates.sort_by_key(|process| {
-        let score = mix_bits(process.incarnation().0 ^ subject.incarnation().0);
-        (process.server_id == subject.server_id, score)
-    });
-    let rank = (crash.age_ticks / COORDINATOR_TIMEOUT_TICKS).min(MAX_COORDINATOR_COUNT - 1);
-    let coordinator = candidates.get(rank as usize).or(candidates.last());
-    coordinator.map(|process| process.endpoint)
 }
 
 fn is_interim_of(process: &Process, role: Role) -> bool {

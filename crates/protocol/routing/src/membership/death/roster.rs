@@ -23,6 +23,7 @@ pub(super) struct Process {
     /// The version of the process's announcement that `is_drained` is from.
     pub state_version: u32,
     pub is_drained: bool,
+    pub drained_id_limit: u32,
     pub is_dead: bool,
 }
 
@@ -67,6 +68,7 @@ impl Roster {
         };
         let entry = self.entries.entry(process.incarnation());
         let (known, changed_at) = entry.or_insert((alive, now));
+        known.drained_id_limit = known.drained_id_limit.max(process.drained_id_limit);
         if process.state_version > known.state_version {
             (known.state_version, known.is_drained) = (process.state_version, process.is_drained);
             *changed_at = now;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_types::ServerId;
 
-use super::Findings;
+use super::{Findings, Subject};
 use crate::serial::compute_serial_index;
 use crate::{DecodedId, Incarnation};
 
@@ -19,7 +19,7 @@ const AGE_MARGIN_SECONDS: u64 = 4;
 pub struct DeathTable {
     /// Sorted.
     pub(super) dead: Vec<Incarnation>,
-    pub(super) verdicts: Vec<(Incarnation, Arc<Findings>)>,
+    pub(super) verdicts: Vec<(Subject, Arc<Findings>)>,
     pub(super) predecessor: Option<Incarnation>,
     /// Every known process and its age, sorted by server ID. It is empty without verdicts.
     pub(super) issuers: Vec<(ServerId, Incarnation, Duration)>,
@@ -40,12 +40,14 @@ impl DeathTable {
 
     /// Whether every node has reported on the connections of the dead process `incarnation`.
     pub fn has_verdict(&self, incarnation: Incarnation) -> bool {
-        self.verdicts.iter().any(|(dead, _)| *dead == incarnation)
+        self.verdicts
+            .iter()
+            .any(|(subject, _)| subject.id == incarnation)
     }
 
     /// Whether it has a verdict that `earlier` lacks.
     pub fn has_verdict_since(&self, earlier: &Self) -> bool {
-        (self.verdicts.iter()).any(|&(dead, _)| !earlier.has_verdict(dead))
+        (self.verdicts.iter()).any(|(subject, _)| !earlier.has_verdict(subject.id))
     }
 
     /// The latest crashed process of the local site address that has a verdict.
@@ -61,16 +63,18 @@ impl DeathTable {
     pub fn find_issuer_of_ended(&self, id: &DecodedId) -> Option<Incarnation> {
         let server_id = id.worker.server_id;
         let start = self.issuers.partition_point(|issuer| issuer.0 < server_id);
-        let (_, issuer) = (self.issuers[start..].iter())
+        let (index, issuer) = (self.issuers[start..].iter())
             .take_while(|issuer| issuer.0 == server_id)
             .filter_map(|&(_, incarnation, age)| {
-                let index = u64::from(compute_serial_index(incarnation, id));
+                let index = compute_serial_index(incarnation, id.worker, id.serial);
                 let seconds = age.as_secs().saturating_add(AGE_MARGIN_SECONDS);
-                (index / MAX_IDS_PER_SECOND < seconds).then_some((index, incarnation))
+                (u64::from(index) / MAX_IDS_PER_SECOND < seconds).then_some((index, incarnation))
             })
             .min()?;
-        let has_ended = self.verdicts.iter().any(|(dead, findings)| {
-            (*dead == issuer || findings.committed_keys.binary_search(&id.key).is_ok())
+        let has_ended = self.verdicts.iter().any(|(subject, findings)| {
+            (subject.covers_id(issuer, index)
+                // A drained process may serve again, and hold what was committed to it.
+|| subject.id_limit.is_none() && findings.committed_keys.binary_search(&id.key).is_ok())
                 && !findings.survivors.may_contain(id.key)
         });
         has_ended.then_some(issuer)

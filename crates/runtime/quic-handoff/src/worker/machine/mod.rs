@@ -6,16 +6,16 @@ mod resources;
 use std::io;
 use std::sync::LazyLock;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quic_handoff_config::NodeConfig;
 use quic_handoff_ownership::{LoadBoard, Machine};
 use quic_handoff_types::{Cost, timing};
 
-pub(super) use self::packing::Packing;
-pub(super) use self::resources::read_thread_cpu_time;
+pub(super) use self::packing::{Packing, RunQueueMeter};
 use self::resources::{
-    measure_core_speed, read_available_memory, read_link_rate, read_resident_memory,
+    CpuQuotas, list_control_groups, measure_core_speed, read_available_memory, read_link_rate,
+    read_process_cpu_time, read_resident_memory,
 };
 
 /// Workers count an arrival's memory for about this long, until the figures here include it.
@@ -32,12 +32,18 @@ pub(super) fn start_machine_monitor(
     let uses_link = !config.site.reachable_address().ip().is_loopback();
     let link_rate = read_link_rate().filter(|_| uses_link);
     let initial_memory = read_resident_memory().unwrap_or(0);
-    let refresh = move || {
+    let (mut quotas, mut refreshed_at) = (CpuQuotas::default(), Instant::now());
+    let mut refresh = move || {
+        let groups = list_control_groups();
+        let elapsed = std::mem::replace(&mut refreshed_at, Instant::now()).elapsed();
+        let quota_cores = quotas.measure_cores(&groups, read_process_cpu_time(), elapsed);
+        let compute_cpu = |cores: f64| (cores * *CORE_SPEED * Cost::CORE as f64) as u64;
         board.set_machine(Machine {
-            core_capacity: (*CORE_SPEED * Cost::CORE as f64) as u64,
+            core_capacity: compute_cpu(1.0),
+            cpu_quota: quota_cores.map(compute_cpu),
             link_rate,
             used_memory: (read_resident_memory().unwrap_or(0)).saturating_sub(initial_memory),
-            available_memory: read_available_memory(),
+            available_memory: read_available_memory(&groups),
         });
     };
     refresh();

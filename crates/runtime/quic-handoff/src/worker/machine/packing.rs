@@ -5,15 +5,15 @@
 //! workers than cores, or whose workers somebody has pinned, is left to the kernel.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
+
+use super::resources::SchedulerStatistics;
 
 const MIN_WORKER_COUNT: usize = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -32,8 +32,9 @@ pub(crate) struct Packing(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    workers: Mutex<Vec<(Pid, File)>>,
+    workers: Mutex<Vec<(Pid, SchedulerStatistics)>>,
     needs_all_cores: AtomicBool,
+    is_packed: AtomicBool,
     thread: OnceLock<Thread>,
 }
 
@@ -49,17 +50,15 @@ impl Packing {
     }
 
     /// Adds the calling thread. Without its scheduler statistics, no worker is packed.
-    pub(crate) fn register_worker(&self) {
-        if self.0.thread.get().is_some()
-            && let Ok(statistics) = File::open("/proc/thread-self/schedstat")
-        {
-            let mut workers = self
-                .0
-                .workers
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner);
-            workers.push((gettid(), statistics));
-        }
+    pub(crate) fn register_worker(&self) -> Option<RunQueueMeter> {
+        let statistics = SchedulerStatistics::open()?;
+        let mut workers = (self.0.workers.lock()).unwrap_or_else(PoisonError::into_inner);
+        workers.push((gettid(), statistics.clone()));
+        Some(RunQueueMeter {
+            previous: (statistics.read_totals()?, false),
+            statistics,
+            packing: self.clone(),
+        })
     }
 
     /// Gives the workers every core at once, for work that must not queue.
@@ -71,6 +70,26 @@ impl Packing {
             self.0.needs_all_cores.store(true, Ordering::Relaxed);
             thread.unpark();
         }
+    }
+}
+
+/// Measures one worker's waits for a core. Those of a packed worker do not count, because it gets
+/// further cores when it needs them.
+pub(crate) struct RunQueueMeter {
+    statistics: SchedulerStatistics,
+    packing: Packing,
+    /// The totals at the previous call, and whether the workers were then packed.
+    previous: ([u64; 3], bool),
+}
+
+impl RunQueueMeter {
+    /// The time and the number of the waits since the previous call.
+    pub(crate) fn take_waits(&mut self) -> Option<(Duration, u32)> {
+        let totals = self.statistics.read_totals()?;
+        let is_packed = self.packing.0.is_packed.load(Ordering::Relaxed);
+        let (start, was_packed) = std::mem::replace(&mut self.previous, (totals, is_packed));
+        let time = Duration::from_nanos(totals[1] - start[1]);
+        (!is_packed && !was_packed).then_some((time, (totals[2] - start[2]) as u32))
     }
 }
 
@@ -123,7 +142,7 @@ fn run_packer(shared: &Weak<Shared>, worker_count: usize) -> Option<()> {
             release_new_threads(&workers, &mut known_threads, &current_set, &allowed_set);
         }
         if set != current_set {
-            let is_unpinned = |(thread, _): &(Pid, File)| {
+            let is_unpinned = |(thread, _): &(Pid, SchedulerStatistics)| {
                 sched_getaffinity(Some(*thread))
                     .is_ok_and(|it| it == current_set || it == allowed_set)
             };
@@ -136,6 +155,7 @@ fn run_packer(shared: &Weak<Shared>, worker_count: usize) -> Option<()> {
                 return None;
             }
             current_set = set;
+            (shared.is_packed).store(set != allowed_set, Ordering::Relaxed);
         }
         drop(workers);
         if needs_all_cores {
@@ -146,26 +166,20 @@ fn run_packer(shared: &Weak<Shared>, worker_count: usize) -> Option<()> {
     }
 }
 
-fn read_totals(workers: &[(Pid, File)]) -> Option<Totals> {
+fn read_totals(workers: &[(Pid, SchedulerStatistics)]) -> Option<Totals> {
     let mut totals = Totals::default();
-    for (_, file) in workers {
-        let mut buffer = [0; 80];
-        let length = file.read_at(&mut buffer, 0).ok()?;
-        let mut fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace();
-        for total in [
-            &mut totals.run_nanos,
-            &mut totals.wait_nanos,
-            &mut totals.wait_count,
-        ] {
-            *total += fields.next()?.parse::<u64>().ok()?;
-        }
+    for (_, statistics) in workers {
+        let [run_nanos, wait_nanos, wait_count] = statistics.read_totals()?;
+        totals.run_nanos += run_nanos;
+        totals.wait_nanos += wait_nanos;
+        totals.wait_count += wait_count;
     }
     Some(totals)
 }
 
 /// A thread that the application starts from a worker inherits the worker's few cores.
 fn release_new_threads(
-    workers: &[(Pid, File)],
+    workers: &[(Pid, SchedulerStatistics)],
     known_threads: &mut BTreeSet<i32>,
     packed_set: &CpuSet,
     allowed_set: &CpuSet,

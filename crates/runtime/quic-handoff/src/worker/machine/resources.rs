@@ -1,15 +1,41 @@
-//! What the machine offers a node: the speed of its cores and its link, and its memory.
+//! What the machine offers a node: the speed and the time of its cores, its link, and its memory.
 
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::hint::black_box;
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
+/// The most of a quota that counts as taken by other processes. The node competes with them for it.
+const MAX_FOREIGN_FRACTION: f64 = 0.9;
+
 /// The CPU time of the calling thread.
-pub(crate) fn read_thread_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+pub(crate) fn read_process_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
+}
+
+/// The scheduler's statistics of one thread.
+#[derive(Clone)]
+pub(crate) struct SchedulerStatistics(Arc<File>);
+
+impl SchedulerStatistics {
+    /// Opens those of the calling thread, if the kernel keeps any.
+    pub(crate) fn open() -> Option<Self> {
+        Some(Self(File::open("/proc/thread-self/schedstat").ok()?.into()))
+    }
+
+    /// The nanoseconds on a core, the nanoseconds in a run queue, and the number of those waits.
+    pub(crate) fn read_totals(&self) -> Option<[u64; 3]> {
+        let mut buffer = [0; 80];
+        let length = self.0.read_at(&mut buffer, 0).ok()?;
+        let mut fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace();
+        let mut parse_field = || fields.next()?.parse().ok();
+        Some([parse_field()?, parse_field()?, parse_field()?])
+    }
 }
 
 /// The speed of a core, where 1 is about that of a 3 GHz x86 core. It takes 2 ms.
@@ -46,20 +72,72 @@ pub(crate) fn read_resident_memory() -> Option<u64> {
     Some(read_field(Path::new("/proc/self/status"), "VmRSS:")? << 10)
 }
 
-/// The bytes of memory that the process can still get from the machine and its control group.
-pub(crate) fn read_available_memory() -> Option<u64> {
+/// The bytes of memory that the process can still get from the machine and its control `groups`.
+pub(crate) fn read_available_memory(groups: &[PathBuf]) -> Option<u64> {
     let machine_bytes = read_field(Path::new("/proc/meminfo"), "MemAvailable:")? << 10;
-    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/"));
-    let root = Path::new("/sys/fs/cgroup");
-    let directory = root.join(group.unwrap_or_default());
-    let group_bytes =
-        (directory.ancestors().take_while(|it| it.starts_with(root))).filter_map(|it| {
-            // The kernel reclaims the page cache before it enforces the limit.
-            let limit = read_number(&it.join("memory.max"))?;
-            Some(limit.saturating_sub(read_field(&it.join("memory.stat"), "anon")?))
-        });
+    let group_bytes = groups.iter().filter_map(|it| {
+        // The kernel reclaims the page cache before it enforces the limit.
+        let limit = read_number(&it.join("memory.max"))?;
+        Some(limit.saturating_sub(read_field(&it.join("memory.stat"), "anon")?))
+    });
     group_bytes.chain([machine_bytes]).min()
+}
+
+/// The directories of the process's control groups and of their ancestors: those of version 2, and
+/// those of the `cpu` controller of version 1.
+pub(crate) fn list_control_groups() -> Vec<PathBuf> {
+    let lines = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let groups = (lines.lines()).filter_map(|line| line.split_once(':')?.1.split_once(":/"));
+    groups
+        .filter(|(controllers, _)| controllers.split(',').any(|it| matches!(it, "" | "cpu")))
+        .flat_map(|(controllers, group)| {
+            let root = Path::new("/sys/fs/cgroup").join(controllers);
+            Path::new(group).ancestors().map(move |it| root.join(it))
+        })
+        .collect()
+}
+
+/// Follows the CPU quotas of control groups, which other processes can share.
+#[derive(Default)]
+pub(crate) struct CpuQuotas {
+    /// For each group with a quota, the CPU time that other processes had used at the previous call.
+    foreign_seconds: BTreeMap<PathBuf, f64>,
+}
+
+impl CpuQuotas {
+    /// The cores that the tightest quota of `groups` has left to this process in the `elapsed` time
+    /// since the previous call. `process_time` is the process's CPU time.
+    pub(crate) fn measure_cores(
+        &mut self,
+        groups: &[PathBuf],
+        process_time: Duration,
+        elapsed: Duration,
+    ) -> Option<f64> {
+        let measure_group = |group: &PathBuf| {
+            let quota_cores = read_quota_cores(group)?;
+            let nanos = (read_field(&group.join("cpu.stat"), "usage_usec").map(|it| it * 1_000))
+                .or_else(|| read_number(&group.join("cpuacct.usage")));
+            let seconds = nanos.map_or(0.0, |it| it as f64 / 1e9 - process_time.as_secs_f64());
+            let previous = self.foreign_seconds.insert(group.clone(), seconds);
+            let foreign_cores = previous.map_or(0.0, |it| (seconds - it) / elapsed.as_secs_f64());
+            Some(quota_cores - foreign_cores.clamp(0.0, MAX_FOREIGN_FRACTION * quota_cores))
+        };
+        groups.iter().filter_map(measure_group).reduce(f64::min)
+    }
+}
+
+fn read_quota_cores(group: &Path) -> Option<f64> {
+    let (quota, period) = match std::fs::read_to_string(group.join("cpu.max")) {
+        Ok(text) => {
+            let (quota, period) = text.trim().split_once(' ')?;
+            (quota.parse().ok()?, period.parse().ok()?)
+        }
+        Err(_) => (
+            read_number(&group.join("cpu.cfs_quota_us"))?,
+            read_number(&group.join("cpu.cfs_period_us"))?,
+        ),
+    };
+    Some(quota as f64 / period as f64)
 }
 
 fn read_number(path: &Path) -> Option<u64> {
@@ -73,4 +151,30 @@ fn read_field(path: &Path, name: &str) -> Option<u64> {
         let mut fields = line.split_whitespace();
         (fields.next()? == name).then(|| fields.next()?.parse().ok())?
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tightest_quota_counts_without_the_use_of_other_processes() {
+        let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let groups = directories.each_ref().map(|it| it.path().to_owned());
+        let write_file =
+            |index: usize, name, text| std::fs::write(groups[index].join(name), text).unwrap();
+        let (mut quotas, second) = (CpuQuotas::default(), Duration::from_secs(1));
+        write_file(0, "cpu.max", "max 100000\n");
+        write_file(1, "cpu.cfs_quota_us", "-1\n");
+        write_file(1, "cpu.cfs_period_us", "100000\n");
+        assert_eq!(quotas.measure_cores(&groups, second, second), None);
+
+        write_file(1, "cpu.cfs_quota_us", "350000\n");
+        write_file(2, "cpu.max", "200000 50000\n");
+        write_file(2, "cpu.stat", "usage_usec 9000000\n");
+        assert_eq!(quotas.measure_cores(&groups, second, second), Some(3.5));
+
+        write_file(2, "cpu.stat", "usage_usec 11500000\n");
+        assert_eq!(quotas.measure_cores(&groups, 2 * second, second), Some(2.5));
+    }
 }

@@ -4,14 +4,16 @@
 //! and a busier worker needs fewer iterations for a packet. The meter finds that cost by linear
 //! regression over the iterations, and leaves it out.
 
+mod starvation;
+
+use std::ops::Range;
 use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_ownership::{LoadSample, SAMPLE_INTERVAL, Usage};
 use quic_handoff_types::Instant;
 
-use super::core::Core;
-use super::table::Slot;
+use self::starvation::{CoreShare, LoadFloor, Schedule};
 use super::{Output, Worker};
 
 /// One iteration in this many reads the clock after each connection's work.
@@ -30,8 +32,10 @@ const COLD_CACHE_FACTOR: f64 = 1.3;
 const MAX_FIXED_NANOS: f64 = 40_000.0;
 /// A packet's system call costs as much again for this many bytes.
 const BYTES_PER_PACKET_COST: f64 = 3_000.0;
+/// A timer can be this late, and a lap this long, without an interruption of the thread.
+const MAX_ORDINARY_DELAY: Duration = Duration::from_millis(2);
 
-/// What one connection has used recently.
+/// What one connection has used recently. Its times are those of [`Meter::served_time`].
 #[derive(Clone, Copy)]
 pub(crate) struct Account {
     opened_at: Instant,
@@ -42,17 +46,20 @@ pub(crate) struct Account {
     pub(crate) is_bulk: bool,
 }
 
-impl Account {
-    pub(crate) fn new(now: Instant) -> Self {
+impl Default for Account {
+    /// An account that its first charge opens.
+    fn default() -> Self {
         Self {
-            opened_at: now,
-            period: get_period(now),
+            opened_at: Instant::NEVER,
+            period: 0,
             cpu_nanos: 0.0,
             sent_bytes: 0.0,
             is_bulk: false,
         }
     }
+}
 
+impl Account {
     #[inline]
     fn decay_totals(&mut self, now: Instant) {
         let period = get_period(now);
@@ -102,6 +109,7 @@ struct Totals {
     iteration_count: f64,
     link_limited_count: f64,
     deferrable_time: Duration,
+    runnable_time: Duration,
     charged_nanos: f64,
     bulk_nanos: f64,
 }
@@ -111,6 +119,12 @@ pub(crate) struct Meter {
     sample_start: Instant,
     /// The thread's CPU time at `sample_start`.
     sample_start_cpu: Option<Duration>,
+    /// When the next iteration is due.
+    deadline: Instant,
+    /// The sum of the samples' durations. It stops while the worker is starved, so costs do not decay.
+    served_time: Instant,
+    core_share: CoreShare,
+    load_floor: LoadFloor,
     totals: Totals,
     iteration: Iteration,
     /// In a timed iteration, the thread's CPU time at its start.
@@ -131,6 +145,10 @@ impl Meter {
         Self {
             sample_start: now,
             sample_start_cpu: None,
+            deadline: Instant::NEVER,
+            served_time: now,
+            core_share: CoreShare::default(),
+            load_floor: LoadFloor::default(),
             totals: Totals::default(),
             iteration: Iteration::default(),
             iteration_start_cpu: None,
@@ -154,7 +172,6 @@ impl Meter {
     #[inline]
     pub(crate) fn charge(
         &mut self,
-        now: Instant,
         account: &mut Account,
         (packet_count, sent_bytes): (usize, usize),
         output: &mut impl Output,
@@ -162,12 +179,18 @@ impl Meter {
         let packet_count = packet_count as f64 + sent_bytes as f64 / BYTES_PER_PACKET_COST;
         self.iteration.packet_count += packet_count;
         let mut nanos = packet_count * self.packet_nanos;
-        if self.iteration_start_cpu.is_some() {
-            let lap_nanos = (output.read_meter_clock() - self.lap_start).as_nanos() as f64;
+        if let Some(start_cpu) = self.iteration_start_cpu {
+            let mut lap_time = output.read_meter_clock() - self.lap_start;
+            if lap_time > MAX_ORDINARY_DELAY {
+                let cpu_time = output.read_cpu_time().unwrap_or_default();
+                lap_time = lap_time.min(cpu_time.saturating_sub(start_cpu));
+            }
+            let lap_nanos = lap_time.as_nanos() as f64;
             self.iteration.timed_nanos += lap_nanos;
             nanos += lap_nanos * f64::from(TIMED_ITERATION_RATIO);
         }
-        account.decay_totals(now);
+        account.opened_at = account.opened_at.min(self.served_time);
+        account.decay_totals(self.served_time);
         account.cpu_nanos += nanos as f32;
         account.sent_bytes += sent_bytes as f32;
         self.totals.charged_nanos += nanos;
@@ -195,6 +218,7 @@ impl Meter {
     /// What the connection of `account` uses, with its share of the work that no connection was
     /// charged for.
     pub(crate) fn compute_usage(&self, now: Instant, mut account: Account) -> Usage {
+        let now = self.served_time + (now - self.sample_start).min(SAMPLE_INTERVAL);
         account.decay_totals(now);
         let seconds = account.compute_window_seconds(now);
         Usage {
@@ -213,12 +237,15 @@ impl Meter {
 
     /// Ends an iteration of the worker's loop, and returns a sample if one is due.
     #[inline]
-    pub(crate) fn finish_iteration(
+    fn finish_iteration(
         &mut self,
-        now: Instant,
-        is_link_limited: bool,
+        Range { start, end: now }: Range<Instant>,
+        next_deadline: Instant,
+        (connection_count, is_link_limited): (usize, bool),
         output: &mut impl Output,
     ) -> Option<LoadSample> {
+        let lateness = start - std::mem::replace(&mut self.deadline, next_deadline.max(now));
+        self.totals.runnable_time += now - start + lateness.saturating_sub(MAX_ORDINARY_DELAY);
         let iteration = std::mem::take(&mut self.iteration);
         self.totals.iteration_count += 1.0;
         self.totals.link_limited_count += f64::from(u8::from(is_link_limited));
@@ -242,21 +269,43 @@ impl Meter {
             }
         }
         self.iteration_start_cpu = is_next_timed.then_some(cpu_time);
-        is_sample_due.then(|| self.take_sample(now, cpu_time))
+        is_sample_due.then(|| {
+            self.take_sample(
+                now,
+                cpu_time,
+                output.take_run_queue_waits(),
+                connection_count,
+            )
+        })
     }
 
     #[cold]
-    fn take_sample(&mut self, now: Instant, cpu_time: Duration) -> LoadSample {
+    fn take_sample(
+        &mut self,
+        now: Instant,
+        cpu_time: Duration,
+        waits: (Duration, u32),
+        connection_count: usize,
+    ) -> LoadSample {
         let intercept;
         (intercept, self.packet_nanos) = self.regression.fit_line();
         self.regression.decay();
         let totals = std::mem::take(&mut self.totals);
         let start_cpu = self.sample_start_cpu.replace(cpu_time).unwrap_or(cpu_time);
         let busy_time = cpu_time.saturating_sub(start_cpu + totals.deferrable_time);
-        let duration = now - std::mem::replace(&mut self.sample_start, now);
+        let schedule = Schedule {
+            duration: now - std::mem::replace(&mut self.sample_start, now),
+            cpu_time: cpu_time.saturating_sub(start_cpu),
+            runnable_time: totals.runnable_time,
+            waits,
+        };
         let fixed_nanos = (intercept * COLD_CACHE_FACTOR).min(MAX_FIXED_NANOS);
         let load_nanos =
             (busy_time.as_nanos() as f64 - fixed_nanos * totals.iteration_count).max(0.0);
+        let load_time = Duration::from_nanos(load_nanos as u64);
+        let duration =
+            (self.load_floor).compute_served_time(&schedule, load_time, connection_count);
+        self.served_time += duration;
         let decay = 0.5f64.powf(duration.as_micros() as f64 / PERIOD_MICROS as f64);
         self.price_sums = (
             self.price_sums.0 * decay + load_nanos,
@@ -265,7 +314,9 @@ impl Meter {
         let bulk_fraction = totals.bulk_nanos / totals.charged_nanos.max(1.0);
         LoadSample {
             duration,
-            cpu_time: Duration::from_nanos(load_nanos as u64),
+            cpu_time: load_time,
+            withheld_fraction: 1.0 - self.core_share.update_estimate(&schedule),
+            connection_count,
             bulk_cpu_time: Duration::from_nanos((load_nanos * bulk_fraction) as u64),
             is_link_limited: 2.0 * totals.link_limited_count > totals.iteration_count,
             ..totals.sample
@@ -273,34 +324,22 @@ impl Meter {
     }
 }
 
-impl<A: Application> Core<A> {
-    /// Charges the connection in `slot` with the current lap, and with `packet_count` packets.
+impl<A: Application> Worker<A> {
+    /// Ends an iteration of the owner's loop, after its output was passed to the kernel. It took
+    /// `time`, and the next one is due at `deadline`.
     #[inline]
-    pub(crate) fn charge_connection(
+    pub fn finish_iteration(
         &mut self,
-        now: Instant,
-        slot: Slot,
-        packet_count: usize,
+        time: Range<Instant>,
+        deadline: Instant,
         output: &mut impl Output,
     ) {
-        if let Some(entry) = self.table.get_mut(slot) {
-            let account = &mut entry.metadata.account;
-            self.meter.charge(now, account, (packet_count, 0), output);
-        }
-    }
-}
-
-impl<A: Application> Worker<A> {
-    /// Ends an iteration of the owner's loop, after its output was passed to the kernel.
-    #[inline]
-    pub fn finish_iteration(&mut self, now: Instant, output: &mut impl Output) {
-        self.handoff.capacity_mut().record_iteration(now);
+        self.handoff.capacity_mut().record_iteration(time.end);
         let core = &mut self.core;
-        if let Some(sample) = (core.meter).finish_iteration(now, core.run_queue.is_blocked, output)
-        {
+        let state = (core.table.len(), core.run_queue.is_blocked);
+        if let Some(sample) = core.meter.finish_iteration(time, deadline, state, output) {
             let sample = LoadSample {
-                connection_count: core.table.len(),
-                is_full: core.count_free_slots() == 0,
+                is_full: self.admission.count_free_slots(&self.core) == 0,
                 ..sample
             };
             self.handoff.capacity_mut().record_sample(sample);
@@ -407,47 +446,89 @@ mod tests {
 
     /// Two connections get equally many packets, two in an iteration on average. The application
     /// takes 1 µs for those of the first, and 31 µs for those of the second.
+    struct Fixture {
+        thread: Thread,
+        meter: Meter,
+        accounts: [(Account, u64); 2],
+        latest_sample: LoadSample,
+    }
+
+    impl Fixture {
+        fn start() -> Self {
+            let mut fixture = Self {
+                thread: Thread::default(),
+                meter: Meter::new(Instant::default()),
+                accounts: [(Account::default(), 1), (Account::default(), 31)],
+                latest_sample: LoadSample::default(),
+            };
+            fixture.run_iterations(20_000, Duration::ZERO);
+            fixture
+        }
+
+        /// The thread stops for `pause` in its first timed lap.
+        fn run_iterations(&mut self, count: u64, mut pause: Duration) {
+            let Self { thread, meter, .. } = self;
+            for iteration in 0..count {
+                let start = thread.now;
+                thread.work(WAKE_UP_MICROS);
+                for (account, micros) in &mut self.accounts {
+                    for _ in 0..iteration % 5 {
+                        thread.work(PACKET_MICROS);
+                        meter.start_lap(thread);
+                        thread.work(*micros);
+                        if meter.iteration_start_cpu.is_some() {
+                            thread.now += std::mem::take(&mut pause);
+                        }
+                        meter.charge(account, (1, 0), thread);
+                    }
+                }
+                if iteration % 10 == 0 {
+                    thread.work(200);
+                    meter.record_deferrable(Deferrable::Handshakes, Duration::from_micros(200));
+                }
+                let deadline = start + Duration::from_micros(ITERATION_MICROS);
+                let sample =
+                    meter.finish_iteration(start..thread.now, deadline, (2, false), thread);
+                self.latest_sample = sample.unwrap_or(self.latest_sample);
+                thread.now = thread.now.max(deadline);
+            }
+        }
+
+        #[track_caller]
+        fn assert_true_costs(&self) {
+            let sample = self.latest_sample;
+            let costs = self.accounts.map(|(account, micros)| {
+                let usage = self.meter.compute_usage(self.thread.now, account);
+                (usage.cores, micros + PACKET_MICROS)
+            });
+            let total = (sample.cpu_time.div_duration_f64(sample.duration), 42);
+            for (actual, packet_micros) in costs.into_iter().chain([total]) {
+                let expected = 2.0 * packet_micros as f64 / ITERATION_MICROS as f64;
+                assert!(
+                    (actual / expected - 1.0).abs() < 0.1,
+                    "{actual} against {expected}"
+                );
+            }
+        }
+    }
+
     #[test]
     fn load_has_each_connections_work_and_neither_wake_ups_nor_handshakes() {
-        let mut thread = Thread::default();
-        let mut meter = Meter::new(thread.now);
-        let mut accounts = [
-            (Account::new(thread.now), 1),
-            (Account::new(thread.now), 31),
-        ];
-        let mut latest_sample = None;
-        for iteration in 0..20_000 {
-            thread.now = Instant::from_micros(iteration * ITERATION_MICROS);
-            thread.work(WAKE_UP_MICROS);
-            for (account, micros) in &mut accounts {
-                for _ in 0..iteration % 5 {
-                    thread.work(PACKET_MICROS);
-                    meter.start_lap(&mut thread);
-                    thread.work(*micros);
-                    meter.charge(thread.now, account, (1, 0), &mut thread);
-                }
-            }
-            if iteration % 10 == 0 {
-                thread.work(200);
-                meter.record_deferrable(Deferrable::Handshakes, Duration::from_micros(200));
-            }
-            latest_sample =
-                (meter.finish_iteration(thread.now, false, &mut thread)).or(latest_sample);
+        let fixture = Fixture::start();
+        fixture.assert_true_costs();
+        assert!(fixture.latest_sample.withheld_fraction < 0.01);
+    }
+
+    #[test]
+    fn pauses_change_no_cost_whether_the_thread_was_working_or_waiting() {
+        let (mut fixture, pause) = (Fixture::start(), Duration::from_secs(2));
+        for _ in 0..5 {
+            fixture.run_iterations(100, pause);
+            fixture.assert_true_costs();
+            fixture.thread.now += pause;
+            fixture.run_iterations(100, Duration::ZERO);
+            fixture.assert_true_costs();
         }
-        let assert_close = |actual: f64, packet_micros: u64| {
-            let expected = 2.0 * packet_micros as f64 / ITERATION_MICROS as f64;
-            assert!(
-                (actual / expected - 1.0).abs() < 0.1,
-                "{actual} against {expected}"
-            );
-        };
-        let sample = latest_sample.unwrap();
-        assert_close(sample.cpu_time.div_duration_f64(sample.duration), 42);
-        for (account, micros) in accounts {
-            assert_close(
-                meter.compute_usage(thread.now, account).cores,
-                micros + PACKET_MICROS,
-            );
-        }
+        assert!(fixture.latest_sample.withheld_fraction > 0.8);
     }
 }

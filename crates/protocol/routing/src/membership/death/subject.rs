@@ -1,0 +1,139 @@
+//! What a census is about, and a member's record of it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quic_handoff_types::Instant;
+
+use super::coordinator::Coordinator;
+use super::message::{Kind, Message};
+use super::roster::{Process, Roster};
+use super::{Findings, Peers, is_heard, is_repeat_due};
+use crate::table::mix_bits;
+use crate::{Endpoint, Incarnation};
+
+/// After this many ticks without a verdict the next node starts a census too, because a link of the
+/// first may be cut.
+const COORDINATOR_TIMEOUT_TICKS: u32 = 5;
+const MAX_COORDINATOR_COUNT: u32 = 3;
+
+/// A process that has crashed, or one that has drained and whose IDs the clients of a crashed
+/// process may still use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Subject {
+    /// Identifies the census. That of a crash has the dead process's incarnation.
+    pub id: Incarnation,
+    pub process: Process,
+    /// A drained process may serve again, so its census covers only the IDs with a lower index.
+    pub id_limit: Option<u32>,
+}
+
+impl Subject {
+    pub(super) fn new_crashed(process: Process) -> Self {
+        Self {
+            id: process.incarnation(),
+            process,
+            id_limit: None,
+        }
+    }
+
+    /// Each `crash` can end further connections of the drained `process`, and needs its own census.
+    pub(super) fn new_drained(process: Process, crash: Incarnation) -> Self {
+        let drain = mix_bits(process.incarnation().0 ^ u64::from(process.drained_id_limit));
+        Self {
+            id: Incarnation(drain ^ crash.0),
+            process,
+            id_limit: Some(process.drained_id_limit),
+        }
+    }
+
+    /// Whether the census covers the ID at `index` of a worker of `issuer`.
+    pub(super) fn covers_id(&self, issuer: Incarnation, index: u32) -> bool {
+        self.process.incarnation() == issuer && self.id_limit.is_none_or(|limit| index < limit)
+    }
+
+    pub(super) fn build_message(&self, kind: Kind, now: Instant) -> Message {
+        Message {
+            id_limit: self.id_limit,
+            ..Message::new(kind, self.id, &[self.process], now)
+        }
+    }
+}
+
+/// What a member knows about one census.
+pub(super) struct CensusRecord {
+    pub subject: Subject,
+    pub age_ticks: u32,
+    pub verdict: Option<Arc<Findings>>,
+    pub coordinator: Option<Coordinator>,
+    /// The node that was last told of the death, and whether it has sent a survey since.
+    informed_node: Option<(Incarnation, bool)>,
+    /// The unanswered surveys, by coordinator.
+    pub surveys: BTreeMap<Incarnation, Survey>,
+}
+
+pub(super) struct Survey {
+    pub coordinator: Endpoint,
+    pub round: u32,
+    pub active: Vec<u64>,
+    /// Whether [`Membership::poll_surveys`] has returned since it arrived.
+    pub is_dispatched: bool,
+}
+
+impl CensusRecord {
+    pub(super) fn new(subject: Subject) -> Self {
+        Self {
+            subject,
+            age_ticks: 0,
+            verdict: None,
+            coordinator: None,
+            informed_node: None,
+            surveys: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether the survey needs a new report.
+    pub(super) fn record_survey(&mut self, survey: Survey) -> bool {
+        let coordinator = survey.coordinator.incarnation;
+        self.informed_node = Some((coordinator, true));
+        let is_new = (self.surveys.get(&coordinator)).is_none_or(|it| it.round < survey.round);
+        if is_new {
+            self.surveys.insert(coordinator, survey);
+        }
+        is_new
+    }
+
+    /// Whether to tell `node`, which should be the coordinator, of the death now.
+    pub(super) fn needs_to_inform(&mut self, node: Incarnation, is_tick: bool) -> bool {
+        match self.informed_node {
+            Some((informed, has_surveyed)) if informed == node => {
+                !has_surveyed && is_tick && is_repeat_due(self.age_ticks)
+            }
+            _ => {
+                self.informed_node = Some((node, false));
+                true
+            }
+        }
+    }
+}
+
+/// Members with different views may select different nodes, which only repeats the census. The
+/// successor of `subject` is the last choice, so that its joining changes nothing.
+pub(super) fn select_coordinator(
+    record: &CensusRecord,
+    local: &Endpoint,
+    roster: &Roster,
+    peers: &Peers,
+) -> Option<Endpoint> {
+    let subject = &record.subject.process;
+    let active = roster.iter().filter(|process| process.is_active());
+    let mut candidates: Vec<_> = active.collect();
+    candidates.sort_by_cached_key(|process| {
+        let score = mix_bits(process.incarnation().0 ^ subject.incarnation().0);
+        (process.server_id == subject.server_id, score)
+    });
+    let rank = (record.age_ticks / COORDINATOR_TIMEOUT_TICKS).min(MAX_COORDINATOR_COUNT - 1);
+    let heard = (candidates.into_iter().map(|process| process.endpoint))
+        .filter(|it| it.incarnation == local.incarnation || is_heard(peers, it));
+    heard.take(rank as usize + 1).last()
+}
