@@ -76,6 +76,8 @@ impl Dissection {
                     .current_dir(directory)
                     // That dissector takes the bytes of WebTransport streams for HTTP/3 frames.
                     .args(["--disable-protocol", "http3"])
+                    // Otherwise a protocol that is registered for the client's port takes precedence.
+                    .args(["-d", &format!("udp.port=={SERVER_PORT},quic")])
                     .args(["-n", "-r", file.name, "-T", "fields", "-o"])
                     .arg(format!("tls.keylog_file:{KEY_LOG_FILE}"))
                     .args(field::ALL.iter().flat_map(|name| ["-e", name])),
@@ -209,4 +211,30 @@ fn write_capture(datagrams: &[&CapturedDatagram], path: &Path) -> Result<()> {
         writer.write_packet(&PcapPacket::new(time, frame.len() as u32, &frame))?;
     }
     Ok(writer.into_writer().flush()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    /// tshark has a dissector of another protocol for each of these ports.
+    #[test]
+    fn datagram_from_the_port_of_another_protocol_is_dissected_as_quic() -> Result<()> {
+        // A Retry packet needs no key: two IDs, the token `ab`, and the integrity tag.
+        let packet = [&[0xf0, 0, 0, 0, 1, 1, 7, 1, 8, 0xab][..], &[0; 16]].concat();
+        let datagrams = [34962, 34980, 44818].map(|client_port| CapturedDatagram {
+            time: Instant::now(),
+            direction: Direction::ToClient,
+            client_port,
+            payload: packet.clone(),
+        });
+        let directory = tempfile::tempdir()?;
+        let files = write_captures(&datagrams, directory.path())?;
+        let dissection = Dissection::create(&files, directory.path())?;
+        let tokens = dissection.list_values(Direction::ToClient, field::RETRY_TOKEN);
+        assert_eq!(tokens, ["ab"; 3]);
+        Ok(())
+    }
 }
