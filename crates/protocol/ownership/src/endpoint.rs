@@ -455,7 +455,7 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
             self.shared.config.max_lookup_bytes,
         ) {
             Some(is_new) => statistics.lookup_count += u64::from(is_new),
-            None => statistics.dropped_packet_count += 1,
+            None => statistics.dropped_packet_count += u64::from(!search.is_reset),
         }
         self.next_timeout = self.next_timeout.min(self.lookups.next_timeout());
     }

@@ -55,6 +55,21 @@ pub struct Search {
     pub is_unlikely: bool,
     /// The issuer and the serial of the ID.
     pub id: Option<(WorkerId, u32)>,
+    /// Whether the packet was answered with a stateless reset. It is then not lost if no owner answers.
+    pub is_reset: bool,
+}
+
+impl Search {
+    /// The search that checks a stateless reset. That rests on the ID's serial, which another process
+    /// of the same node may have issued to a live connection.
+    pub fn after_reset(self) -> Self {
+        Self {
+            first_workers: self.first_workers,
+            is_unlikely: true,
+            id: None,
+            is_reset: true,
+        }
+    }
 }
 
 /// A live node of the site.
@@ -182,6 +197,12 @@ impl<P> Lookups<P> {
         max_bytes: usize,
     ) -> Option<bool> {
         let cost = size.max(MIN_PACKET_COST);
+        // A failed lookup has confirmed the reset. Unconfirmed ones leave room for other lookups.
+        let max_bytes = match search.is_reset {
+            true if self.failures.contains(key) => return None,
+            true => max_bytes / 2,
+            false => max_bytes,
+        };
         if self.total_cost + cost > max_bytes || self.failures.is_backed_off(now, key) {
             return None;
         }
@@ -361,8 +382,10 @@ impl<P> Lookups<P> {
             }
         } else {
             self.failures.insert(context.now, key);
-            context.shared.statistics.failed_lookup_count += 1;
-            context.shared.statistics.dropped_packet_count += lookup.packets.len() as u64;
+            if !lookup.search.is_reset {
+                context.shared.statistics.failed_lookup_count += 1;
+                context.shared.statistics.dropped_packet_count += lookup.packets.len() as u64;
+            }
         }
     }
 

@@ -24,7 +24,8 @@ pub(super) struct IssuedId {
     pub(super) redirect: Option<(WorkerId, Route)>,
     /// The worker that issued the ID, if that is another one, and is live and not drained.
     pub(super) remote_issuer: Option<WorkerId>,
-    /// The ID's token, if the connection is known to have ended.
+    /// The ID's token, if its serial is that of a connection that has ended. Another process of the
+    /// same node may have issued that serial too, and with another token.
     pub(super) reset_token: Option<ResetToken>,
 }
 
@@ -37,7 +38,7 @@ pub(super) enum Action {
     Forward(WorkerId, Route),
     /// Send it to its ID's issuer once, as a router would.
     Route(WorkerId),
-    /// Answer it with a stateless reset.
+    /// Answer it with a stateless reset, and hold it for a lookup in case the token is the wrong one.
     Reset(ConnectionKey, ResetToken),
     /// Hold it while the connection's owner is looked up.
     LookUp(ConnectionKey),
@@ -57,10 +58,10 @@ pub(super) fn classify_packet(
             false => Action::Discard,
         };
     };
-    if let (PacketKind::Short, Some(token)) = (kind, id.reset_token) {
-        return Action::Reset(id.key, token);
-    }
-    if let Some((owner, route)) = id.redirect {
+    let reset_token = id.reset_token.filter(|_| kind == PacketKind::Short);
+    if let Some((owner, route)) = id.redirect
+        && (origin.can_forward() || reset_token.is_none())
+    {
         return Action::Forward(owner, route);
     }
     // A router that hashed the ID may know better that the issuer is gone, so a lookup decides. A
@@ -70,10 +71,11 @@ pub(super) fn classify_packet(
         PacketOrigin::Router => kind != PacketKind::Short,
         PacketOrigin::Peer { .. } | PacketOrigin::Rehashed { .. } => false,
     };
-    match (kind, id.remote_issuer) {
-        (_, Some(issuer)) if trusts_issuer => Action::Route(issuer),
+    match (kind, id.remote_issuer, reset_token) {
+        (_, Some(issuer), _) if trusts_issuer => Action::Route(issuer),
+        (_, _, Some(token)) => Action::Reset(id.key, token),
         _ if starts_handshake => Action::Admit,
-        (PacketKind::Short | PacketKind::Handshake, _) => Action::LookUp(id.key),
+        (PacketKind::Short | PacketKind::Handshake, ..) => Action::LookUp(id.key),
         _ => Action::Discard,
     }
 }
@@ -136,6 +138,23 @@ mod tests {
         ] {
             assert_eq!(classify_packet(origin, kind, id), expected, "{origin:?}");
         }
+    }
+
+    #[test]
+    fn known_owner_and_live_issuer_precede_a_reset() {
+        let id = IssuedId {
+            reset_token: Some([1; 16]),
+            remote_issuer: Some(WORKER),
+            ..UNKNOWN_ID
+        };
+        let classify = |origin, id| classify_packet(origin, Short, Destination::Issued(id));
+        assert_eq!(classify(Balancer, id), Action::Route(WORKER));
+        assert_eq!(classify(PEER, id), Action::Reset(KEY, [1; 16]));
+        let redirect = Some((WORKER, Route::Direct));
+        assert_eq!(
+            classify(Router, IssuedId { redirect, ..id }),
+            Action::Forward(WORKER, Route::Direct)
+        );
     }
 
     #[test]

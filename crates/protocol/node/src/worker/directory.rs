@@ -92,6 +92,7 @@ impl Directory {
         let first_workers = [issuer, egress.members().route_key(id.key)];
         Search {
             id: Some((id.worker, id.serial)),
+            is_reset: false,
             // The directory may be what has misled a packet that has travelled so far.
             first_workers: first_workers
                 .map(|worker| worker.filter(|&it| it != self.local && !origin.may_have_returned())),

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use quic_handoff_application::Application;
-use quic_handoff_ownership::Route;
+use quic_handoff_ownership::{Route, Search};
 use quic_handoff_routing::{DecodedId, MemberState};
 use quic_handoff_transport::{DatagramHeader, PacketKind, write_stateless_reset};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, ResetToken, WorkerId};
@@ -110,15 +110,37 @@ impl<A: Application> Worker<A> {
             Action::Route(issuer) => {
                 route_packet(issuer, packet, &mut core.egress, &mut core.counters);
             }
-            Action::Reset(key, token) => core.send_reset(key, &token, &packet, output),
+            Action::Reset(key, token) => {
+                core.send_reset(key, &token, &packet, output);
+                // A stale answer can bring the packet back, which must not repeat the lookup.
+                if !origin.may_have_returned() {
+                    let search = self.plan_search(id, &packet).after_reset();
+                    self.hold_for_search(now, key, search, &packet);
+                }
+            }
             Action::LookUp(key) => {
-                let copy = HeldPacket::new(now, &packet);
-                let size = copy.size();
-                let search = id.map(|id| self.directory.plan_search(&id, origin, &core.egress));
-                (self.handoff).hold_for_search(now, key, search.unwrap_or_default(), copy, size);
+                self.hold_for_search(now, key, self.plan_search(id, &packet), &packet);
             }
             Action::Discard => core.counters.invalid_packets += 1,
         }
+    }
+
+    fn plan_search(&self, id: Option<DecodedId>, packet: &Packet<'_>) -> Search {
+        let (origin, egress) = (packet.arrival.origin, &self.core.egress);
+        let search = id.map(|id| self.directory.plan_search(&id, origin, egress));
+        search.unwrap_or_default()
+    }
+
+    fn hold_for_search(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        search: Search,
+        packet: &Packet<'_>,
+    ) {
+        let copy = HeldPacket::new(now, packet);
+        let size = copy.size();
+        self.handoff.hold_for_search(now, key, search, copy, size);
     }
 
     /// Where the connection `key` was last known to be, and the route that reached that worker.

@@ -189,3 +189,45 @@ fn packet_relayed_through_a_node_leaves_from_the_handoff_socket() {
         .map(|&(channel, destination, _)| (channel, destination));
     assert_eq!(Vec::from_iter(sent), [(Channel::Handoff, relay.address)]);
 }
+
+/// The restarted source has the same incarnation, so it issues the serials of its predecessor again.
+#[test]
+fn packet_with_the_serial_of_an_ended_connection_still_reaches_its_owner() {
+    let [mut source, mut target] = create_linked_workers(0);
+    assert_eq!(source.connect("192.0.2.100", 1), 1);
+    let (client, mut datagram) = (&mut source.clients[0], Vec::new());
+    (client.connection.datagrams().send("a".into(), false)).unwrap();
+    let _ = (client.connection)
+        .poll_transmit(source.client_now, 1, &mut datagram)
+        .unwrap();
+    let address = client.address;
+    let exchange_messages = |first: &mut Fixture, second: &mut Fixture| {
+        for _ in 0..200 {
+            for fixture in [&mut *first, &mut *second] {
+                fixture.network.now += STEP;
+                (fixture.worker).poll(fixture.network.now, false, &mut fixture.network);
+            }
+            deliver_handoff_messages(first, second);
+            deliver_handoff_messages(second, first);
+        }
+    };
+    run_drain(&mut source, &mut target, 0);
+    exchange_messages(&mut source, &mut target);
+    assert_eq!(target.worker.get_status().connection_count, 1);
+
+    let mut successor = Fixture::with_seed(SOURCE, 2, |_| {});
+    set_members(&mut successor, &[(SOURCE, true), (TARGET, true)]);
+    successor.network.now = target.network.now;
+    (successor.worker).handle_command(successor.network.now, Command::SkipToIdIndex(1_000));
+    let network = &mut successor.network;
+    (successor.worker).handle_service_datagram(
+        network.now,
+        address,
+        Ecn::NotEct,
+        &mut datagram,
+        network,
+    );
+    assert_eq!(successor.worker.get_status().counters.stateless_resets, 1);
+    exchange_messages(&mut successor, &mut target);
+    assert_eq!(target.network.flushed_count.get(), 1);
+}

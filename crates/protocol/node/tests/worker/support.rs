@@ -136,6 +136,15 @@ impl Fixture {
 
     /// The worker's incarnation is `server_id` too.
     pub fn with_server_id(server_id: u16, edit_limits: impl FnOnce(&mut WorkerLimits)) -> Self {
+        Self::with_seed(server_id, 1, edit_limits)
+    }
+
+    /// A peer takes the site datagrams of two workers with one `seed` for replays.
+    pub fn with_seed(
+        server_id: u16,
+        seed: u64,
+        edit_limits: impl FnOnce(&mut WorkerLimits),
+    ) -> Self {
         let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let mut roots = rustls::RootCertStore::empty();
         roots.add(certified.cert.der().clone()).unwrap();
@@ -183,7 +192,7 @@ impl Fixture {
                 datagram_count: 0,
                 flushed_count: network.flushed_count.clone(),
             },
-            Random::seed_from_u64(1),
+            Random::seed_from_u64(seed),
         );
         worker.handle_command(
             network.now,

@@ -183,8 +183,7 @@ fn lookup_that_the_directory_answers_takes_two_messages_in_any_site() {
         network.record = Some(Vec::new());
         let search = Search {
             first_workers: [None, Some(directory)],
-            is_unlikely: false,
-            id: None,
+            ..Search::default()
         };
         (network.get_process(0, 0).endpoint).hold_for_search(now, key, search, 7, 100);
         network.run_for(milliseconds(2));
@@ -198,6 +197,7 @@ const UNLIKELY_SEARCH: Search = Search {
     first_workers: [None; 2],
     is_unlikely: true,
     id: None,
+    is_reset: false,
 };
 
 #[test]

@@ -321,3 +321,37 @@ fn declaration_covers_the_interim_node() {
     let interim = get_incarnation(&site, 4);
     wait_for_verdicts(&mut site, interim, SECOND / 20);
 }
+
+#[test]
+fn ids_of_a_successor_are_not_taken_for_those_of_the_crashed_process() {
+    for uptime_days in [0, 1, 7, 60] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        site.now += SECOND * 86_400 * uptime_days;
+        site.run_while_asserting(2 * SECOND, |_| true);
+        // This member first hears the process at its full uptime.
+        restart_node(&mut site, 2);
+        site.run_while_asserting(2 * SECOND, |_| true);
+        let dead = get_incarnation(&site, 1);
+        site.stopped.insert(1);
+        site.run_while_asserting(2 * SECOND, |_| true);
+        site.members[0].declare_dead(site.now, ServerId(1)).unwrap();
+        wait_for_verdicts(&mut site, dead, SECOND);
+        restart_node(&mut site, 1);
+        site.run_while_asserting(SECOND, |_| true);
+
+        let successor = get_incarnation(&site, 1);
+        for (process, expected) in [(dead, Some(dead)), (successor, None)] {
+            let keyring = create_id_keyring(IdFormat::Encrypted);
+            let mut issuer = IdIssuer::new(keyring, create_worker_id(1, 0), process);
+            for index in [0, if process == dead { 1_000 } else { 3_000_000 }] {
+                issuer.skip_to_index(index);
+                let (id, _) = issuer.issue_id(ConnectionKey::from_bits(index));
+                let id = issuer.keyring().decode(&id).unwrap();
+                for member in [0, 2, 3] {
+                    let found = site.members[member].deaths().find_issuer_of_ended(&id);
+                    assert_eq!(found, expected, "{uptime_days} days, index {index}");
+                }
+            }
+        }
+    }
+}

@@ -251,7 +251,7 @@ impl Membership {
             self.advance_censuses(now, std::mem::take(&mut is_tick));
             self.send_death_messages(now);
         }
-        if std::mem::take(&mut self.deaths.is_table_stale) {
+        if std::mem::take(&mut self.deaths.is_table_stale) || self.deaths.has_unlisted_issuer() {
             self.deaths.table = Arc::new(self.deaths.build_table(now, &self.local.endpoint));
             self.is_table_stale = true;
         }
@@ -471,6 +471,11 @@ impl Deaths {
         (self.censuses.values()).filter(|it| it.verdict.is_some() && it.subject.id_limit.is_none())
     }
 
+    /// Whether the table lacks a process whose IDs could be taken for those of a verdict's subject.
+    fn has_unlisted_issuer(&self) -> bool {
+        !self.table.verdicts.is_empty() && self.table.issuers.len() != self.roster.count_processes()
+    }
+
     fn advance_tick(&mut self, now: Instant) {
         self.notified_predecessors.clear();
         self.has_reported_ids = false;
@@ -512,7 +517,10 @@ impl Deaths {
             .filter_map(|record| Some((record.subject, record.verdict.clone()?)))
             .collect();
         let mut issuers: Vec<_> = (self.roster.iter().filter(|_| !verdicts.is_empty()))
-            .map(|it| (it.server_id, it.incarnation(), it.compute_age(now)))
+            .map(|it| {
+                let max_uptime = it.is_dead.then(|| it.compute_age(now));
+                (it.server_id, it.incarnation(), max_uptime)
+            })
             .collect();
         issuers.sort();
         let dead = self.roster.iter().filter(|process| process.is_dead);

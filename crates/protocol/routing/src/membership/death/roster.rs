@@ -54,6 +54,10 @@ impl Roster {
         self.entries.get(&incarnation).map(|(process, _)| process)
     }
 
+    pub(super) fn count_processes(&self) -> usize {
+        self.entries.len()
+    }
+
     /// The processes, sorted by incarnation.
     pub(super) fn iter(&self) -> impl Iterator<Item = &Process> {
         self.entries.values().map(|(process, _)| process)

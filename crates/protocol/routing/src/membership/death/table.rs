@@ -21,8 +21,9 @@ pub struct DeathTable {
     pub(super) dead: Vec<Incarnation>,
     pub(super) verdicts: Vec<(Subject, Arc<Findings>)>,
     pub(super) predecessor: Option<Incarnation>,
-    /// Every known process and its age, sorted by server ID. It is empty without verdicts.
-    pub(super) issuers: Vec<(ServerId, Incarnation, Duration)>,
+    /// Every known process, sorted by server ID, with a bound on its uptime if it is dead. Any other
+    /// may issue further IDs. It is empty without verdicts.
+    pub(super) issuers: Vec<(ServerId, Incarnation, Option<Duration>)>,
 }
 
 impl DeathTable {
@@ -58,23 +59,26 @@ impl DeathTable {
     /// The process that issued `id`, if the connection of `id` is proven to have ended in a crash.
     ///
     /// The issuer is inferred from the ID's serial. A reset token depends on its issuer, so a wrong
-    /// inference gives a reset that the client ignores.
+    /// inference gives a reset that the client ignores. The caller must still look for the owner.
     #[inline]
     pub fn find_issuer_of_ended(&self, id: &DecodedId) -> Option<Incarnation> {
         let server_id = id.worker.server_id;
         let start = self.issuers.partition_point(|issuer| issuer.0 < server_id);
         let (index, issuer) = (self.issuers[start..].iter())
             .take_while(|issuer| issuer.0 == server_id)
-            .filter_map(|&(_, incarnation, age)| {
+            .filter_map(|&(_, incarnation, max_uptime)| {
                 let index = compute_serial_index(incarnation, id.worker, id.serial);
-                let seconds = age.as_secs().saturating_add(AGE_MARGIN_SECONDS);
+                let seconds = max_uptime.map_or(u64::MAX, |uptime| {
+                    uptime.as_secs().saturating_add(AGE_MARGIN_SECONDS)
+                });
                 (u64::from(index) / MAX_IDS_PER_SECOND < seconds).then_some((index, incarnation))
             })
             .min()?;
         let has_ended = self.verdicts.iter().any(|(subject, findings)| {
             (subject.covers_id(issuer, index)
                 // A drained process may serve again, and hold what was committed to it.
-|| subject.id_limit.is_none() && findings.committed_keys.binary_search(&id.key).is_ok())
+                || subject.id_limit.is_none()
+                    && findings.committed_keys.binary_search(&id.key).is_ok())
                 && !findings.survivors.may_contain(id.key)
         });
         has_ended.then_some(issuer)
