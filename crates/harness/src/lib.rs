@@ -222,10 +222,32 @@ impl<A: Application> Session<A> {
         self.site.set_peer_delay(delay);
     }
 
+    /// Makes a node's handoff logic read a clock that is `duration` ahead, as after a long poll.
+    pub fn set_processing_time(&mut self, duration: Duration) {
+        self.site.set_processing_time(duration);
+    }
+
     /// Drops the messages between the nodes for `duration`, from the next COMMIT on. After 150 ms the
     /// target gives that handoff up, and the source restores the states that it has saved.
     pub fn cut_link_at_next_commit(&mut self, duration: Duration) {
         self.site.cut_link_at_next_commit(duration);
+    }
+
+    /// Delays the next OFFER to node 1 (`node_index` 0) or node 2 (`node_index` 1), and the messages
+    /// of the next 105 ms. The source gives that handoff up, and the target restores it too late.
+    pub fn delay_next_offer(&mut self, node_index: usize, delay: Duration) {
+        self.site.delay_next_offer(node_index, delay);
+    }
+
+    /// Moves everything from node 1 (`node_index` 0) or node 2 (`node_index` 1) to the other in the
+    /// following steps, until [`cancel_drain`](Self::cancel_drain). It needs [`Handoffs::Never`].
+    pub fn start_drain(&mut self, node_index: usize) {
+        self.site.start_drain(node_index);
+    }
+
+    /// Ends [`start_drain`](Self::start_drain). Handoffs that have frozen their connections continue.
+    pub fn cancel_drain(&mut self, node_index: usize) {
+        self.site.cancel_drain(node_index);
     }
 
     /// What the client has got so far.
@@ -236,6 +258,11 @@ impl<A: Application> Session<A> {
     /// The number of completed handoffs.
     pub fn count_handoffs(&self) -> u64 {
         self.site.count_handoffs()
+    }
+
+    /// The number of connections that handoffs have lost.
+    pub fn count_lost_connections(&self) -> u64 {
+        self.site.count_lost_connections()
     }
 
     /// The application on node 1 (`node_index` 0) or node 2 (`node_index` 1).

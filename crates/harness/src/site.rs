@@ -26,6 +26,9 @@ const PORT_STRIDE: u16 = 100;
 /// A handoff takes three round trips between the nodes, and each poll covers at least half of one.
 const HANDOFF_POLL_COUNT: usize = 8;
 
+/// A delayed OFFER takes the messages of this period with it, which include the source's ABORT.
+const LATE_PERIOD: Duration = Duration::from_millis(105);
+
 /// A site can create groups a second after it starts.
 const FOUNDING_STEP: Duration = Duration::from_millis(10);
 const FOUNDING_STEP_COUNT: usize = 120;
@@ -43,9 +46,14 @@ struct Network {
     /// In the order of their arrival times.
     to_nodes: VecDeque<(Instant, usize, Channel, Vec<u8>)>,
     peer_delay: Duration,
+    processing_time: Duration,
     /// For how long the next COMMIT cuts the link between the nodes, and when the latest cut ends.
     next_cut_duration: Option<Duration>,
     cut_end: Instant,
+    /// The index of a node and a delay for the messages to it, from the next OFFER on.
+    next_offer_delay: Option<(usize, Duration)>,
+    /// The same once that OFFER has left, and when the delay ends.
+    offer_delay: Option<(usize, Duration, Instant)>,
 }
 
 impl<A: Application> Site<A> {
@@ -123,12 +131,25 @@ impl<A: Application> Site<A> {
         self.workers.iter().map(count_moves).sum()
     }
 
+    pub(crate) fn count_lost_connections(&self) -> u64 {
+        let count_losses = |worker: &Worker<A>| worker.get_status().statistics.lost_count;
+        self.workers.iter().map(count_losses).sum()
+    }
+
     pub(crate) fn set_peer_delay(&mut self, delay: Duration) {
         self.network.peer_delay = delay;
     }
 
+    pub(crate) fn set_processing_time(&mut self, duration: Duration) {
+        self.network.processing_time = duration;
+    }
+
     pub(crate) fn cut_link_at_next_commit(&mut self, duration: Duration) {
         self.network.next_cut_duration = Some(duration);
+    }
+
+    pub(crate) fn delay_next_offer(&mut self, node_index: usize, delay: Duration) {
+        self.network.next_offer_delay = Some((node_index, delay));
     }
 
     pub(crate) fn advance_clock(&mut self, duration: Duration) {
@@ -157,18 +178,25 @@ impl<A: Application> Site<A> {
 
     /// Moves node 1's connections to node 2, or back if it has none, in no virtual time.
     pub(crate) fn hand_off(&mut self) {
-        let now = self.network.now;
         let status = self.workers[0].get_status();
         let source = usize::from(status.connection_count + status.group_count == 0);
-        let command = Command::StartDrain {
-            targets: vec![ServerId(2 - source as u16)],
-            limit: None,
-        };
-        self.workers[source].handle_command(now, command);
+        self.start_drain(source);
         for _ in 0..HANDOFF_POLL_COUNT {
             self.poll_workers();
         }
-        self.workers[source].handle_command(now, Command::CancelDrain);
+        self.cancel_drain(source);
+    }
+
+    pub(crate) fn start_drain(&mut self, node_index: usize) {
+        let command = Command::StartDrain {
+            targets: vec![ServerId(2 - node_index as u16)],
+            limit: None,
+        };
+        self.workers[node_index].handle_command(self.network.now, command);
+    }
+
+    pub(crate) fn cancel_drain(&mut self, node_index: usize) {
+        self.workers[node_index].handle_command(self.network.now, Command::CancelDrain);
     }
 
     fn poll_workers(&mut self) {
@@ -197,7 +225,7 @@ impl<A: Application> Site<A> {
 
 impl Output for Network {
     fn read_clock(&mut self) -> Instant {
-        self.now
+        self.now + self.processing_time
     }
 
     fn send_to_client(
@@ -214,14 +242,19 @@ impl Output for Network {
     fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]) {
         let index = usize::from(destination.port() / PORT_STRIDE - 1);
         if self.now >= self.cut_end {
-            let arrival_time = self.now + self.peer_delay;
-            (self.to_nodes).push_back((arrival_time, index, channel, datagram.to_vec()));
+            let offer_delay = (self.offer_delay).filter(|it| it.0 == index && self.now < it.2);
+            let arrival_time = self.now + offer_delay.map_or(self.peer_delay, |it| it.1);
+            let position = self.to_nodes.partition_point(|it| it.0 <= arrival_time);
+            (self.to_nodes).insert(position, (arrival_time, index, channel, datagram.to_vec()));
         }
     }
 
     fn reach_step(&mut self, step: Step) {
         if let Some(duration) = self.next_cut_duration.take_if(|_| step == Step::Committed) {
             self.cut_end = self.now + duration;
+        }
+        if let Some((index, delay)) = self.next_offer_delay.take_if(|_| step == Step::Frozen) {
+            self.offer_delay = Some((index, delay, self.now + LATE_PERIOD));
         }
     }
 

@@ -1,6 +1,8 @@
 //! The application API and the probe protocol, on production workers with a quinn client.
 
 mod groups;
+mod interrupted_moves;
 mod large_groups;
 mod lifecycle;
+mod match_server;
 mod probe;

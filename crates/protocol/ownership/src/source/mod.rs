@@ -95,8 +95,11 @@ impl<F> Source<F> {
     /// Ends the wait of each batch with a connection for which `has_dead_target` is true.
     pub fn expire_batches(&mut self, has_dead_target: impl Fn(ConnectionKey) -> bool) {
         for batch in self.machine.list_details() {
-            let mut connections = batch.entries.iter().flat_map(|it| it.list_connections());
-            if connections.any(|(key, _)| has_dead_target(key)) {
+            // A group may have no member.
+            let connections = batch.entries.iter().flat_map(|it| it.list_connections());
+            let mut keys = (connections.map(|(key, _)| key))
+                .chain(batch.entries.iter().map(|entry| entry.key));
+            if keys.any(&has_dead_target) {
                 batch.deadline = Instant::default();
             }
         }

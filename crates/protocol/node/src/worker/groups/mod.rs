@@ -131,8 +131,10 @@ impl<A: Application> Groups<A> {
         running.map(|(key, _)| *key)
     }
 
+    /// Adds a group. After a RELEASE it replaces the entry from before the freeze, and its timer.
     fn insert(&mut self, entry: GroupEntry<A::State>) {
         let key = entry.metadata.key;
+        self.remove(key);
         self.keys_by_name.insert(entry.id.name, key);
         (self.keys_by_member).extend(entry.members.iter().map(|member| (*member, key)));
         self.entries.insert(key, entry);

@@ -23,8 +23,6 @@ use crate::worker::transfer_state::Transfers;
 
 /// The bytes that a group's snapshot has for each member besides that member's snapshot.
 const MEMBER_OVERHEAD: usize = 16;
-/// How long a handoff waits for the outcome of a group without members, which have idle timeouts.
-const MIN_IN_DOUBT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The members whose acknowledgments can confirm the handoff of their group.
 const CONFIRMING_MEMBER_COUNT: usize = 16;
@@ -46,6 +44,14 @@ pub(crate) struct SuspendedGroup<C, State> {
     ages: (Duration, Option<Duration>),
 }
 
+impl<C, State> SuspendedGroup<C, State> {
+    /// For how long a RELEASE can save the group even after its members' idle timeouts. A timer keeps
+    /// it without them.
+    fn get_own_timeout(&self) -> Duration {
+        self.ages.1.map_or(Duration::ZERO, |_| Duration::MAX)
+    }
+}
+
 impl<C, State> Unit<C, State> {
     /// The connection itself for `index` 0, or the group's member at `index`.
     pub(crate) fn get_connection(&self, index: usize) -> Option<&C> {
@@ -64,6 +70,20 @@ impl<A: Application> Groups<A> {
         let estimate_size = || group.can_freeze().then(|| group.estimate_state_size());
         let size = catch_unwind(AssertUnwindSafe(estimate_size)).ok()??;
         Some(size.max(entry.metadata.saved_state_size as usize))
+    }
+
+    /// Like [`Self::estimate_state_size`], but a panic ends the group. Returns `None` if it is not
+    /// running.
+    fn estimate_freezable_size(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+    ) -> Option<Option<usize>> {
+        self.call_group(core, now, key, |group, members| {
+            let saved_size = members.entry.metadata.saved_state_size as usize;
+            (group.can_freeze()).then(|| group.estimate_state_size().max(saved_size))
+        })
     }
 
     /// Saves the state of the group `key` for a copy, as pages or else in `bytes`, and lets it run on.
@@ -116,10 +136,15 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         } else if self.now < entry.metadata.cooldown_end {
             return Candidate::Delayed(Refusal::Cooldown);
         }
-        let Some(mut total_size) = self.groups.estimate_state_size(key) else {
-            return Candidate::Delayed(Refusal::ApplicationDelayed);
-        };
         let members = entry.members.clone();
+        let mut total_size = match self
+            .groups
+            .estimate_freezable_size(self.core, self.now, key)
+        {
+            Some(Some(size)) => size,
+            Some(None) => return Candidate::Delayed(Refusal::ApplicationDelayed),
+            None => return Candidate::Gone,
+        };
         for (index, &member) in members.iter().enumerate() {
             self.core.table.prefetch_members(&members, index);
             // The cooldowns of members do not count, or frequent joins would keep a group forever.
@@ -231,6 +256,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             .map(|(key, bytes)| (*key, &bytes[..]))
             .collect();
         let bytes = Bundle::encode(content, &parts);
+        self.transfers.lineages.record_freeze(key, target);
         Ok((Unit::Group(frozen), Snapshot { epoch, bytes }))
     }
 
@@ -262,7 +288,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             matches!(phase, Some(Phase::Suspended(it)) if !it.held.packets.is_empty())
         };
         let senders = frozen.members.extract_if(.., has_input).collect();
-        let mut timeout = MIN_IN_DOUBT_TIMEOUT;
+        let mut timeout = frozen.get_own_timeout();
         for members in [senders, frozen.members] {
             for (member, connection) in members {
                 timeout = timeout.max(self.commit(member, connection, target));
@@ -330,7 +356,10 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         };
         let (groups, table) = (&self.groups, &self.core.table);
         let is_present = |bits| table.find_by_key(ConnectionKey::from_bits(bits)).is_some();
-        if groups.is_group(key) || bundle.parts.iter().any(|part| is_present(part.0)) {
+        // A late OFFER can have a group that has ended, and whose name a newer one has taken.
+        let is_name_taken = matches!(&bundle.content, Content::Group(saved)
+            if groups.keys_by_name.contains_key(&NameHash::new(&saved.name)));
+        if groups.is_group(key) || is_name_taken || bundle.parts.iter().any(|it| is_present(it.0)) {
             return Err(Refusal::Duplicate);
         } else if matches!(bundle.content, Content::Group(_)) && !groups.directory.can_hold_groups()
         {
@@ -366,9 +395,11 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         let saved = match (&bundle.content, &bundle.parts[..]) {
             (Content::Join(join), &[(member, bytes)]) if member == key.to_bits() => {
                 let unit = restore(self, key, bytes)?;
-                let timeout = Duration::from_micros(join.timeout_micros).min(JOIN_TIMEOUT);
-                self.groups.remove_join(key);
-                (self.groups).insert_join(self.now, key, join.name.clone(), timeout);
+                // After a RELEASE the source still has the join, with its deadline.
+                if !self.groups.is_joining(key) {
+                    let timeout = Duration::from_micros(join.timeout_micros).min(JOIN_TIMEOUT);
+                    (self.groups).insert_join(self.now, key, join.name.clone(), timeout);
+                }
                 return Ok(unit);
             }
             (Content::Group(saved), _) if ConnectionKey::from_bits(saved.nonce) == key => saved,
@@ -517,10 +548,11 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         source: WorkerId,
     ) -> Duration {
         self.release_group(key);
+        let own_timeout = prepared.get_own_timeout();
         self.core.count_panic(key, |_| drop(prepared.group));
         (prepared.members.into_iter())
             .map(|(member, connection)| self.discard(member, connection, source))
-            .fold(MIN_IN_DOUBT_TIMEOUT, Duration::max)
+            .fold(own_timeout, Duration::max)
     }
 
     /// Runs a group whose members run. The requests of their held packets follow its `activate`.
