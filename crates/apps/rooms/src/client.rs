@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use quic_handoff_application::{Connection, Event, Incoming, JoinError, Notice, StreamId};
+use quic_handoff_application::{
+    Connection, Event, Incoming, JoinError, Notice, StreamError, StreamId,
+};
 use quic_handoff_history::ApplicationHistory;
 use serde::{Deserialize, Serialize};
 
@@ -74,9 +76,8 @@ impl Client {
                 connection.close(INVALID_REQUEST, &reason);
             }
             Event::Readable(_) | Event::Timer => self.read_requests(connection, history),
-            Event::Stopped { stream, error_code } => {
-                connection.stop(stream, error_code);
-                self.has_ended = true;
+            Event::Stopped { .. } => {
+                self.write_backlog(connection);
                 self.read_requests(connection, history);
             }
             Event::Writable(_) => self.write_backlog(connection),
@@ -190,7 +191,18 @@ impl Client {
                     self.read_offset += length as u64;
                     connection.consume(stream, length);
                 }
-                Incoming::Pending => break,
+                // After STOP_SENDING, the client leaves once the requests that have arrived are handled.
+                Incoming::Pending => match connection.reserve(stream, 0) {
+                    Ok(_) => break,
+                    Err(error) => {
+                        let error_code = match error {
+                            StreamError::Stopped(error_code) => error_code,
+                            StreamError::Closed => 0,
+                        };
+                        connection.stop(stream, error_code);
+                        self.has_ended = true;
+                    }
+                },
                 Incoming::Finished if !self.partial_request.is_empty() => {
                     return Err("the control stream ends inside a frame".into());
                 }

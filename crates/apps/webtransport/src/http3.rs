@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quic_handoff_application::{Connection, Direction, Event, Incoming, StreamId};
+use quic_handoff_application::{Connection, Direction, Event, Incoming, Shutdown, StreamId};
 use serde::{Deserialize, Serialize};
 use wtransport_proto::bytes::BytesReader;
 use wtransport_proto::error::ErrorCode;
@@ -30,8 +30,8 @@ const SETTINGS: [[u64; 2]; 5] = [
 ];
 /// A connection that has opened no session within this time is closed.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
-/// After its session ends, a connection lives this long plus three round trips, so that the close
-/// capsule arrives before the CONNECTION_CLOSE frame.
+/// After its session ends, a connection lives this long plus three round trips, so that the client
+/// handles the end of the CONNECT stream before the CONNECTION_CLOSE frame.
 const CLOSE_DELAY: Duration = Duration::from_millis(200);
 const H3_REQUEST_INCOMPLETE: u64 = 0x010d;
 
@@ -48,10 +48,10 @@ pub(crate) struct Http3 {
     pub(crate) data_streams: BTreeSet<u64>,
     pub(crate) output: PendingOutput,
     pub(crate) session: Option<SessionRequest>,
-    /// A connection does not move after its session has ended.
+    /// It is saved separately, because only a closed connection has one.
     #[serde(skip)]
     pub(crate) ending: Option<Ending>,
-    /// Nor does it move before the request has its answer.
+    /// A connection does not move before the request has its answer.
     #[serde(skip)]
     pub(crate) admission: Admission,
 }
@@ -75,6 +75,7 @@ pub(crate) struct SessionRequest {
     pub(crate) origin: Option<String>,
 }
 
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Ending {
     Client { error_code: u64, reason: String },
     Server,
@@ -126,6 +127,13 @@ impl Http3 {
             + self.inputs.iter().map(Input::estimate_size).sum::<usize>()
     }
 
+    /// Whether the application still gets events. Only its own close ends that, because the client
+    /// may hold the acknowledgment of input that arrived before any other end.
+    #[inline]
+    pub(crate) fn is_application_reading(&self) -> bool {
+        !matches!(self.ending, Some(Ending::Server))
+    }
+
     /// Handles `event` if it concerns the layer, and otherwise translates it for the application.
     pub(crate) fn filter_event<'a>(
         &mut self,
@@ -134,7 +142,7 @@ impl Http3 {
         notices: &mut Vec<Notice>,
     ) -> Option<Event<'a>> {
         match event {
-            Event::Timer if self.session.is_none() || self.ending.is_some() => {
+            Event::Timer if self.session.is_none() => {
                 connection.close(ErrorCode::NoError.to_code().into(), "no open session");
                 None
             }
@@ -143,7 +151,7 @@ impl Http3 {
                 (self.is_application_stream(stream) && !self.output.is_blocked(stream))
                     .then_some(event)
             }
-            _ if self.ending.is_some() => None,
+            _ if !self.is_application_reading() => None,
             Event::Readable(stream)
                 if !stream.is_client_initiated() || self.data_streams.contains(&stream.0) =>
             {
@@ -153,12 +161,15 @@ impl Http3 {
                 if self.inputs.iter().all(|input| input.id != stream.0) {
                     self.inputs.push(Input::new(stream));
                 }
-                if let Err(violation) = self.read_inputs(connection, notices) {
-                    self.fail(connection, violation);
+                self.read_inputs(connection, notices);
+                if self.session.is_none() && self.ending.is_none() && connection.is_closed() {
+                    connection.close(ErrorCode::NoError.to_code().into(), "no open session");
                 }
                 None
             }
-            Event::Stopped { stream, .. } if stream.0 == self.control_stream => {
+            Event::Stopped { stream, .. }
+                if stream.0 == self.control_stream && !connection.is_closed() =>
+            {
                 let detail = "STOP_SENDING on the control stream".into();
                 self.fail(
                     connection,
@@ -207,7 +218,19 @@ impl Http3 {
         error_code: u64,
         reason: &str,
     ) {
-        if let (Some(session), None) = (&self.session, &self.ending) {
+        if connection.is_closed() && self.is_application_reading() {
+            // The session has ended otherwise, and the application gives up its input.
+            let shutdown = Shutdown {
+                final_stream: None,
+                delay: CLOSE_DELAY,
+                keeps_input: false,
+            };
+            connection.shut_down(
+                shutdown,
+                ErrorCode::NoError.to_code().into(),
+                "no open session",
+            );
+        } else if let (Some(session), None) = (&self.session, &self.ending) {
             let error_code = u32::try_from(error_code).unwrap_or(u32::MAX).to_be_bytes();
             let reason = &reason.as_bytes()[..reason.floor_char_boundary(MAX_CLOSE_REASON_LENGTH)];
             let frames = if std::mem::take(&mut self.admission) == Admission::Answered {
@@ -220,47 +243,82 @@ impl Http3 {
                 ]);
                 [headers, encode_frame(frame_type::DATA, reason)].concat()
             };
-            self.output.write(connection, StreamId(session.id), &frames);
+            let stream = StreamId(session.id);
+            self.output.write(connection, stream, &frames);
+            if self.output.is_blocked(stream) {
+                self.reset_application_streams(connection);
+            }
             self.end_session(connection, Ending::Server);
+            connection.leave_group();
+            // A hold would also withhold the event that lets a blocked capsule follow.
+            connection.admit();
+        }
+    }
+
+    /// Makes the client return the connection's credit that unread streams have taken.
+    fn reset_application_streams(&mut self, connection: &mut dyn Connection) {
+        for stream in connection.list_streams() {
+            if self.is_application_stream(stream) {
+                self.output.discard(stream);
+                connection.reset(stream, ErrorCode::SessionGone.to_code().into());
+            }
         }
     }
 
     fn end_session(&mut self, connection: &mut dyn Connection, ending: Ending) {
-        if let Some(session) = &self.session {
-            self.output.finish(connection, StreamId(session.id));
-        }
+        let (Some(session), None) = (&self.session, &self.ending) else {
+            return;
+        };
+        let stream = StreamId(session.id);
+        self.output.finish(connection, stream);
+        let shutdown = Shutdown {
+            final_stream: (ending == Ending::Server).then_some(stream),
+            delay: CLOSE_DELAY + 3 * connection.round_trip_time(),
+            keeps_input: ending != Ending::Server,
+        };
+        connection.shut_down(
+            shutdown,
+            ErrorCode::NoError.to_code().into(),
+            "no open session",
+        );
         self.ending = Some(ending);
-        let delay = CLOSE_DELAY + 3 * connection.round_trip_time();
-        connection.set_timer(Some(connection.age() + delay));
     }
 
     fn fail(&mut self, connection: &mut dyn Connection, Violation(error_code, detail): Violation) {
-        self.ending = Some(Ending::ProtocolError);
-        connection.close(error_code.to_code().into(), &detail);
+        self.ending.get_or_insert(Ending::ProtocolError);
+        let shutdown = Shutdown {
+            final_stream: None,
+            delay: Duration::ZERO,
+            keeps_input: self.session.is_some(),
+        };
+        connection.shut_down(shutdown, error_code.to_code().into(), &detail);
     }
 
     fn is_application_stream(&self, stream: StreamId) -> bool {
-        stream.0 != self.control_stream && self.inputs.iter().all(|input| input.id != stream.0)
+        stream.0 != self.control_stream
+            && (self.session.as_ref()).is_none_or(|session| session.id != stream.0)
+            && self.inputs.iter().all(|input| input.id != stream.0)
     }
 
     /// Reads all of the layer's streams, since a request waits for SETTINGS, and a data stream for
     /// its session.
-    fn read_inputs(
-        &mut self,
-        connection: &mut dyn Connection,
-        notices: &mut Vec<Notice>,
-    ) -> Result<(), Violation> {
+    fn read_inputs(&mut self, connection: &mut dyn Connection, notices: &mut Vec<Notice>) {
         loop {
             let get_stage =
                 |http3: &Self| (http3.client_accepts_datagrams, http3.session.is_some());
             let stage = get_stage(self);
             for mut input in std::mem::take(&mut self.inputs) {
-                if self.read_input(connection, &mut input, notices)? == Progress::Open {
-                    self.inputs.push(input);
+                match self.read_input(connection, &mut input, notices) {
+                    Ok(Progress::Open) => self.inputs.push(input),
+                    Ok(Progress::Ended) => {}
+                    Err(violation) => {
+                        connection.stop(StreamId(input.id), violation.0.to_code().into());
+                        self.fail(connection, violation);
+                    }
                 }
             }
             if get_stage(self) == stage {
-                return Ok(());
+                return;
             }
         }
     }
@@ -272,7 +330,7 @@ impl Http3 {
         notices: &mut Vec<Notice>,
     ) -> Result<Progress, Violation> {
         let stream = StreamId(input.id);
-        while self.ending.is_none() {
+        while self.ending.is_none() || self.session.is_some() {
             match (input.role, &self.session) {
                 (Role::RequestBeforeHeaders, _) if self.client_accepts_datagrams.is_none() => break,
                 (Role::Data { .. }, None) => break,

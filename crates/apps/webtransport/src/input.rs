@@ -218,10 +218,12 @@ impl Input {
                     if self.capsules.is_between_frames()
                         && let Some((error_code, reason)) = self.payload.split_first_chunk()
                     {
-                        return Ok(Some(Message::CloseSession {
+                        let message = Message::CloseSession {
                             error_code: u32::from_be_bytes(*error_code),
                             reason: String::from_utf8_lossy(reason).into_owned(),
-                        }));
+                        };
+                        self.payload.clear();
+                        return Ok(Some(message));
                     }
                 }
                 _ => {}

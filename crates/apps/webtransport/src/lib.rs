@@ -31,6 +31,8 @@ const PROTOCOL: &[u8] = b"h3";
 /// The first byte of a saved state. A new layout of [`Http3`] needs a new value.
 const FORMAT_NATIVE: u8 = 0;
 const FORMAT_HTTP3: u8 = 1;
+/// [`Http3`] and its [`Ending`]. Only a node that takes closed connections gets it.
+const FORMAT_ENDED_SESSION: u8 = 2;
 
 /// Serves the wrapped application to WebTransport clients as well as native ones.
 pub struct WebTransport<A>(pub A);
@@ -48,8 +50,11 @@ impl<State> LayerState<State> {
         match &self.http3 {
             None => output.push(FORMAT_NATIVE),
             Some(http3) => {
-                output.push(FORMAT_HTTP3);
-                postcard::to_io(http3, &mut *output).expect("writing to a vector cannot fail");
+                let result = match &http3.ending {
+                    None => postcard::to_io(&(FORMAT_HTTP3, http3), output),
+                    Some(ending) => postcard::to_io(&(FORMAT_ENDED_SESSION, http3, ending), output),
+                };
+                result.expect("writing to a vector cannot fail");
             }
         }
     }
@@ -64,6 +69,12 @@ impl<State> LayerState<State> {
                 let (http3, rest) = postcard::take_from_bytes(rest)?;
                 (Some(http3), rest)
             }
+            Some((&FORMAT_ENDED_SESSION, rest)) => {
+                let ((mut http3, ending), rest): ((Box<Http3>, _), _) =
+                    postcard::take_from_bytes(rest)?;
+                http3.ending = Some(ending);
+                (Some(http3), rest)
+            }
             _ => {
                 return Err(
                     format!("unknown WebTransport state format {:?}", bytes.first()).into(),
@@ -75,7 +86,7 @@ impl<State> LayerState<State> {
         Ok(LayerState { http3, inner })
     }
 
-    /// Calls `action` with the inner application's view, unless there is no open session.
+    /// Calls `action` with the inner application's view, unless it has no session or has closed it.
     #[inline]
     fn access(
         &mut self,
@@ -84,7 +95,7 @@ impl<State> LayerState<State> {
     ) -> Result<(), Unavailable> {
         match (&mut self.inner, &mut self.http3) {
             (Some(state), None) => action(state, connection),
-            (Some(state), Some(http3)) if http3.ending.is_none() => {
+            (Some(state), Some(http3)) if http3.is_application_reading() => {
                 action(state, &mut SessionHandle { http3, connection });
             }
             _ => return Err(Unavailable::Absent),
@@ -140,12 +151,8 @@ impl<A: Application> Application for WebTransport<A> {
                         http3.admit_session(connection);
                     }
                 }
-                // A server may reject the streams that arrive before it has accepted the session.
-                (Notice::StreamOpened(stream), Some(http3)) if connection.is_input_held() => {
-                    let mut session = SessionHandle { http3, connection };
-                    session.stop(stream, 0);
-                    session.reset(stream, 0);
-                }
+                // The connection announces the stream's input when the hold ends.
+                (Notice::StreamOpened(_), _) if connection.is_input_held() => {}
                 (Notice::StreamOpened(stream), _) => {
                     dispatch(&mut self.0, state, connection, Event::Readable(stream))
                 }
@@ -188,11 +195,10 @@ impl<A: Application> Application for WebTransport<A> {
     }
 
     fn can_freeze(&self, state: &Self::State) -> bool {
-        // A connection whose session has ended closes in a moment, and does so here.
         state
             .http3
             .as_ref()
-            .is_none_or(|http3| http3.ending.is_none() && http3.admission == Admission::Answered)
+            .is_none_or(|http3| http3.admission == Admission::Answered)
             && state
                 .inner
                 .as_ref()
@@ -210,8 +216,21 @@ impl<A: Application> Application for WebTransport<A> {
                 .map_or(0, |inner| self.0.estimate_state_size(inner))
     }
 
+    fn handle_close(&mut self, state: &mut Self::State, connection: &mut dyn Connection) {
+        let _ = state.access(connection, |state, view| self.0.handle_close(state, view));
+    }
+
+    fn count_pending_input(&self, state: &Self::State) -> usize {
+        (state.inner.as_ref()).map_or(0, |inner| self.0.count_pending_input(inner))
+    }
+
+    fn unread_input_timeout(&self) -> std::time::Duration {
+        self.0.unread_input_timeout()
+    }
+
     fn remove(&mut self, key: ConnectionKey, state: Self::State, removal: Removal) {
         let removal = match state.http3.and_then(|http3| http3.ending) {
+            _ if removal == Removal::Moved => removal,
             Some(Ending::Client { error_code, reason }) => {
                 Removal::Closed(CloseReason::Client { error_code, reason })
             }

@@ -98,10 +98,7 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn set_timer(&mut self, deadline: Option<Duration>) {
-        // Once the session has ended, the timer closes the connection.
-        if self.http3.ending.is_none() {
-            self.connection.set_timer(deadline);
-        }
+        self.connection.set_timer(deadline);
     }
 
     fn peek(&mut self, stream: StreamId) -> Incoming<'_> {
@@ -214,6 +211,10 @@ impl Connection for SessionHandle<'_, '_> {
     fn close(&mut self, error_code: u64, reason: &str) {
         self.http3
             .close_session(self.connection, error_code, reason);
+    }
+
+    fn is_closed(&self) -> bool {
+        self.connection.is_closed()
     }
 }
 

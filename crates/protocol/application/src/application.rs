@@ -74,7 +74,23 @@ pub trait Application: 'static {
         0
     }
 
-    /// Takes back the state of a connection that has closed or moved.
+    /// Called when the connection has ended, unless by a panic, and again on each node that it then
+    /// moves to. Its unread input is still [readable](Connection::is_closed).
+    fn handle_close(&mut self, _state: &mut Self::State, _connection: &mut dyn Connection) {}
+
+    /// How much input the application has consumed and not yet passed on, in any unit. A
+    /// [closed](Connection::is_closed) connection stays until this is 0.
+    fn count_pending_input(&self, _state: &Self::State) -> usize {
+        0
+    }
+
+    /// How long a [closed](Connection::is_closed) connection stays while its unread and pending
+    /// input does not change. The node then discards that input, and logs and counts it.
+    fn unread_input_timeout(&self) -> Duration {
+        Duration::from_secs(20)
+    }
+
+    /// Takes back the state of a connection that has moved, or has closed and has no input left.
     fn remove(&mut self, _key: ConnectionKey, _state: Self::State, _removal: Removal) {}
 
     /// Does work that no connection event causes, such as I/O or messages from other threads.

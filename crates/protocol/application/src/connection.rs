@@ -151,8 +151,41 @@ pub trait Connection {
         Err(GroupError::Unsupported)
     }
 
-    /// Closes the connection. Stream bytes that the client has not received are discarded.
+    /// Closes the connection. Stream bytes that the client has not received are discarded, and so
+    /// is unread input.
     fn close(&mut self, error_code: u64, reason: &str);
+
+    /// Whether the connection has ended.
+    ///
+    /// Unless [`close`](Self::close) or a panic ended it, the application keeps it until it has read
+    /// or [stopped](Self::stop) each stream, because the client may hold the acknowledgment of those
+    /// bytes. Events, the timer and handoffs go on meanwhile. Output goes nowhere, and a stream that
+    /// is short of room gets [`Event::Stopped`](crate::Event::Stopped).
+    fn is_closed(&self) -> bool {
+        false
+    }
+
+    /// For a protocol layer: closes the connection in the way that `shutdown` says. It counts as
+    /// [closed](Self::is_closed) at once, but packets and events go on until then.
+    fn shut_down(&mut self, _shutdown: Shutdown, error_code: u64, reason: &str) {
+        self.close(error_code, reason);
+    }
+
+    /// For a protocol layer: the streams that are open in either direction.
+    fn list_streams(&self) -> Vec<StreamId> {
+        Vec::new()
+    }
+}
+
+/// When [`Connection::shut_down`] closes the connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shutdown {
+    /// A stream whose end the client must acknowledge first. The wait for that is at most 5 s.
+    pub final_stream: Option<StreamId>,
+    /// The time from then until the close.
+    pub delay: Duration,
+    /// Whether the application still reads what has arrived, as after a close by the client.
+    pub keeps_input: bool,
 }
 
 /// Who sends on a stream.

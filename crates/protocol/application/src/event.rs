@@ -4,7 +4,8 @@ use crate::StreamId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
     /// A stream has new bytes, or has ended. The first event for a stream that the client opened
-    /// announces it. The event is not repeated for bytes that the application leaves unconsumed.
+    /// announces it. The event is not repeated for bytes that the application leaves unconsumed,
+    /// except once after [`admit`](crate::Connection::admit) and once after the connection's end.
     Readable(StreamId),
     /// A stream that was short of room has more.
     Writable(StreamId),

@@ -17,7 +17,7 @@ pub use application::{
     WorkerContext,
 };
 pub use bytes::Bytes;
-pub use connection::{Connection, Direction};
+pub use connection::{Connection, Direction, Shutdown};
 pub use event::{CloseReason, Event, Removal};
 pub use group::{Group, JoinError, MAX_GROUP_NAME_LENGTH, Members, Notice};
 pub use message::{Address, Delivery, GroupError, MAX_MESSAGE_LENGTH, MessageId};

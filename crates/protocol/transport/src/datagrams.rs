@@ -94,6 +94,11 @@ impl Datagrams {
         writer.position() > start
     }
 
+    /// The number of bytes in the queue of received datagrams.
+    pub fn count_unread_bytes(&self) -> usize {
+        self.received.ring.len()
+    }
+
     /// The number of bytes in both queues.
     pub fn buffered_bytes(&self) -> usize {
         self.received.ring.len() + self.unsent.ring.len()

@@ -402,6 +402,11 @@ fn collect_connection_counters(controller: &Controller, drains: &DrainTotals) ->
             "Panics of the application that had no connection to close",
             sum(|status| status.counters.application_panics),
         ),
+        Metric::new(
+            "abandoned_inputs",
+            "Closed connections whose unread input was discarded after a timeout",
+            sum(|status| status.counters.abandoned_inputs),
+        ),
         Metric::with_label(
             "outgoing_handoffs",
             "Connections frozen on this node",

@@ -8,7 +8,7 @@ use quic_handoff_snapshot::Snapshot;
 use quic_handoff_transport::{Connection, ErrorCode, TransportError};
 use quic_handoff_types::{ConnectionKey, Instant};
 
-use super::table::{ApplicationSession, Category, Phase, Slot};
+use super::table::{ApplicationSession, Category, Entry, Phase, Slot};
 use super::transfer::build_snapshot;
 use super::{Command, ConnectionSummary, Status, Worker};
 
@@ -111,8 +111,11 @@ impl<A: Application> Worker<A> {
             }
             Command::CloseAll => {
                 self.groups.end_groups(&mut self.core);
-                self.update_connections(|phase| {
-                    if let Phase::Running(connection, _) = phase {
+                self.update_connections(|entry| {
+                    if let Phase::Running(connection, session) = &mut entry.phase {
+                        if matches!(session, ApplicationSession::Established(_)) {
+                            entry.metadata.limit_retention(now);
+                        }
                         let error =
                             TransportError::new(ErrorCode::NO_ERROR, "the server is stopping");
                         connection.abort(now, error);
@@ -135,7 +138,7 @@ impl<A: Application> Worker<A> {
                 self.predecessor.set_keyring(site_keyring.clone());
                 self.receiver.set_keyring(site_keyring);
                 if has_new_id_config {
-                    self.update_connections(rotate_connection_ids);
+                    self.update_connections(|entry| rotate_connection_ids(&mut entry.phase));
                 }
             }
         }
@@ -251,11 +254,11 @@ impl<A: Application> Worker<A> {
         Some(connection)
     }
 
-    fn update_connections(&mut self, mut update: impl FnMut(&mut Phase<A::State>)) {
+    fn update_connections(&mut self, mut update: impl FnMut(&mut Entry<A::State>)) {
         let slots: Vec<Slot> = self.core.table.iter().map(|(slot, _)| slot).collect();
         for slot in slots {
             if let Some(entry) = self.core.table.get_mut(slot) {
-                update(&mut entry.phase);
+                update(entry);
                 self.core.schedule(slot);
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_application::{
     self as application, Address, DatagramError, Direction, GroupError, Incoming, MessageId,
-    StreamError,
+    Shutdown, StreamError,
 };
 use quic_handoff_transport::{self as transport, BufferPool};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, StreamId};
@@ -144,6 +144,22 @@ impl application::Connection for ConnectionHandle<'_> {
     }
 
     fn close(&mut self, error_code: u64, reason: &str) {
+        self.metadata.is_input_discarded = true;
         self.transport.close(self.now, error_code, reason);
+    }
+
+    fn is_closed(&self) -> bool {
+        self.transport.is_closed() || self.metadata.ending.is_some()
+    }
+
+    fn shut_down(&mut self, shutdown: Shutdown, error_code: u64, reason: &str) {
+        self.metadata.is_input_discarded |= !shutdown.keeps_input;
+        if !self.transport.is_closed() {
+            (self.metadata).delay_close(self.now, shutdown, error_code, reason);
+        }
+    }
+
+    fn list_streams(&self) -> Vec<StreamId> {
+        self.transport.list_streams()
     }
 }

@@ -9,7 +9,7 @@ use quic_handoff_ownership::{
     compute_cooldown,
 };
 use quic_handoff_routing::RecordKind;
-use quic_handoff_snapshot::{Bundle, HANDSHAKE_FEATURE};
+use quic_handoff_snapshot::{Bundle, CLOSED_FEATURE, HANDSHAKE_FEATURE};
 
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId};
@@ -93,6 +93,12 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         };
         match session {
             ApplicationSession::Closed => Candidate::Gone,
+            _ if metadata.must_end_here()
+                || connection.is_closed() && !self.transfers.has_peer_with(CLOSED_FEATURE) =>
+            {
+                self.leave_group_after_end(key);
+                Candidate::Gone
+            }
             _ if time < metadata.cooldown_end => Candidate::Delayed(Refusal::Cooldown),
             ApplicationSession::Established(state) if connection.can_freeze() => {
                 let estimate_size = || {
@@ -122,6 +128,13 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         }
     }
 
+    /// Keeps a connection that has ended, and stays on this worker, from delaying its group.
+    fn leave_group_after_end(&mut self, key: ConnectionKey) {
+        if self.groups.find_group(key).is_some() {
+            self.core.requests.leave_group(key);
+        }
+    }
+
     pub(super) fn freeze_connection(
         &mut self,
         key: ConnectionKey,
@@ -130,11 +143,13 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         let slot = self.core.table.find_by_key(key).ok_or(Refusal::Unknown)?;
         // The link can have ended since the target granted its credit.
         let features = (self.transfers.get_peer_features(target)).ok_or(Refusal::NoTarget)?;
-        let running = self.core.table.get_running(slot);
-        if features & HANDSHAKE_FEATURE == 0
-            && running.is_some_and(|(_, it, _)| it.is_handshaking())
-        {
-            return Err(Refusal::Handshake);
+        if let Some((_, connection, _)) = self.core.table.get_running(slot) {
+            if features & HANDSHAKE_FEATURE == 0 && connection.is_handshaking() {
+                return Err(Refusal::Handshake);
+            } else if features & CLOSED_FEATURE == 0 && connection.is_closed() {
+                self.leave_group_after_end(key);
+                return Err(Refusal::ApplicationDelayed);
+            }
         }
         let (frozen, saved_state) =
             self.transfers

@@ -9,6 +9,7 @@ mod command;
 mod core;
 mod directory;
 mod egress;
+mod ending;
 mod forwarding;
 mod groups;
 mod handle;

@@ -260,7 +260,10 @@ impl<A: Application> Transfers<A> {
         let (copies, mut saved_state) = (&mut self.copies, None);
         core.isolate_panic(now, slot, |core| {
             core.call_application(now, slot, |application, state, handle| {
-                if !handle.transport.can_freeze() || !application.can_freeze(state) {
+                if !handle.transport.can_freeze()
+                    || handle.metadata.must_end_here()
+                    || !application.can_freeze(state)
+                {
                     return;
                 }
                 let bytes = copies.save_frozen_state(

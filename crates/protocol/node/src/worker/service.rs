@@ -164,6 +164,9 @@ impl<A: Application> Core<A> {
         self.meter.start_lap(output);
         self.isolate_panic(now, slot, |core| {
             core.dispatch_events(now, slot);
+            if (core.table.get(slot)).is_some_and(|entry| entry.metadata.ending.is_some()) {
+                core.advance_ending(now, slot);
+            }
             core.transmit(now, slot, output);
         });
     }
@@ -240,7 +243,7 @@ impl<A: Application> Core<A> {
         self.schedule(slot);
     }
 
-    fn dispatch_events(&mut self, now: Instant, slot: Slot) {
+    pub(super) fn dispatch_events(&mut self, now: Instant, slot: Slot) {
         while let Some((metadata, connection, session)) = self.table.get_running(slot)
             && let Some(event) = connection.poll_event()
         {
@@ -287,7 +290,7 @@ impl<A: Application> Core<A> {
                 }
                 transport::Event::Closed(reason) => {
                     tracing::debug!(connection = %handle.metadata.key, ?reason, "connection closed");
-                    self.end_session(slot, convert_close_reason(reason));
+                    self.handle_close(now, slot, reason);
                 }
             }
         }
@@ -302,7 +305,7 @@ impl<A: Application> Core<A> {
             && now < metadata.sent_at + interval
             && connection.is_established()
         {
-            let deadline = (metadata.sent_at + interval).min(metadata.application_timer);
+            let deadline = (metadata.sent_at + interval).min(metadata.next_timeout());
             self.timers.set(slot, deadline);
             return self.table.update_reset_tokens(slot);
         }
@@ -341,7 +344,7 @@ impl<A: Application> Core<A> {
         if connection.is_drained() {
             return self.remove_drained(now, slot);
         }
-        let deadline = connection.next_timeout().min(metadata.application_timer);
+        let deadline = connection.next_timeout().min(metadata.next_timeout());
         self.timers.set(slot, deadline);
         self.table.update_reset_tokens(slot);
         if datagram_count == max_datagram_count {
@@ -351,6 +354,12 @@ impl<A: Application> Core<A> {
 
     fn remove_drained(&mut self, now: Instant, slot: Slot) {
         self.dispatch_events(now, slot);
+        if let Some((metadata, _, ApplicationSession::Established(_))) =
+            self.table.get_running(slot)
+        {
+            // The application still has input to read.
+            return self.timers.set(slot, metadata.next_timeout());
+        }
         self.timers.set(slot, Instant::NEVER);
         if let Some(Entry {
             phase: Phase::Running(connection, _),
@@ -361,12 +370,13 @@ impl<A: Application> Core<A> {
         }
     }
 
-    fn end_session(&mut self, slot: Slot, reason: CloseReason) {
+    pub(super) fn end_session(&mut self, slot: Slot, reason: CloseReason) {
         let Some(entry) = self.table.get_mut(slot) else {
             return;
         };
         let key = entry.metadata.key;
         entry.metadata.application_timer = Instant::NEVER;
+        entry.metadata.ending = None;
         let closes = &mut self.counters.closes;
         match self.table.replace_session(slot, ApplicationSession::Closed) {
             Some(ApplicationSession::Established(state)) => {
@@ -448,20 +458,5 @@ impl<A: Application> Core<A> {
             });
             self.schedule(slot);
         }
-    }
-}
-
-fn convert_close_reason(reason: transport::CloseReason) -> CloseReason {
-    match reason {
-        transport::CloseReason::PeerApplication { error_code, reason } => {
-            CloseReason::Client { error_code, reason }
-        }
-        transport::CloseReason::Application => CloseReason::Server,
-        transport::CloseReason::IdleTimeout | transport::CloseReason::HandshakeTimeout => {
-            CloseReason::IdleTimeout
-        }
-        transport::CloseReason::PeerTransport { .. }
-        | transport::CloseReason::Transport(_)
-        | transport::CloseReason::StatelessReset => CloseReason::TransportError,
     }
 }

@@ -97,6 +97,8 @@ pub struct Counters {
     /// Panics of the application that had no connection to close: in `restore`, in `remove`, or
     /// while a state was dropped.
     pub application_panics: u64,
+    /// Closed connections whose unread input was discarded after a timeout.
+    pub abandoned_inputs: u64,
     /// Connections that ended, by reason.
     pub closes: CloseCounts,
 }

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::WorkerLimits;
 use super::chunked_vec::ChunkedVec;
 use super::egress::ReplyRoute;
+use super::ending::Ending;
 use super::held::HeldPackets;
 use super::meter::Account;
 use super::quota::Quotas;
@@ -71,6 +72,9 @@ pub(crate) struct Metadata {
     pub(crate) saved_state_size: u32,
     /// Whether the slot is in the queue of connections that may have output.
     pub(crate) is_scheduled: bool,
+    /// The application has closed the connection, and so gives up its unread input.
+    pub(crate) is_input_discarded: bool,
+    pub(crate) ending: Option<Box<Ending>>,
     pub(crate) account: Account,
     pub(crate) reply_route: ReplyRoute,
 }
@@ -334,6 +338,14 @@ impl<State> ConnectionTable<State> {
         let running = (self.find_by_key(key)).and_then(|slot| self.get_running(slot));
         matches!(running, Some((_, _, ApplicationSession::Established(_))))
     }
+
+    /// Whether the connection `key` is running, established and has not ended.
+    pub(crate) fn is_open(&mut self, key: ConnectionKey) -> bool {
+        let running = (self.find_by_key(key)).and_then(|slot| self.get_running(slot));
+        running.is_some_and(|(metadata, connection, _)| {
+            connection.is_established() && metadata.ending.is_none()
+        })
+    }
 }
 
 impl<State> Phase<State> {
@@ -371,6 +383,8 @@ impl Metadata {
             sent_at: Instant::default(),
             saved_state_size: 0,
             is_scheduled: false,
+            is_input_discarded: false,
+            ending: None,
             account: Account::default(),
             reply_route: ReplyRoute::default(),
         }

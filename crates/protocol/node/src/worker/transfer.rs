@@ -289,9 +289,10 @@ pub(crate) fn build_snapshot(
     let timer = Some(metadata.application_timer).filter(|&timer| timer != Instant::NEVER);
     Snapshot {
         format_version: snapshot::FORMAT_VERSION,
-        required_features: match transport.handshake {
-            Some(_) => snapshot::HANDSHAKE_FEATURE,
-            None => 0,
+        required_features: match (&transport.handshake, &transport.close) {
+            (Some(_), _) => snapshot::HANDSHAKE_FEATURE,
+            (None, Some(_)) => snapshot::CLOSED_FEATURE,
+            (None, None) => 0,
         },
         connection_key: metadata.key.to_bits(),
         epoch: metadata.epoch,

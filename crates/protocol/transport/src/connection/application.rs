@@ -62,9 +62,12 @@ impl Connection {
             .map(Event::Closed)
     }
 
-    /// While `is_held`, streams and datagrams raise no event, and no datagram can be read.
+    /// While `is_held`, streams and datagrams raise no event, and no datagram can be read. When that
+    /// ends, all unread input is announced.
     pub fn set_input_held(&mut self, is_held: bool) {
-        self.streams.is_input_held = is_held;
+        if std::mem::replace(&mut self.streams.is_input_held, is_held) && !is_held {
+            self.streams.repeat_readable_events();
+        }
         self.datagrams.repeat_readable_event();
     }
 
@@ -128,6 +131,16 @@ impl Connection {
     /// Sends stream `id` before all streams of a lower `priority`.
     pub fn set_priority(&mut self, id: StreamId, priority: i8) {
         self.streams.set_priority(id, priority);
+    }
+
+    /// The streams that are open in either direction.
+    pub fn list_streams(&self) -> Vec<StreamId> {
+        self.streams.list_ids()
+    }
+
+    /// Whether the client has yet to acknowledge the end or the reset of stream `id`.
+    pub fn is_sending(&self, id: StreamId) -> bool {
+        self.streams.is_sending(id)
     }
 
     /// The oldest unread datagram.

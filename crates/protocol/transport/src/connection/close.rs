@@ -43,15 +43,29 @@ pub enum CloseReason {
     StatelessReset,
 }
 
+#[derive(Default)]
 pub(super) struct Closing {
     /// When the connection is drained.
     pub(super) deadline: Instant,
     /// Present until [`Connection::poll_event`] has reported it.
     pub(super) unreported_reason: Option<CloseReason>,
+    /// Present once [`Connection::retain_input`] has been called.
+    pub(super) retained_reason: Option<CloseReason>,
     pub(super) is_closed_by_server: bool,
     frame: CloseFrame,
-    is_frame_due: bool,
+    pub(super) is_frame_due: bool,
     received_count: u64,
+}
+
+impl Closing {
+    /// The state of a drained connection that has yet to report `reason`.
+    pub(super) fn restore(reason: CloseReason) -> Self {
+        Self {
+            deadline: Instant::NEVER,
+            unreported_reason: Some(reason),
+            ..Self::default()
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -172,6 +186,7 @@ impl Connection {
                 now + self.recovery.pto() * 3
             },
             unreported_reason: Some(reason),
+            retained_reason: None,
             is_closed_by_server: phase == Phase::Closing,
             is_frame_due: frame.is_some(),
             frame: frame.unwrap_or_default(),

@@ -7,6 +7,7 @@ use quic_handoff_snapshot::{self as snapshot, InvalidField, require, require_pre
 use quic_handoff_types::{ConnectionId, ConnectionKey, Instant};
 
 use super::ack_frequency::AckFrequency;
+use super::close::Closing;
 use super::control::Control;
 use super::final_flight::FinalFlight;
 use super::handshake::Handshake;
@@ -44,12 +45,14 @@ pub struct Prepared {
 }
 
 impl Connection {
-    /// Whether the connection is established, open, and has reported [`Event::Established`].
+    /// Whether the connection is established, open, and has reported [`Event::Established`], or is
+    /// closed after [`Self::retain_input`].
     ///
     /// [`Event::Established`]: super::Event::Established
     #[inline]
     pub fn can_freeze(&self) -> bool {
         self.is_established() && !self.is_established_event_pending
+            || self.closing.as_deref().is_some_and(Closing::can_freeze)
     }
 
     /// The approximate size in bytes of the encoded snapshot.
@@ -85,7 +88,7 @@ impl Connection {
             has_control_work: _,
             are_reset_tokens_changed: _,
             handshake,
-            closing: _,
+            closing,
             key: _,
             qlog,
             idle,
@@ -119,6 +122,7 @@ impl Connection {
             final_flight: final_flight.as_ref().map(|flight| flight.to_snapshot()),
             qlog: qlog.as_ref().map(|qlog| qlog.to_snapshot(base)),
             handshake: (handshake.as_ref()).map(|open| open.to_snapshot(base)),
+            close: closing.as_deref().and_then(Closing::to_snapshot),
         }
     }
 
@@ -276,7 +280,14 @@ impl Prepared {
             final_flight,
             qlog,
             handshake,
+            close,
         } = saved;
+        require(
+            close.is_none() || handshake.is_none(),
+            "close",
+            format_args!("present"),
+            "absent during the handshake",
+        )?;
         let base = context.now;
         let remote_ids = RemoteIds::from_snapshot(require_present(remote_ids, "remote_ids")?)?;
         let paths = Paths::from_snapshot(require_present(paths, "paths")?, &remote_ids, base)?;
@@ -298,13 +309,14 @@ impl Prepared {
         let connection = Box::new(Connection {
             phase: match handshake {
                 Some(_) => Phase::Handshaking,
+                None if close.is_some() => Phase::Drained,
                 None => Phase::Established,
             },
             is_established_event_pending: false,
             has_control_work: true,
             are_reset_tokens_changed: true,
             handshake,
-            closing: None,
+            closing: (close.as_ref()).map(|saved| Box::new(Closing::from_snapshot(saved))),
             qlog: qlog
                 .as_ref()
                 .map(|qlog| Qlog::from_snapshot(qlog, base))

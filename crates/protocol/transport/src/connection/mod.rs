@@ -20,6 +20,7 @@ mod qlog;
 mod receive;
 mod remote_ids;
 mod reset_tokens;
+mod retention;
 mod send_limits;
 mod session;
 mod transmit;

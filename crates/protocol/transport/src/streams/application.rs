@@ -51,9 +51,9 @@ impl Streams {
             self.event_queue.remove(0);
         }
         if event == READABLE_EVENT {
-            return stream
-                .receive
-                .is_some()
+            // The application may have stopped the stream since the event was raised.
+            return (stream.receive.as_ref())
+                .is_some_and(|half| !half.stop.is_requested())
                 .then_some(StreamEvent::Readable(id));
         }
         let error_code = stream.send.as_ref()?.reset_code;

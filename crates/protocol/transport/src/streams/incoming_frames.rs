@@ -108,8 +108,14 @@ impl Streams {
         if let Some(slot) = self.resolve_stream(id, can_client_send(id))?
             && let Some(half) = &mut self.table[slot].receive
         {
+            // The client may hold the ACK of every byte, so a complete stream is still delivered
+            // (https://www.rfc-editor.org/rfc/rfc9000#section-3.2).
+            let is_fully_received = half.is_fully_received();
             self.receive_flow
                 .record_end_offset(half, id, final_size, true)?;
+            if is_fully_received {
+                return Ok(());
+            }
             self.receive_flow
                 .add_consumed_bytes(half.discard_bytes(pool));
             if half.stop.is_requested() {
@@ -132,15 +138,26 @@ impl Streams {
         error_code: u64,
         pool: &mut BufferPool,
     ) -> Result<(), TransportError> {
-        if let Some(slot) = self.resolve_stream(id, can_server_send(id))?
-            && self.reset_send_half(slot, error_code, pool)
-            && let Some(half) = &mut self.table[slot].send
-        {
+        if let Some(slot) = self.resolve_stream(id, can_server_send(id))? {
+            self.stop_send_half(slot, error_code, pool);
+        }
+        Ok(())
+    }
+
+    /// Resets the sending half in `slot` and tells the application. Returns whether it was open.
+    pub(super) fn stop_send_half(
+        &mut self,
+        slot: usize,
+        error_code: u64,
+        pool: &mut BufferPool,
+    ) -> bool {
+        let is_reset = self.reset_send_half(slot, error_code, pool);
+        if is_reset && let Some(half) = &mut self.table[slot].send {
             half.is_stopped = true;
             self.raise_event(slot, STOPPED_EVENT);
             self.update_stream_queues(slot);
         }
-        Ok(())
+        is_reset
     }
 
     fn handle_max_stream_data(&mut self, id: StreamId, limit: u64) -> Result<(), TransportError> {

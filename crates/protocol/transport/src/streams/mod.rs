@@ -14,6 +14,7 @@ mod priority;
 mod receive_half;
 mod send_half;
 mod table;
+mod unread;
 mod window;
 
 use std::mem;

@@ -96,6 +96,16 @@ impl ReceiveHalf {
         self.received_offset - self.buffer.read_offset()
     }
 
+    /// Whether the FIN and all bytes before it have arrived, and are not discarded.
+    pub fn is_fully_received(&self) -> bool {
+        self.is_size_known && !self.has_gap() && !self.is_discarding()
+    }
+
+    /// The readable bytes, plus one if the stream's clean end follows them.
+    pub fn count_unread_input(&self) -> usize {
+        self.buffer.readable_bytes() + usize::from(self.is_fully_received())
+    }
+
     /// Drops all unconsumed bytes, and returns their count.
     pub fn discard_bytes(&mut self, pool: &mut BufferPool) -> u64 {
         let count = self.count_unconsumed_bytes();

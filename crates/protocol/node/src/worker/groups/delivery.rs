@@ -104,7 +104,7 @@ impl<A: Application> Groups<A> {
         };
         let payload = &incoming.payload;
         let is_handled = match incoming.recipient {
-            Recipient::Connection(key) if core.table.is_established(key) => {
+            Recipient::Connection(key) if core.table.is_open(key) => {
                 core.send_notice(now, key, Notice::Message(payload));
                 Some(true)
             }
