@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::support::*;
 
 /// A process that `upgrade` has started. Dropping it kills the process.
-struct DetachedProcess(u32);
+pub struct DetachedProcess(u32);
 
 impl DetachedProcess {
     /// Waits until it is no longer running, without signalling an ID that may be reused.
@@ -32,7 +32,7 @@ impl Drop for DetachedProcess {
     }
 }
 
-fn upgrade_connector(site: &GatewaySite) -> DetachedProcess {
+pub fn upgrade_connector(site: &GatewaySite) -> DetachedProcess {
     run_command("upgrade", site.connector.member.config_path()).unwrap();
     DetachedProcess(site.get_connector_status().pid)
 }
@@ -195,5 +195,25 @@ async fn reload_command_of_the_systemd_unit_announces_the_new_main_process() {
     assert!(command.output().unwrap().status.success());
     let process = DetachedProcess(site.get_connector_status().pid);
     assert_eq!(receive_notification(), format!("MAINPID={}", process.0));
+    transfer_bytes(&mut send, &mut socket).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn upgraded_connector_opens_no_socket_to_a_backend_that_it_no_longer_allows() {
+    let mut site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, _receive, mut socket) = backend.open_stream(&client).await;
+    let config = ConnectorConfig {
+        allowed_backends: vec![site.ports.take_address(1).into()],
+        ..site.load_connector_config()
+    };
+    save_config(&config, site.connector.member.config_path()).unwrap();
+    let _process = upgrade_connector(&site);
+    let (mut new_send, mut new_receive) = client.open_bi().await.unwrap();
+    new_send.write_all(b"new").await.unwrap();
+    expect_stream_reset(&mut new_receive, encode_code(ErrorCode::BackendUnreachable)).await;
+    client.send_datagram("new".into()).unwrap();
+    wait_until(|| site.get_connector_status().metrics["dropped_datagrams.backend_error"] == 1)
+        .await;
     transfer_bytes(&mut send, &mut socket).await;
 }

@@ -12,6 +12,8 @@ mod https_callback;
 mod limits;
 mod mixed_releases;
 mod monitoring;
+mod ports;
 mod programs;
+mod stream_ends;
 mod support;
 mod traffic;

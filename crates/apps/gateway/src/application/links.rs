@@ -12,7 +12,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// After more pings than this since the latest echo, the node refuses handoffs. Pings do not wait
 /// for their echoes, so the limit does not depend on the round-trip time.
 const MAX_REACHABLE_PING_COUNT: u8 = 2;
-/// After this many, the link is closed. Counting pings, not time, ignores a pause of this node.
+/// After this many without any frame on its TCP connection, the link is closed. Counting pings, not
+/// time, ignores a pause of this node.
 const MAX_PING_COUNT: u8 = 30;
 /// A connector that is not in the settings is dropped after this many pings without a session or an
 /// offer. A prepared connection is activated or discarded long before.
@@ -34,6 +35,8 @@ struct Link {
     has_echoed: bool,
     /// The pings sent since the latest echo.
     ping_count: u8,
+    /// The pings sent since the latest frame. An echo can wait behind a lot of data.
+    silent_count: u8,
     /// The pings that have no echo yet.
     unanswered_count: u32,
     /// The echoes that must arrive before the connector is known to have what connections left.
@@ -200,10 +203,11 @@ impl Links {
         self.drop_unused_endpoints();
         let mut silent_links = Vec::new();
         for (address, link) in self.iter_links().filter(|(_, link)| link.is_up) {
-            link.ping_count += 1;
+            link.ping_count = link.ping_count.saturating_add(1);
+            link.silent_count += 1;
             link.unanswered_count += 1;
             link.output.push(NO_SESSION, Frame::Ping);
-            silent_links.extend((link.ping_count > MAX_PING_COUNT).then_some(address));
+            silent_links.extend((link.silent_count > MAX_PING_COUNT).then_some(address));
         }
         silent_links
     }
@@ -221,6 +225,14 @@ impl Links {
         }
     }
 
+    /// Notes a frame that has arrived on the link's TCP connection.
+    #[inline]
+    pub fn record_frame(&mut self, link: LinkAddress) {
+        if let Some(link) = self.get_mut(link) {
+            link.silent_count = 0;
+        }
+    }
+
     pub fn handle_ping(&mut self, link: LinkAddress) {
         if let Some(link) = self.get_mut(link) {
             (link.has_echoed, link.ping_count) = (true, 0);
@@ -232,6 +244,18 @@ impl Links {
     /// Whether the link has echoed a ping, and has not timed out since.
     pub fn is_answering(&mut self, link: LinkAddress) -> bool {
         self.get_mut(link).is_some_and(|link| link.has_echoed)
+    }
+
+    /// Reads each link's backlog, and returns the links on which a deferred channel can send.
+    pub fn list_ready_links(
+        &mut self,
+        count_unsent_bytes: impl Fn(LinkAddress) -> usize,
+    ) -> Vec<LinkAddress> {
+        let is_ready = |(address, link): (_, &mut Link)| {
+            link.output.backlog_size = count_unsent_bytes(address);
+            link.output.has_ready_channel().then_some(address)
+        };
+        self.iter_links().filter_map(is_ready).collect()
     }
 
     /// Passes every output that has frames to `transmit`, and clears it.

@@ -48,6 +48,12 @@ pub trait Network: 'static {
     /// Sends `output` on a link that is up.
     fn transmit(&mut self, link: LinkAddress, output: &Output);
 
+    /// The bytes that still wait for the TCP connection of `link`. When it takes some, the
+    /// descriptor becomes readable.
+    fn count_unsent_bytes(&self, _link: LinkAddress) -> usize {
+        0
+    }
+
     /// Closes a link whose connector has stopped answering, and dials again. No event follows
     /// until the new link is up.
     fn close_link(&mut self, link: LinkAddress);
@@ -247,8 +253,15 @@ impl<N: Network> Application for Gateway<N> {
         }
         let deadline = relay.poll_backlogs(connections).min(relay.links.ping_at);
         self.pacer.record_batch(connections.now(), NODE_TICK);
+        for link in (relay.links).list_ready_links(|link| network.count_unsent_bytes(link)) {
+            relay.resume_channels(connections, link);
+        }
         (relay.links).flush(|link, output| network.transmit(link, output));
-        deadline
+        let ready_links = (relay.links).list_ready_links(|link| network.count_unsent_bytes(link));
+        match ready_links.is_empty() {
+            true => deadline,
+            false => connections.now(),
+        }
     }
 
     /// Until a connector has seen that a connection has left, it sends that client's datagrams here.

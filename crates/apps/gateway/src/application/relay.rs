@@ -14,7 +14,7 @@ use super::counters::Counters;
 use super::links::Links;
 use super::session::{GatewaySession, Sink};
 use super::{AuthorizationRequest, LinkAddress, NetworkEvent, Verdict};
-use crate::protocol::{Attachment, DropReason, ErrorCode, Frame};
+use crate::protocol::{Attachment, DropReason, ErrorCode, Frame, Output};
 use crate::{GatewaySettings, Route};
 
 /// The client's first bidirectional stream. Another stream's bytes can arrive before its own.
@@ -264,6 +264,23 @@ impl Relay {
         self.backlogs.next_timeout()
     }
 
+    /// Lets the deferred channels of `link` send in turn, until it has no more capacity.
+    pub fn resume_channels(
+        &mut self,
+        connections: &mut dyn Connections<GatewayState>,
+        link: LinkAddress,
+    ) {
+        while let Some((key, number)) =
+            (self.links.get_output(link)).and_then(Output::select_channel)
+        {
+            // A frozen connection sends everything again when it attaches.
+            let _ = connections.access(key, &mut |state, connection| {
+                let sink = self.get_sink(state, key);
+                state.session.resume_channel(connection, number, sink);
+            });
+        }
+    }
+
     #[inline]
     fn get_sink(&mut self, state: &GatewayState, key: ConnectionKey) -> Sink<'_> {
         self.links
@@ -357,6 +374,11 @@ impl Relay {
         connections: &mut dyn Connections<GatewayState>,
         event: NetworkEvent<'_>,
     ) {
+        if let NetworkEvent::Frame(link, _, frame) = event
+            && !matches!(frame, Frame::Datagram(_) | Frame::Barrier)
+        {
+            self.links.record_frame(link);
+        }
         match event {
             NetworkEvent::Up(link, worker_count) => {
                 self.links.set_up(link, worker_count);

@@ -184,6 +184,13 @@ impl GatewaySession {
         }
     }
 
+    /// Sends more of a channel that has waited for its link.
+    pub fn resume_channel(&mut self, connection: &mut dyn Connection, number: u64, sink: Sink<'_>) {
+        if let Some(index) = self.find_channel(number) {
+            self.serve_channel(connection, index, sink);
+        }
+    }
+
     pub fn handle_failure(
         &mut self,
         connection: &mut dyn Connection,
@@ -236,9 +243,7 @@ impl GatewaySession {
         let channel = &mut self.channels[index];
         channel.write_stream(connection);
         if let Some(output) = &mut sink {
-            while let Some(data) = channel.pipe.poll_data() {
-                output.push(connection.key(), Frame::Data(channel.number, data));
-            }
+            output.push_channel(connection.key(), channel.number, &mut channel.pipe);
         }
         if channel.pipe.is_finish_confirmed()
             && (channel.pipe.is_end_delivered() || channel.is_stopped)

@@ -298,6 +298,11 @@ impl Network for SocketNetwork {
         }
     }
 
+    fn count_unsent_bytes(&self, address: LinkAddress) -> usize {
+        let link = (self.peers.get(&address)).and_then(|peer| peer.link.as_ref());
+        link.map_or(0, |link| link.end.stream.count_unsent_bytes())
+    }
+
     fn close_link(&mut self, address: LinkAddress) {
         let error = io::Error::new(ErrorKind::TimedOut, "the connector does not answer pings");
         self.handle_failure(address, &error.into());

@@ -2,20 +2,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::{Shutdown, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_application::{Instant, Metrics};
-use quic_handoff_io::{count_receive_drops, read_clock};
+use quic_handoff_io::{count_receive_drops, count_unacknowledged_bytes, read_clock};
 use rustix::event::epoll::EventFlags;
 use rustix::io::Errno;
 use slab::Slab;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::descriptors::{DescriptorBudget, get_descriptor_limit};
+use super::ports::{PortPair, PortQuarantine};
 use super::{Backend, BackendDatagramSocket, BackendStream, SocketId};
 use crate::link::{Epoll, enlarge_receive_buffer};
 use crate::protocol::{DropCounts, DropReason};
@@ -26,6 +27,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// A socket that has overflowed holds at least this many datagrams of any size.
 const MIN_OVERFLOW_COUNT: u32 = 4;
+/// How often the kernel may choose a UDP port that is in quarantine, before the oldest is tried.
+const MAX_PORT_ATTEMPT_COUNT: usize = 32;
 
 /// The worker's epoll instance, the sockets that its tokens stand for, and their failures.
 pub(super) struct Registry {
@@ -35,6 +38,7 @@ pub(super) struct Registry {
     /// While it is `false`, another process serves the sockets, so closing one must have no effect.
     pub is_owner: Cell<bool>,
     pub budget: Arc<DescriptorBudget>,
+    pub quarantine: Arc<PortQuarantine>,
     failures: RefCell<Failures>,
 }
 
@@ -62,12 +66,17 @@ pub(super) struct BackendSocket {
 }
 
 impl Registry {
-    pub fn new(epoll: Epoll, budget: Arc<DescriptorBudget>) -> Self {
+    pub fn new(
+        epoll: Epoll,
+        budget: Arc<DescriptorBudget>,
+        quarantine: Arc<PortQuarantine>,
+    ) -> Self {
         Self {
             epoll,
             socket_ids: RefCell::default(),
             is_owner: Cell::new(false),
             budget,
+            quarantine,
             failures: RefCell::default(),
         }
     }
@@ -96,7 +105,7 @@ impl Registry {
             errno => {
                 failures.connect_count += 1;
                 match errno {
-                    Some(Errno::ADDRNOTAVAIL | Errno::AGAIN) => {
+                    Some(Errno::ADDRNOTAVAIL | Errno::ADDRINUSE | Errno::AGAIN) => {
                         "; widen net.ipv4.ip_local_port_range"
                     }
                     _ => "",
@@ -125,9 +134,10 @@ impl Failures {
 }
 
 impl SocketBackend {
-    fn connect(&self, id: SocketId, address: SocketAddr, kind: Type) -> io::Result<BackendSocket> {
+    fn connect(&self, id: SocketId, address: SocketAddr) -> io::Result<BackendSocket> {
         let socket = match self.0.budget.has_room_for_socket() {
-            true => open_socket(address, kind),
+            true if id.channel.is_some() => open_tcp_socket(address),
+            true => open_udp_socket(address, &self.0.quarantine),
             false => Err(Errno::MFILE.into()),
         };
         (socket.and_then(|socket| self.register(id, socket)))
@@ -145,7 +155,13 @@ impl SocketBackend {
 
     fn register(&self, id: SocketId, socket: Socket) -> io::Result<BackendSocket> {
         let flags = match id.channel {
-            Some(_) => EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET,
+            Some(_) => {
+                EventFlags::IN
+                    | EventFlags::OUT
+                    | EventFlags::RDHUP
+                    | EventFlags::PRI
+                    | EventFlags::ET
+            }
             None => EventFlags::IN,
         };
         self.0.budget.add_socket();
@@ -163,20 +179,60 @@ impl SocketBackend {
     }
 }
 
-fn open_socket(address: SocketAddr, kind: Type) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
-    if kind == Type::STREAM {
-        socket.set_tcp_nodelay(true)?;
-        // The backend sees a reset, not a clean end, even if this process is killed.
-        socket.set_linger(Some(Duration::ZERO))?;
-        socket.set_tcp_user_timeout(Some(CONNECT_TIMEOUT))?;
-    } else {
-        enlarge_receive_buffer(SockRef::from(&socket))?;
-    }
+fn open_tcp_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    socket.set_tcp_nodelay(true)?;
+    // The backend sees a reset, not a clean end, even if this process is killed.
+    socket.set_linger(Some(Duration::ZERO))?;
+    socket.set_tcp_user_timeout(Some(CONNECT_TIMEOUT))?;
     match socket.connect(&address.into()) {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
         _ => Ok(socket),
     }
+}
+
+/// Opens a socket on a port that no recent client of this backend has had.
+fn open_udp_socket(address: SocketAddr, quarantine: &PortQuarantine) -> io::Result<Socket> {
+    let connect_from = |local_port| {
+        let socket = Socket::new(
+            Domain::for_address(address),
+            Type::DGRAM.nonblocking(),
+            None,
+        )?;
+        let local_address = match address {
+            SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, local_port)),
+            SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, local_port)),
+        };
+        socket.bind(&local_address.into())?;
+        socket.connect(&address.into())?;
+        enlarge_receive_buffer(SockRef::from(&socket))?;
+        Ok::<_, io::Error>(socket)
+    };
+    let now = read_clock();
+    for _ in 0..MAX_PORT_ATTEMPT_COUNT {
+        let socket = connect_from(0)?;
+        if get_port_pair(&socket).is_some_and(|pair| !quarantine.contains(now, pair)) {
+            return Ok(socket);
+        }
+    }
+    while let Some(port) = quarantine.take_oldest(now, address.port()) {
+        match connect_from(port) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+            result => return result,
+        }
+    }
+    Err(Errno::ADDRNOTAVAIL.into())
+}
+
+fn get_port_pair(socket: &Socket) -> Option<PortPair> {
+    Some(PortPair {
+        backend_port: socket.peer_addr().ok()?.as_socket()?.port(),
+        local_port: socket.local_addr().ok()?.as_socket()?.port(),
+    })
 }
 
 impl Backend for SocketBackend {
@@ -184,7 +240,7 @@ impl Backend for SocketBackend {
     type DatagramSocket = BackendSocket;
 
     fn connect_stream(&mut self, id: SocketId, address: SocketAddr) -> io::Result<BackendSocket> {
-        self.connect(id, address, Type::STREAM)
+        self.connect(id, address)
     }
 
     fn connect_datagram_socket(
@@ -192,7 +248,7 @@ impl Backend for SocketBackend {
         id: SocketId,
         address: SocketAddr,
     ) -> io::Result<BackendSocket> {
-        self.connect(id, address, Type::DGRAM)
+        self.connect(id, address)
     }
 }
 
@@ -211,7 +267,12 @@ impl Drop for BackendSocket {
             let _ = rustix::net::connect_unspec(&self.socket);
         }
         self.registry.budget.remove_socket();
-        self.registry.socket_ids.borrow_mut().remove(self.token);
+        let id = self.registry.socket_ids.borrow_mut().remove(self.token);
+        if id.channel.is_none()
+            && let Some(pair) = get_port_pair(&self.socket)
+        {
+            self.registry.quarantine.insert(read_clock(), pair);
+        }
     }
 }
 
@@ -246,6 +307,15 @@ impl BackendStream for BackendSocket {
     fn finish(&mut self) {
         // It fails only on a connection that has ended, which the next read reports.
         let _ = self.socket.shutdown(Shutdown::Write);
+    }
+
+    fn take_error(&mut self) -> Option<io::Error> {
+        self.socket.take_error().unwrap_or_else(Some)
+    }
+
+    fn count_unacknowledged_bytes(&self) -> usize {
+        // It fails only on a listener.
+        count_unacknowledged_bytes(&self.socket).unwrap_or(0)
     }
 
     fn close(mut self) {

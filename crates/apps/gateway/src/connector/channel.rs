@@ -1,12 +1,15 @@
 //! One TCP connection to the backend.
 
+use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 
 use quic_handoff_application::ConnectionKey;
 use serde::{Deserialize, Serialize};
 
-use super::{BackendStream, Readiness};
-use crate::protocol::{ErrorCode, Frame, Output, Pipe};
+use super::linger::Linger;
+use super::{BackendStream, Readiness, SocketId};
+use crate::protocol::{Confirmation, ErrorCode, Frame, Output, Pipe};
 
 /// Its serialized form has no socket.
 #[derive(Serialize, Deserialize)]
@@ -20,12 +23,25 @@ pub(super) struct Channel<S> {
     /// It is `None` after a failure or a clean end. Dropping it resets the connection.
     #[serde(skip)]
     pub stream: Option<S>,
-    /// The part of the PROXY header that is not written yet.
-    header: Vec<u8>,
+    /// What is written before the pipe's input: the PROXY header, and a closed client's bytes.
+    #[serde(with = "crate::protocol::byte_queue")]
+    stored_input: VecDeque<u8>,
     is_connected: bool,
     readiness: Readiness,
     failure: Option<ErrorCode>,
     is_failure_sent: bool,
+    /// The node has been told that the backend takes no more input, ahead of the failure.
+    #[serde(skip)]
+    is_stop_sent: bool,
+    /// The backend's machine has acknowledged all input and its end.
+    #[serde(skip)]
+    is_input_acknowledged: bool,
+    /// The bytes that the kernel still had when the connection failed.
+    #[serde(skip)]
+    discarded_size: usize,
+    /// It is set once no node has the channel.
+    #[serde(skip)]
+    pub linger: Option<Linger>,
 }
 
 impl<S: BackendStream> Channel<S> {
@@ -36,10 +52,14 @@ impl<S: BackendStream> Channel<S> {
             is_scheduled: false,
             failure: stream.is_err().then_some(ErrorCode::BackendUnreachable),
             stream: stream.ok(),
-            header,
+            stored_input: header.into(),
             is_connected: false,
             readiness: Readiness::default(),
             is_failure_sent: false,
+            is_stop_sent: false,
+            is_input_acknowledged: false,
+            discarded_size: 0,
+            linger: None,
         }
     }
 
@@ -52,85 +72,168 @@ impl<S: BackendStream> Channel<S> {
         {
             match stream.complete_connect() {
                 None => self.is_connected = true,
-                Some(error) => self.fail(&error),
+                // The backend has accepted, and may have written before its reset.
+                Some(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::ConnectionReset | ErrorKind::BrokenPipe
+                    ) =>
+                {
+                    self.is_connected = true;
+                    self.record_failure(&error);
+                }
+                Some(_) => {
+                    (self.failure, self.stream) = (Some(ErrorCode::BackendUnreachable), None)
+                }
             }
+        }
+    }
+
+    /// Adds the channel to `queue`, unless it is there.
+    pub fn schedule(&mut self, key: ConnectionKey, queue: &mut VecDeque<SocketId>) {
+        if !std::mem::replace(&mut self.is_scheduled, true) {
+            let channel = Some(self.number);
+            queue.push_back(SocketId { key, channel });
         }
     }
 
     /// Repeats the channel's unconfirmed output and its failure, for a new attachment.
     pub fn rewind(&mut self) {
         self.pipe.rewind();
-        self.is_failure_sent = false;
+        (self.is_failure_sent, self.is_stop_sent) = (false, false);
     }
 
-    /// Moves as many bytes as possible in both directions. `output` is the attached link's.
-    pub fn transfer(&mut self, key: ConnectionKey, buffer: &mut [u8], output: Option<&mut Output>) {
-        if self.is_connected
-            && let Err(error) = self
-                .write_backend()
-                .and_then(|()| self.read_backend(buffer))
-        {
-            self.fail(&error);
-        }
-        if self.has_ended_cleanly()
-            && let Some(stream) = self.stream.take()
-        {
-            stream.close();
-        }
-        let Some(output) = output else {
+    /// Moves as many bytes as possible between the pipe and the backend, in both directions.
+    pub fn transfer(&mut self, buffer: &mut [u8]) {
+        if !self.is_connected {
             return;
-        };
-        while let Some(data) = self.pipe.poll_data() {
-            output.push(key, Frame::Data(self.number, data));
         }
-        if let Some(code) = self.failure
-            && !std::mem::replace(&mut self.is_failure_sent, true)
+        if let Err(error) = self.write_backend() {
+            self.record_failure(&error);
+        }
+        if let Err(error) = self.read_backend(buffer) {
+            self.record_failure(&error);
+            self.stream = None;
+        }
+        // After the backend's FIN, no read reports the reset that answers a later write.
+        if self.pipe.is_finished()
+            && let Some(error) = self.stream.as_mut().and_then(S::take_error)
         {
-            output.push(key, Frame::ChannelFailed(self.number, code.to_u64()));
+            self.record_failure(&error);
         }
-    }
-
-    /// Delivers the rest of a finished stream whose client has gone, and discards the answer.
-    /// Returns whether that is still in progress.
-    pub fn flush_finished_stream(&mut self, key: ConnectionKey, buffer: &mut [u8]) -> bool {
-        if !self.pipe.has_end() {
-            self.transfer(key, buffer, None);
-            return false;
-        }
-        loop {
-            self.pipe.discard_unconfirmed();
-            self.transfer(key, buffer, None);
-            if self.pipe.get_free_capacity() > 0 {
-                return self.stream.is_some();
+        self.is_input_acknowledged = self.is_input_acknowledged
+            || self.is_fin_written()
+                && (self.stream.as_ref()).map_or(self.failure.is_none(), |stream| {
+                    stream.count_unacknowledged_bytes() == 0
+                });
+        // The kernel discards the unacknowledged bytes of a closed socket after a while.
+        if self.pipe.is_finished() {
+            match self.is_input_acknowledged {
+                true => self.close_socket(),
+                false => drop(self.stream.take_if(|_| self.failure.is_some())),
             }
         }
     }
 
-    /// Ends a channel that the node has removed. The backend sees a reset, unless the client had
-    /// finished its stream.
-    pub fn close(self) {
-        if let Some(stream) = self.stream.filter(|_| self.pipe.is_end_delivered()) {
-            stream.close();
+    /// Takes up to `max_size` bytes out of the pipe ahead of the backend, so that the node need not
+    /// keep them. Returns their count.
+    pub fn store_input(&mut self, max_size: usize) -> usize {
+        if self.failure.is_some() || self.pipe.count_undelivered_bytes() == 0 {
+            return 0;
+        }
+        let mut stored_size = 0;
+        let Ok(_) = self.pipe.deliver(|bytes| {
+            let length = bytes.len().min(max_size - stored_size);
+            self.stored_input.extend(&bytes[..length]);
+            stored_size += length;
+            Ok::<_, Infallible>(length)
+        });
+        stored_size
+    }
+
+    pub fn count_stored_bytes(&self) -> usize {
+        self.stored_input.len()
+    }
+
+    /// Queues the frames for the node. Unless the client `is_closing`, the end of its stream is
+    /// confirmed only when the backend's machine has it, so the node keeps the channel until then.
+    pub fn send_frames(&mut self, key: ConnectionKey, is_closing: bool, output: &mut Output) {
+        self.pipe.set_confirmation(match is_closing {
+            true => Confirmation::Immediate,
+            false if self.is_input_acknowledged => Confirmation::Batched,
+            false => Confirmation::WithoutEnd,
+        });
+        output.push_channel(key, self.number, &mut self.pipe);
+        let Some(failure) = self.failure else {
+            return;
+        };
+        // A reset follows everything that the backend wrote, but the client's writes fail at once.
+        let is_due = failure == ErrorCode::BackendClosed
+            || self.stream.is_none() && self.pipe.is_output_sent();
+        let (is_sent, code) = match is_due {
+            true => (&mut self.is_failure_sent, failure),
+            false => (&mut self.is_stop_sent, ErrorCode::BackendClosed),
+        };
+        if !std::mem::replace(is_sent, true) {
+            output.push(key, Frame::ChannelFailed(self.number, code.to_u64()));
         }
     }
 
-    fn has_ended_cleanly(&self) -> bool {
-        self.pipe.is_end_delivered() && self.pipe.is_finished()
+    /// Whether both directions have ended cleanly, and the socket is closed.
+    pub fn is_complete(&self) -> bool {
+        self.stream.is_none() && self.failure.is_none()
     }
 
-    fn fail(&mut self, error: &io::Error) {
-        let was_connected = self.is_connected || error.kind() == ErrorKind::ConnectionReset;
-        self.failure = Some(if was_connected {
-            ErrorCode::BackendReset
-        } else {
-            ErrorCode::BackendUnreachable
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub fn is_input_acknowledged(&self) -> bool {
+        self.is_input_acknowledged
+    }
+
+    /// The client's bytes that have arrived here, and not on the backend's machine.
+    pub fn count_undelivered_bytes(&self) -> usize {
+        let kernel_size = match self.failure {
+            Some(_) => self.discarded_size,
+            None => self.count_unacknowledged_bytes(),
+        };
+        self.pipe.count_undelivered_bytes() + self.stored_input.len() + kernel_size
+    }
+
+    /// Closes the socket without a reset.
+    pub fn close_socket(&mut self) {
+        self.stream.take().into_iter().for_each(S::close);
+    }
+
+    fn is_fin_written(&self) -> bool {
+        self.pipe.is_end_delivered() && self.stored_input.is_empty()
+    }
+
+    fn count_unacknowledged_bytes(&self) -> usize {
+        let count = (self.stream.as_ref()).map_or(0, S::count_unacknowledged_bytes);
+        count.saturating_sub(self.is_fin_written().into())
+    }
+
+    /// Ends the input. What the backend wrote before can still be read.
+    fn record_failure(&mut self, error: &io::Error) {
+        if self.failure.is_some() {
+            return;
+        }
+        self.discarded_size = self.count_unacknowledged_bytes();
+        // As the first error, EPIPE means that the backend's FIN came before its reset, so its
+        // output is complete.
+        let is_complete = self.pipe.is_finished() || error.kind() == ErrorKind::BrokenPipe;
+        self.failure = Some(match is_complete {
+            true => ErrorCode::BackendClosed,
+            false => ErrorCode::BackendReset,
         });
-        self.is_failure_sent = false;
-        self.stream = None;
+        (self.readiness.is_readable, self.readiness.is_closed) = (true, true);
     }
 
     fn write_backend(&mut self) -> io::Result<()> {
-        let Some(stream) = self.stream.as_mut().filter(|_| self.failure.is_none()) else {
+        let is_open = self.failure.is_none() && !self.is_fin_written();
+        let Some(stream) = self.stream.as_mut().filter(|_| is_open) else {
             return Ok(());
         };
         let is_writable = &mut self.readiness.is_writable;
@@ -143,39 +246,32 @@ impl<S: BackendStream> Channel<S> {
             *is_writable = length == bytes.len();
             Ok::<_, io::Error>(length)
         };
-        let mut deliver = || {
-            if !self.header.is_empty() {
-                self.header = self.header.split_off(write(&self.header)?);
+        while let (bytes @ [_, ..], _) = self.stored_input.as_slices() {
+            let (offered_length, length) = (bytes.len(), write(bytes)?);
+            self.stored_input.drain(..length);
+            if length < offered_length {
+                // The end of an empty pipe can be stored too.
+                return self.pipe.deliver(|_| Ok(0)).map(drop);
             }
-            if self.header.is_empty() {
-                self.pipe.deliver(&mut write)
-            } else {
-                Ok(false)
-            }
-        };
-        match deliver() {
-            Ok(true) => stream.finish(),
-            Ok(false) => {}
-            // As the first error, EPIPE means that the backend's FIN came before its reset, so its
-            // output is complete.
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => {
-                self.failure = Some(ErrorCode::BackendClosed)
-            }
-            Err(error) => return Err(error),
+        }
+        self.stored_input.shrink_to_fit();
+        self.pipe.deliver(&mut write)?;
+        if self.pipe.is_end_delivered() {
+            stream.finish();
         }
         Ok(())
     }
 
     fn read_backend(&mut self, buffer: &mut [u8]) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else {
-            return Ok(());
-        };
-        while self.readiness.is_readable
+        while let Some(stream) = &mut self.stream
+            && self.readiness.is_readable
             && !self.pipe.is_finished()
             && self.pipe.get_free_capacity() > 0
         {
             let capacity = buffer.len().min(self.pipe.get_free_capacity());
             match stream.read(&mut buffer[..capacity]) {
+                // The socket reports its reset only once, and then reads like a clean end.
+                Ok(0) if self.failure == Some(ErrorCode::BackendReset) => self.stream = None,
                 Ok(0) => self.pipe.finish(),
                 Ok(length) => {
                     self.pipe.push(&buffer[..length]);
@@ -188,7 +284,6 @@ impl<S: BackendStream> Channel<S> {
                 Err(error) => return Err(error),
             }
         }
-
         Ok(())
     }
 }

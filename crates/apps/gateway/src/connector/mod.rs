@@ -6,6 +6,8 @@ mod channel;
 mod descriptors;
 mod downlink;
 mod handover;
+mod linger;
+mod ports;
 mod process;
 mod proxy;
 mod session;
@@ -14,6 +16,7 @@ mod state;
 mod worker;
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -28,7 +31,9 @@ pub use handover::HandoverStep;
 pub use process::{RunningConnector, raise_open_file_limit, run_connector, take_over_connector};
 pub use state::SessionSocket;
 
+use self::channel::Channel;
 use self::downlink::Attached;
+use self::linger::Lingering;
 use self::session::BackendSession;
 use crate::BackendRange;
 use crate::config::is_allowed;
@@ -39,8 +44,6 @@ use crate::protocol::{
 
 /// How long newer datagrams wait for a previous owner. It is within the stall limit of a drain.
 const BARRIER_TIMEOUT: Duration = timing::MAX_STALL.saturating_sub(Duration::from_millis(50));
-/// How long finished streams are still delivered after their client has gone.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time between searches for expired sessions, while any session can expire.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// A flush writes to this many channels, or to an eighth of those that wait if that is more.
@@ -66,7 +69,7 @@ pub struct Readiness {
     pub is_readable: bool,
     /// A write would not block.
     pub is_writable: bool,
-    /// The backend has sent FIN or a reset.
+    /// The backend has sent FIN, a reset or an urgent byte, so a short read can leave more behind.
     pub is_closed: bool,
 }
 
@@ -95,6 +98,17 @@ pub trait BackendStream: io::Read + io::Write {
 
     /// Sends FIN after the bytes already written.
     fn finish(&mut self);
+
+    /// Takes the error that has ended the connection, if no call has reported it.
+    fn take_error(&mut self) -> Option<io::Error> {
+        None
+    }
+
+    /// The written bytes that the backend's machine has not acknowledged. The FIN counts as one,
+    /// and its acknowledgment is a readiness event.
+    fn count_unacknowledged_bytes(&self) -> usize {
+        0
+    }
 
     /// Closes the socket without a reset, after [`finish`](Self::finish).
     fn close(self);
@@ -136,6 +150,7 @@ pub struct Connector<B: Backend> {
     scheduled_channels: VecDeque<SocketId>,
     buffer: Vec<u8>,
     sweep_at: Instant,
+    lingering: Lingering,
     barriers: Barriers,
     is_cordoned: bool,
     drops: DropCounts,
@@ -163,6 +178,7 @@ impl<B: Backend> Connector<B> {
             scheduled_channels: VecDeque::new(),
             buffer: vec![0; READ_BUFFER_SIZE],
             sweep_at: Instant::NEVER,
+            lingering: Lingering::default(),
             barriers: Barriers::default(),
             is_cordoned: false,
             drops: DropCounts::default(),
@@ -186,6 +202,7 @@ impl<B: Backend> Connector<B> {
         metrics.add_counter("refused_sessions", help, &[], self.refused_count);
         let help = "Sessions that no node claimed within resume_timeout";
         metrics.add_counter("expired_sessions", help, &[], self.expired_count);
+        self.lingering.report_metrics(metrics);
         self.drops.report_metrics(metrics);
     }
 
@@ -200,6 +217,13 @@ impl<B: Backend> Connector<B> {
     /// Adds an authenticated link.
     pub fn add_link(&mut self, link: LinkId) {
         self.outputs.insert(link, Output::default());
+    }
+
+    /// Tells how many bytes still wait for the socket of `link`, after it has taken some.
+    pub fn set_backlog_size(&mut self, link: LinkId, size: usize) {
+        if let Some(output) = self.outputs.get_mut(&link) {
+            output.backlog_size = size;
+        }
     }
 
     /// Removes a link that has failed. Its sessions wait for a new attachment, because their node
@@ -238,7 +262,8 @@ impl<B: Backend> Connector<B> {
         // These frames count from any link. A previous owner's datagrams are still the client's.
         match frame {
             Frame::Datagram(payload) => {
-                return session.send_to_backend(&mut self.backend, payload, &mut self.drops);
+                let (backend, drops) = (&mut self.backend, &mut self.drops);
+                return session.send_to_backend(backend, &self.allowed_backends, payload, drops);
             }
             Frame::ReturnedDatagram(payload) => {
                 let downlink = &mut session.downlink;
@@ -266,12 +291,7 @@ impl<B: Backend> Connector<B> {
                 if let Some(index) = session.find_channel(number) {
                     let channel = &mut session.channels[index];
                     channel.pipe.handle_data(&data);
-                    if !std::mem::replace(&mut channel.is_scheduled, true) {
-                        self.scheduled_channels.push_back(SocketId {
-                            key,
-                            channel: Some(number),
-                        });
-                    }
+                    channel.schedule(key, &mut self.scheduled_channels);
                 }
             }
             Frame::Open(..) => {
@@ -279,29 +299,44 @@ impl<B: Backend> Connector<B> {
                 output.push(key, Frame::Opened);
             }
             Frame::Attach(_, numbers) => {
-                session.resume(numbers, &mut self.buffer, output);
+                (session.expires_at, session.downlink.is_frozen) = (Instant::NEVER, false);
+                let (numbers, _) = numbers.as_chunks();
+                let is_removed =
+                    |number: u64| numbers.binary_search(&number.to_be_bytes()).is_err();
+                if session.remove_channels(is_removed) {
+                    self.lingering.keys.insert(key);
+                }
+                session.channels.iter_mut().for_each(Channel::rewind);
+                self.serve_channels(key);
                 self.start_barrier(now, key);
             }
             Frame::OpenChannel(number, stream) => {
-                if let Some(channel) = session.open_channel(&mut self.backend, number, stream) {
-                    channel.transfer(key, &mut self.buffer, Some(output));
+                let is_new =
+                    session.open_channel(&mut self.backend, number, stream, &self.allowed_backends);
+                if is_new {
+                    let channel = Some(number);
+                    self.serve_socket(SocketId { key, channel }, |_| {});
                 }
             }
-            Frame::RemoveChannel(number) => session.close_channels(|other| other == number),
-            Frame::Detach | Frame::Close => {
+            Frame::RemoveChannel(number) => {
+                let is_lingering = session.remove_channels(|other| other == number);
+                self.lingering.keys.extend(is_lingering.then_some(key));
+            }
+            Frame::Closing => {
+                session.is_closing = true;
+                self.lingering.keys.insert(key);
+                self.serve_channels(key);
+            }
+            Frame::Close => {
                 session.fence.detach(link);
-                session.is_closed = frame == Frame::Close;
-                session.expires_at = now
-                    + if session.is_closed {
-                        LINGER_TIMEOUT
-                    } else {
-                        self.resume_timeout
-                    };
+                session.close();
+                self.check_lingering_session(now, key);
+            }
+            Frame::Detach => {
+                session.fence.detach(link);
+                session.expires_at = now + self.resume_timeout;
                 self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
-                match frame {
-                    Frame::Close => self.flush_closed_session(key),
-                    _ => self.start_barrier(now, key),
-                }
+                self.start_barrier(now, key);
             }
             _ => {}
         }
@@ -353,6 +388,9 @@ impl<B: Backend> Connector<B> {
             Frame::Ping => Frame::Ping,
             Frame::Hello => {
                 self.barriers.capable_links.insert(link);
+                if let Some(output) = self.outputs.get_mut(&link) {
+                    output.push(key, Frame::SupportsClosing);
+                }
                 Frame::Cordoned(self.is_cordoned)
             }
             Frame::Datagram(_) | Frame::ReturnedDatagram(_) => {
@@ -387,30 +425,20 @@ impl<B: Backend> Connector<B> {
         Ok(())
     }
 
-    /// If the session is closed, resets its unfinished streams, and removes it after the last.
-    fn flush_closed_session(&mut self, key: ConnectionKey) {
-        if let Some(session) = self
-            .sessions
-            .get_mut(&key)
-            .filter(|session| session.is_closed)
-        {
-            session
-                .channels
-                .retain_mut(|channel| channel.flush_finished_stream(key, &mut self.buffer));
-            if session.channels.is_empty() {
-                let held_count = session.downlink.count_held_datagrams();
-                self.drops.add(DropReason::NoSession, held_count);
-                self.sessions.remove(&key);
-            }
+    /// Handles a readiness event of a backend socket.
+    pub fn handle_readiness(&mut self, id: SocketId, readiness: Readiness) {
+        self.serve_socket(id, |channel| channel.handle_readiness(readiness));
+    }
+
+    fn serve_channels(&mut self, key: ConnectionKey) {
+        let channels = self.sessions.get(&key).map_or(&[][..], |it| &it.channels);
+        for channel in (channels.iter().map(|it| Some(it.number))).collect::<Vec<_>>() {
+            self.serve_socket(SocketId { key, channel }, |_| {});
         }
     }
 
-    /// Handles a readiness event of a backend socket.
-    pub fn handle_readiness(&mut self, id: SocketId, readiness: Readiness) {
-        self.serve_socket(id, Some(readiness));
-    }
-
-    fn serve_socket(&mut self, id: SocketId, readiness: Option<Readiness>) {
+    /// Moves what is possible between a socket and its link, after `prepare` has run on a channel.
+    fn serve_socket(&mut self, id: SocketId, prepare: impl FnOnce(&mut Channel<B::Stream>)) {
         let Some(session) = self.sessions.get_mut(&id.key) else {
             return;
         };
@@ -418,27 +446,54 @@ impl<B: Backend> Connector<B> {
         let Some(number) = id.channel else {
             return session.receive_from_backend(&mut self.buffer, attached, &mut self.drops);
         };
-        if let Some(index) = session.find_channel(number) {
-            let channel = &mut session.channels[index];
-            match readiness {
-                Some(readiness) => channel.handle_readiness(readiness),
-                None => channel.is_scheduled = false,
+        let Some(index) = session.find_channel(number) else {
+            return;
+        };
+        let channel = &mut session.channels[index];
+        prepare(channel);
+        if channel.linger.is_some() {
+            // Later, only the periodic check discards, so that endless output costs little.
+            if !channel.is_input_acknowledged() {
+                channel.pipe.discard_unconfirmed();
             }
-            let output = attached.map(|(_, output)| output);
-            channel.transfer(id.key, &mut self.buffer, output);
+            channel.transfer(&mut self.buffer);
+            if channel.is_complete() {
+                session.channels.remove(index);
+                self.remove_if_ended(id.key);
+            }
+            return;
         }
-        if session.is_closed {
-            self.flush_closed_session(id.key);
+        channel.transfer(&mut self.buffer);
+        if session.is_closing {
+            self.lingering.store_input(channel);
+        }
+        if let Some((_, output)) = attached {
+            channel.send_frames(id.key, session.is_closing, output);
+        }
+    }
+
+    /// Removes a closed session that has no channel left.
+    fn remove_if_ended(&mut self, key: ConnectionKey) {
+        if let Entry::Occupied(entry) = self.sessions.entry(key)
+            && entry.get().is_closed
+            && entry.get().channels.is_empty()
+        {
+            let held_count = entry.remove().downlink.count_held_datagrams();
+            self.drops.add(DropReason::NoSession, held_count);
         }
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) or [`flush`](Self::flush) has work.
     pub fn next_timeout(&self) -> Instant {
-        if !self.scheduled_channels.is_empty() {
+        if !self.scheduled_channels.is_empty()
+            || self.outputs.values().any(Output::has_ready_channel)
+        {
             return Instant::default();
         }
         let barrier = self.barriers.pending.front();
-        (barrier.map_or(Instant::NEVER, |barrier| barrier.deadline)).min(self.sweep_at)
+        (barrier.map_or(Instant::NEVER, |barrier| barrier.deadline))
+            .min(self.sweep_at)
+            .min(self.lingering.next_timeout())
     }
 
     /// Resets the backend connections of the sessions that no node has claimed in time.
@@ -447,10 +502,9 @@ impl<B: Backend> Connector<B> {
             self.end_barrier(barrier.key, barrier.link);
         }
         if now >= self.sweep_at {
-            for (_, session) in (self.sessions).extract_if(|_, session| now >= session.expires_at) {
-                self.expired_count += u64::from(!session.is_closed);
-                let held_count = session.downlink.count_held_datagrams();
-                self.drops.add(DropReason::NoSession, held_count);
+            let expired = self.sessions.values().filter(|it| now >= it.expires_at);
+            for key in expired.map(|session| session.key).collect::<Vec<_>>() {
+                self.expire_session(now, key);
             }
             let expires_at = self
                 .sessions
@@ -460,19 +514,41 @@ impl<B: Backend> Connector<B> {
             self.sweep_at =
                 expires_at.map_or(Instant::NEVER, |time| time.max(now + SWEEP_INTERVAL));
         }
+        self.check_lingering_sessions(now);
+    }
+
+    /// Resets the streams that the session's node still had, unless their client had gone.
+    fn expire_session(&mut self, now: Instant, key: ConnectionKey) {
+        if let Some(session) = self.sessions.get_mut(&key) {
+            self.expired_count += 1;
+            if !session.is_closing {
+                session.channels.retain(|channel| channel.linger.is_some());
+            }
+            session.close();
+            self.check_lingering_session(now, key);
+        }
     }
 
     /// Writes stream bytes to the backend. Then passes every output that has frames to `transmit`,
-    /// and clears it.
+    /// and clears it. `transmit` sets the output's [`backlog_size`](Output::backlog_size).
     ///
     /// A backlog takes several calls, so that replies, datagrams and attachments do not wait for
     /// all of it. A channel's frames share one system call, so it makes each message cheaper.
-    pub fn flush(&mut self, mut transmit: impl FnMut(LinkId, &Output)) {
+    pub fn flush(&mut self, mut transmit: impl FnMut(LinkId, &mut Output)) {
         for _ in 0..MIN_WRITES_PER_FLUSH.max(self.scheduled_channels.len() / 8) {
             let Some(id) = self.scheduled_channels.pop_front() else {
                 break;
             };
-            self.serve_socket(id, None);
+            self.serve_socket(id, |channel| channel.is_scheduled = false);
+        }
+        let ready = self.outputs.iter().filter(|(_, it)| it.has_ready_channel());
+        for link in ready.map(|(link, _)| *link).collect::<Vec<_>>() {
+            while let Some((key, number)) =
+                self.outputs.get_mut(&link).and_then(Output::select_channel)
+            {
+                let channel = Some(number);
+                self.serve_socket(SocketId { key, channel }, |_| {});
+            }
         }
         for (link, output) in self
             .outputs

@@ -18,6 +18,7 @@ use socket2::SockRef;
 
 use super::descriptors::{DescriptorBudget, get_descriptor_limit};
 use super::handover::Takeover;
+use super::ports::PortQuarantine;
 use super::shared::{Monitor, Ports, Shared, WorkerPorts};
 use super::worker::{MAILBOX_TOKEN, Message, Worker};
 use crate::ConnectorConfig;
@@ -130,8 +131,17 @@ impl RunningConnector {
         };
         let mut channels = (takeover.iter_mut()).flat_map(|it| std::mem::take(&mut it.channels));
         let budget = Arc::new(DescriptorBudget::new(config.workers));
+        let quarantine = Arc::new(PortQuarantine::default());
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
-            .map(|ports| start_worker(config, ports, budget.clone(), channels.next()))
+            .map(|ports| {
+                start_worker(
+                    config,
+                    ports,
+                    budget.clone(),
+                    quarantine.clone(),
+                    channels.next(),
+                )
+            })
             .collect::<Result<_>>()?;
         drop(channels);
         let shared = Arc::new(Shared {
@@ -208,6 +218,7 @@ fn start_worker(
     config: &ConnectorConfig,
     ports: &WorkerPorts,
     budget: Arc<DescriptorBudget>,
+    quarantine: Arc<PortQuarantine>,
     channel: Option<UnixStream>,
 ) -> Result<(MailboxSender<Message>, StartingWorker)> {
     let epoll = Epoll::new()?;
@@ -223,7 +234,7 @@ fn start_worker(
         // A send fails only if the start has been given up, and then no activation follows.
         let report = |result| _ = result_sender.send(result);
         let create_worker = || {
-            let mut worker = Worker::new(&config, epoll, mailbox, socket, budget)?;
+            let mut worker = Worker::new(&config, epoll, mailbox, socket, budget, quarantine)?;
             if let Some(channel) = channel {
                 let sockets = worker.receive_sockets(&channel)?;
                 report(Ok(()));

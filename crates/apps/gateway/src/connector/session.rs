@@ -1,13 +1,18 @@
 //! The backend sockets of one client connection.
 
+use std::io::ErrorKind;
+
 use quic_handoff_application::{ConnectionKey, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
 use super::downlink::{Attached, Downlink};
+use super::linger::Linger;
 use super::proxy::encode_header;
 use super::{Backend, BackendDatagramSocket, LinkId, SocketId};
-use crate::protocol::{DropCounts, DropReason, Fence, Output, SessionInfo};
+use crate::BackendRange;
+use crate::config::is_allowed;
+use crate::protocol::{DropCounts, DropReason, Fence, SessionInfo};
 
 const MAX_DATAGRAMS_PER_EVENT: usize = 256;
 
@@ -22,8 +27,11 @@ pub(super) struct BackendSession<B: Backend> {
     /// When the session ends unless a node attaches.
     #[serde(with = "super::state::instant")]
     pub expires_at: Instant,
-    /// The client has gone, and finished streams are still being delivered.
+    /// No node has the session any longer, and its streams are still being delivered.
     pub is_closed: bool,
+    /// The client has gone, and its node sends the rest of its bytes.
+    #[serde(skip)]
+    pub is_closing: bool,
     pub downlink: Downlink,
     next_channel_number: u64,
     #[serde(skip)]
@@ -41,6 +49,7 @@ impl<B: Backend> BackendSession<B> {
             channels: Vec::new(),
             expires_at: Instant::NEVER,
             is_closed: false,
+            is_closing: false,
             downlink: Downlink::default(),
             next_channel_number: 0,
             datagram_socket: None,
@@ -57,24 +66,27 @@ impl<B: Backend> BackendSession<B> {
     }
 
     /// Connects for a channel number that is new. A repeated one never connects again, even if its
-    /// channel has been removed.
+    /// channel has been removed. Returns whether it was new.
     pub fn open_channel(
         &mut self,
         backend: &mut B,
         number: u64,
         stream: u64,
-    ) -> Option<&mut Channel<B::Stream>> {
-        if number < self.next_channel_number {
-            return None;
+        allowed_backends: &[BackendRange],
+    ) -> bool {
+        if !(self.next_channel_number..u64::MAX).contains(&number) {
+            return false;
         }
-        self.next_channel_number = number.checked_add(1)?;
-        let socket = backend.connect_stream(
-            SocketId {
-                key: self.key,
-                channel: Some(number),
-            },
-            self.info.backend,
-        );
+        self.next_channel_number = number + 1;
+        let id = SocketId {
+            key: self.key,
+            channel: Some(number),
+        };
+        // A handover can have changed the list since the session was opened.
+        let socket = match is_allowed(allowed_backends, self.info.backend) {
+            true => backend.connect_stream(id, self.info.backend),
+            false => Err(ErrorKind::PermissionDenied.into()),
+        };
         let client = self.info.client.as_ref();
         let header =
             client.map(|client| encode_header(self.key, client, self.info.backend, Some(stream)));
@@ -83,29 +95,45 @@ impl<B: Backend> BackendSession<B> {
         }
         self.channels
             .push(Channel::new(number, socket, header.unwrap_or_default()));
-        self.channels.last_mut()
+        true
     }
 
-    pub fn close_channels(&mut self, is_removed: impl Fn(u64) -> bool) {
-        self.channels
-            .extract_if(.., |channel| is_removed(channel.number))
-            .for_each(Channel::close);
+    /// Ends the channels that the node has removed. An unfinished one is reset, because its client
+    /// has abandoned it, and the others linger. Returns whether any does.
+    pub fn remove_channels(&mut self, is_removed: impl Fn(u64) -> bool) -> bool {
+        let mut is_lingering = false;
+        self.channels.retain_mut(|channel| {
+            if channel.linger.is_some() || !is_removed(channel.number) {
+                return true;
+            }
+            if !channel.is_complete() && (channel.pipe.has_end() || channel.has_failed()) {
+                (channel.linger, is_lingering) = (Some(Linger::NEW), true);
+            }
+            channel.linger.is_some()
+        });
+        is_lingering
     }
 
-    /// Continues on a new attachment, whose node has the channels in `numbers`.
-    pub fn resume(&mut self, numbers: &[u8], buffer: &mut [u8], output: &mut Output) {
-        (self.expires_at, self.downlink.is_frozen) = (Instant::NEVER, false);
-        let (numbers, _) = numbers.as_chunks();
-        self.close_channels(|number| numbers.binary_search(&number.to_be_bytes()).is_err());
+    /// Ends the session for every node. Its channels linger.
+    pub fn close(&mut self) {
+        (self.is_closed, self.expires_at) = (true, Instant::NEVER);
+        self.datagram_socket = None;
         for channel in &mut self.channels {
-            channel.rewind();
-            channel.transfer(self.key, buffer, Some(output));
+            channel.linger.get_or_insert(Linger::NEW);
         }
     }
 
     /// Sends a client's datagram, from a socket that is opened for the first one.
-    pub fn send_to_backend(&mut self, backend: &mut B, payload: &[u8], drops: &mut DropCounts) {
-        if self.datagram_socket.is_none() {
+    pub fn send_to_backend(
+        &mut self,
+        backend: &mut B,
+        allowed_backends: &[BackendRange],
+        payload: &[u8],
+        drops: &mut DropCounts,
+    ) {
+        if self.datagram_socket.is_none()
+            && is_allowed(allowed_backends, self.info.datagram_backend)
+        {
             let (key, address) = (self.key, self.info.datagram_backend);
             if let Some(client) = &self.info.client {
                 self.datagram_header = encode_header(key, client, address, None);

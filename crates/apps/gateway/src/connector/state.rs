@@ -2,12 +2,21 @@
 
 use std::io;
 
+use anyhow::Context;
+use quic_handoff_application::ConnectionKey;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use super::linger::Linger;
 use super::{Backend, BackendSession, Connector, LinkId, SocketId};
+use crate::protocol::{Frame, NO_SESSION};
 
 /// A part of the saved state ends with the session that fills this size.
 const PART_SIZE: usize = 32 << 10;
+
+/// A session, whether it is closing, and its lingering channels. The list of these ends the first
+/// part, where release f22cd66 writes nothing and ignores it.
+type SavedLingering = (ConnectionKey, bool, Vec<u64>);
 
 /// A socket of a session.
 pub enum SessionSocket<S, D> {
@@ -24,6 +33,7 @@ impl<B: Backend> Connector<B> {
         let links: Vec<_> = self.outputs.keys().collect();
         let state = (&self.barriers, &self.scheduled_channels, self.is_cordoned);
         let first_part = append_value(Vec::new(), &(self.sessions.len(), links, state));
+        let first_part = append_value(first_part, &self.list_lingering());
         let mut sessions = self.sessions.values();
         std::iter::once(first_part).chain(std::iter::from_fn(move || {
             let mut part = Vec::with_capacity(2 * PART_SIZE);
@@ -34,6 +44,16 @@ impl<B: Backend> Connector<B> {
             }
             (!part.is_empty()).then_some(part)
         }))
+    }
+
+    fn list_lingering(&self) -> Vec<SavedLingering> {
+        let sessions = (self.lingering.keys.iter()).filter_map(|key| self.sessions.get(key));
+        let save_session = |session: &BackendSession<B>| {
+            let channels = session.channels.iter().filter(|it| it.linger.is_some());
+            let numbers = channels.map(|channel| channel.number).collect();
+            (session.key, session.is_closing, numbers)
+        };
+        sessions.map(save_session).collect()
     }
 
     /// Every open socket.
@@ -57,19 +77,47 @@ impl<B: Backend> Connector<B> {
         &mut self,
         mut read_part: impl FnMut() -> anyhow::Result<Vec<u8>>,
     ) -> anyhow::Result<Vec<LinkId>> {
-        let (session_count, links, state): (usize, Vec<LinkId>, _) =
-            postcard::from_bytes(&read_part()?)?;
+        let first_part = read_part()?;
+        let ((session_count, links, state), rest): ((usize, Vec<LinkId>, _), _) =
+            postcard::take_from_bytes(&first_part)?;
+        let lingering: Vec<SavedLingering> = decode_extension(rest)?;
         (self.barriers, self.scheduled_channels, self.is_cordoned) = state;
         self.sessions.reserve(session_count);
         while self.sessions.len() < session_count {
             let mut part = &read_part()?[..];
             while !part.is_empty() {
-                let session: BackendSession<B>;
+                let mut session: BackendSession<B>;
                 (session, part) = postcard::take_from_bytes(part)?;
+                if session.is_closed {
+                    session.close();
+                    self.lingering.keys.insert(session.key);
+                }
+                // The links' queues are not saved, so these channels join them again.
+                for channel in session
+                    .channels
+                    .iter_mut()
+                    .filter(|it| !it.pipe.is_output_sent())
+                {
+                    channel.schedule(session.key, &mut self.scheduled_channels);
+                }
                 self.sessions.insert(session.key, session);
             }
         }
-        links.iter().for_each(|link| self.add_link(*link));
+        for (key, is_closing, numbers) in lingering {
+            let session =
+                (self.sessions.get_mut(&key)).context("a lingering session is missing")?;
+            session.is_closing = is_closing;
+            for channel in &mut session.channels {
+                if numbers.binary_search(&channel.number).is_ok() {
+                    channel.linger = Some(Linger::NEW);
+                }
+            }
+            self.lingering.keys.insert(key);
+        }
+        for link in &links {
+            let output = self.outputs.entry(*link).or_default();
+            output.push(NO_SESSION, Frame::SupportsClosing);
+        }
         self.sweep_at = Default::default();
         Ok(links)
     }
@@ -90,6 +138,14 @@ impl<B: Backend> Connector<B> {
             SessionSocket::Datagram(socket) => session.datagram_socket = Some(socket),
         }
         Ok(())
+    }
+}
+
+/// Decodes the `rest` of a message, which is empty if release f22cd66 wrote it.
+pub(super) fn decode_extension<T: DeserializeOwned + Default>(rest: &[u8]) -> postcard::Result<T> {
+    match rest {
+        [] => Ok(T::default()),
+        _ => postcard::from_bytes(rest),
     }
 }
 

@@ -26,6 +26,8 @@ pub const ADMIN_PROTOCOL: &[u8] = b"quic-handoff-connector-admin/1";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A link whose peer acknowledges or reads nothing for this long has failed.
 pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The kernel would queue megabytes, and every later frame would wait behind them.
+const MAX_UNSENT_KERNEL_BYTES: u32 = 128 << 10;
 /// The largest value of `TCP_MAXSEG`.
 const MAX_SEGMENT_SIZE: usize = 32_767;
 
@@ -191,6 +193,7 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_write_timeout(Some(HANDSHAKE_TIMEOUT))?;
     let interval = Duration::from_secs(1);
     let socket = SockRef::from(socket);
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new()
             .with_time(interval)

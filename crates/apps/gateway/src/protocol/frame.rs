@@ -67,6 +67,11 @@ pub enum Frame<'a> {
     Hello,
     /// Connector: whether it refuses new sessions.
     Cordoned(bool),
+    /// Node: the client's connection has ended, and the rest of its bytes follow. The connector
+    /// confirms them as soon as it has stored them. Each attachment repeats it.
+    Closing,
+    /// Connector: it handles [`Closing`](Self::Closing).
+    SupportsClosing,
 }
 
 impl<'a> Frame<'a> {
@@ -107,6 +112,8 @@ impl<'a> Frame<'a> {
             Self::BarrierReached => put(18, &[], &[]),
             Self::Hello => put(20, &[], &[]),
             Self::Cordoned(is_cordoned) => put(19, &[is_cordoned.into()], &[]),
+            Self::Closing => put(21, &[], &[]),
+            Self::SupportsClosing => put(22, &[], &[]),
         }
     }
 
@@ -152,6 +159,8 @@ impl<'a> Frame<'a> {
             18 => Self::BarrierReached,
             19 => Self::Cordoned(get()? != 0),
             20 => Self::Hello,
+            21 => Self::Closing,
+            22 => Self::SupportsClosing,
             _ => return None,
         };
         Some((key, frame))
@@ -179,44 +188,4 @@ pub fn read_frames<'a>(
         rest = after;
     }
     Some(bytes.len() - rest.len())
-}
-
-/// The encoded frames that wait for one link.
-#[derive(Debug, Default)]
-pub struct Output {
-    /// Frames for the ordered, reliable stream.
-    pub reliable: Vec<u8>,
-    /// Datagram and barrier frames.
-    pub unreliable: Vec<u8>,
-    /// The offset in `unreliable` after each of its frames.
-    pub unreliable_ends: Vec<usize>,
-}
-
-impl Output {
-    /// Appends `frame` to the buffer that suits it.
-    #[inline]
-    pub fn push(&mut self, key: ConnectionKey, frame: Frame<'_>) {
-        if let Frame::Datagram(_) | Frame::Barrier = frame {
-            frame.encode(key, &mut self.unreliable);
-            self.unreliable_ends.push(self.unreliable.len());
-        } else {
-            frame.encode(key, &mut self.reliable);
-        }
-    }
-
-    /// Whether nothing waits.
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.reliable.is_empty() && self.unreliable.is_empty()
-    }
-
-    /// Drops all frames.
-    pub fn clear(&mut self) {
-        /// The capacity kept after a burst.
-        const IDLE_CAPACITY: usize = 256 << 10;
-        self.reliable.clear();
-        self.reliable.shrink_to(IDLE_CAPACITY);
-        self.unreliable.clear();
-        self.unreliable_ends.clear();
-    }
 }

@@ -6,17 +6,20 @@
 mod datagrams;
 mod fence;
 mod frame;
+mod output;
 mod pipe;
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use datagrams::{DatagramQueue, DropCounts, DropReason};
 pub use fence::{Attachment, Fence};
-pub use frame::{Data, Frame, NO_SESSION, Output, read_frames};
-pub(crate) use pipe::whole as whole_pipe;
+pub use frame::{Data, Frame, NO_SESSION, read_frames};
+pub use output::Output;
+pub(crate) use pipe::{Confirmation, byte_queue, whole as whole_pipe};
 pub use pipe::{Pipe, WINDOW_SIZE};
 
 /// The ALPN protocol of a link, which carries its version. A release that changes the frames adds
@@ -25,6 +28,9 @@ pub const LINK_PROTOCOL: &[u8] = b"quic-handoff-gateway/1";
 /// The version that both ends prefer. The connector tells its [`ConnectorId`], datagram sizes are
 /// probed, and the link can move to another process.
 pub const MOVABLE_LINK_PROTOCOL: &[u8] = b"quic-handoff-gateway/1.1";
+
+/// How long the rest of a closed client's stream waits for a backend that takes none of it.
+pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Identifies the holder of a set of sessions. It is drawn when a connector starts, and a handover
 /// keeps it.

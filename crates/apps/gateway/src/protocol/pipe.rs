@@ -9,6 +9,9 @@ pub const WINDOW_SIZE: usize = 128 << 10;
 
 /// The delivered bytes that justify a frame of their own. Fewer are confirmed by the next data.
 const CONFIRMATION_THRESHOLD: u64 = 2 << 10;
+/// The window after an attachment, which each confirmed byte widens. It exceeds the confirmation
+/// threshold, so a receiver that delivers all of it confirms.
+pub(super) const MIN_WINDOW_SIZE: usize = 2 * CONFIRMATION_THRESHOLD as usize;
 const MAX_PAYLOAD_SIZE: usize = 16 << 10;
 /// The capacity that an empty buffer keeps.
 const IDLE_CAPACITY: usize = 1 << 10;
@@ -31,6 +34,18 @@ pub struct Pipe {
     transient: Transient,
 }
 
+/// When a pipe confirms the input that it has delivered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) enum Confirmation {
+    /// With the next data, at [`CONFIRMATION_THRESHOLD`], and at the end.
+    #[default]
+    Batched,
+    /// The same, but the end stays unconfirmed.
+    WithoutEnd,
+    /// After every delivery.
+    Immediate,
+}
+
 /// The part of a pipe that [`Pipe::rewind`] or the other end can rebuild.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Transient {
@@ -42,6 +57,14 @@ struct Transient {
     has_end: bool,
     reported_offset: u64,
     needs_frame: bool,
+    /// How far the window is below [`WINDOW_SIZE`].
+    #[serde(skip)]
+    window_reduction: usize,
+    #[serde(skip)]
+    confirmation: Confirmation,
+    /// The channel waits in its link's queue.
+    #[serde(skip)]
+    is_deferred: bool,
 }
 
 impl Pipe {
@@ -53,6 +76,36 @@ impl Pipe {
     /// The output that the other end has not confirmed.
     pub fn count_unconfirmed_bytes(&self) -> usize {
         self.unconfirmed.len()
+    }
+
+    /// The input that has arrived and is not delivered.
+    pub(crate) fn count_undelivered_bytes(&self) -> usize {
+        self.transient.undelivered.len()
+    }
+
+    /// The input that has been delivered.
+    pub(crate) fn get_delivered_offset(&self) -> u64 {
+        self.delivered_offset
+    }
+
+    /// Whether all output so far has been sent on the current link.
+    pub(crate) fn is_output_sent(&self) -> bool {
+        self.transient.sent_length == self.unconfirmed.len()
+    }
+
+    /// The output that the window permits to send now.
+    pub(super) fn count_sendable_bytes(&self) -> usize {
+        let window_size = WINDOW_SIZE - self.transient.window_reduction;
+        (self.unconfirmed.len().min(window_size)).saturating_sub(self.transient.sent_length)
+    }
+
+    /// Returns the previous value.
+    pub(super) fn set_deferred(&mut self, is_deferred: bool) -> bool {
+        std::mem::replace(&mut self.transient.is_deferred, is_deferred)
+    }
+
+    pub(crate) fn set_confirmation(&mut self, confirmation: Confirmation) {
+        self.transient.confirmation = confirmation;
     }
 
     /// Appends output, at most [`get_free_capacity`](Self::get_free_capacity) bytes.
@@ -100,14 +153,29 @@ impl Pipe {
     }
 
     /// Sends everything unconfirmed again, and the confirmation. Call it for each attachment.
+    ///
+    /// A full window usually has a slow reader, so the bytes follow at the pace of its confirmations.
     pub fn rewind(&mut self) {
         self.transient.sent_length = 0;
         self.transient.is_finish_sent = false;
         self.transient.needs_frame = true;
+        self.transient.is_deferred = false;
+        if self.unconfirmed.len() > MIN_WINDOW_SIZE {
+            self.transient.window_reduction = WINDOW_SIZE - MIN_WINDOW_SIZE;
+        }
     }
 
     /// The next frame to send.
     pub fn poll_data(&mut self) -> Option<Data<'_>> {
+        self.poll_frame(true)
+    }
+
+    /// Without `has_payload`, the frame carries only a confirmation or the end.
+    pub(super) fn poll_frame(&mut self, has_payload: bool) -> Option<Data<'_>> {
+        let max_length = match has_payload {
+            true => self.count_sendable_bytes().min(MAX_PAYLOAD_SIZE),
+            false => 0,
+        };
         let transient = &mut self.transient;
         let start = transient.sent_length;
         let (front, back) = self.unconfirmed.as_slices();
@@ -116,17 +184,22 @@ impl Pipe {
         } else {
             &back[start - front.len()..]
         };
-        let payload = &unsent[..unsent.len().min(MAX_PAYLOAD_SIZE)];
+        let payload = &unsent[..unsent.len().min(max_length)];
         transient.sent_length += payload.len();
         let is_end = self.is_finished
             && !(self.is_finish_confirmed || transient.is_finish_sent)
             && transient.sent_length == self.unconfirmed.len();
         transient.is_finish_sent |= is_end;
-        let confirmed_offset = self
-            .delivered_offset
-            .saturating_add(self.is_end_delivered.into());
+        let confirms_end =
+            self.is_end_delivered && transient.confirmation != Confirmation::WithoutEnd;
+        let confirmed_offset = (self.delivered_offset.saturating_add(confirms_end.into()))
+            .max(transient.reported_offset);
+        let threshold = match confirms_end || transient.confirmation == Confirmation::Immediate {
+            true => 1,
+            false => CONFIRMATION_THRESHOLD,
+        };
         let needs_frame = std::mem::take(&mut transient.needs_frame)
-            || confirmed_offset - transient.reported_offset >= CONFIRMATION_THRESHOLD;
+            || confirmed_offset - transient.reported_offset >= threshold;
         if payload.is_empty() && !is_end && !needs_frame {
             return None;
         }
@@ -165,6 +238,7 @@ impl Pipe {
         discard_front(&mut self.unconfirmed, length);
         self.confirmed_offset = self.confirmed_offset.saturating_add(length as u64);
         self.transient.sent_length = self.transient.sent_length.saturating_sub(length);
+        self.transient.window_reduction = self.transient.window_reduction.saturating_sub(length);
     }
 
     /// Passes input to `write`, which returns how much it took, until it takes less than it got.
@@ -185,7 +259,6 @@ impl Pipe {
         }
         let is_end = self.transient.has_end && !self.is_end_delivered;
         self.is_end_delivered |= is_end;
-        self.transient.needs_frame |= is_end;
         Ok(is_end)
     }
 }
@@ -207,7 +280,7 @@ pub(crate) mod whole {
 }
 
 /// For `#[serde(with = "...")]`: the same postcard encoding as a sequence, without a call for each byte.
-mod byte_queue {
+pub(crate) mod byte_queue {
     use std::collections::VecDeque;
 
     use serde::{Deserializer, Serializer};

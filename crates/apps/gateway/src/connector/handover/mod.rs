@@ -33,7 +33,7 @@ use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::message::{receive_message, send_message};
+pub(super) use self::message::{receive_extended_message, receive_message, send_message};
 use super::shared::{Ports, Shared, WorkerPorts};
 use super::worker::Message;
 use super::{ConnectorRequest, call_connector};

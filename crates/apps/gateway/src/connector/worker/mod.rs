@@ -19,6 +19,7 @@ use rustix::event::epoll::{Event, EventFlags};
 use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
 use super::descriptors::DescriptorBudget;
+use super::ports::PortQuarantine;
 use super::{Connector, LinkId, Readiness};
 use crate::ConnectorConfig;
 use crate::link::{Epoll, LinkCounters, LinkEnd, Mailbox, READ_BUFFER_SIZE, get_link_id};
@@ -77,9 +78,10 @@ impl Worker {
         mailbox: Mailbox<Message>,
         socket: Arc<UdpSocket>,
         budget: Arc<DescriptorBudget>,
+        quarantine: Arc<PortQuarantine>,
     ) -> io::Result<Self> {
         epoll.add(&socket, DATAGRAM_TOKEN, EventFlags::IN)?;
-        let registry = Rc::new(Registry::new(epoll, budget));
+        let registry = Rc::new(Registry::new(epoll, budget, quarantine));
         let backend = SocketBackend(registry.clone());
         Ok(Self {
             connector: Connector::new(
@@ -203,8 +205,9 @@ impl Worker {
             frame => self.connector.handle_frame(now, id, key, frame),
         };
         let epoll = &self.registry.epoll;
-        if let Err(error) = (end.stream).handle_event(socket, epoll, &mut self.buffer, handle) {
-            self.remove_link(now, id, &error);
+        match (end.stream).handle_event(socket, epoll, &mut self.buffer, handle) {
+            Ok(()) => (self.connector).set_backlog_size(id, end.stream.count_unsent_bytes()),
+            Err(error) => self.remove_link(now, id, &error),
         }
     }
 
@@ -250,6 +253,7 @@ impl Worker {
             let link = self.links.get_mut(&id).expect("every output has a link");
             let (sockets, epoll) = ((&link.socket, &*self.socket), &self.registry.epoll);
             let result = (link.end).transmit(sockets, epoll, output, &mut self.counters);
+            output.backlog_size = link.end.stream.count_unsent_bytes();
             failures.extend(result.err().map(|error| (id, error)));
         });
         for (id, error) in failures {
@@ -263,6 +267,6 @@ fn convert_flags(flags: EventFlags) -> Readiness {
     Readiness {
         is_readable: has_failed || flags.contains(EventFlags::IN),
         is_writable: has_failed || flags.contains(EventFlags::OUT),
-        is_closed: has_failed || flags.contains(EventFlags::RDHUP),
+        is_closed: has_failed || flags.intersects(EventFlags::RDHUP | EventFlags::PRI),
     }
 }

@@ -14,12 +14,15 @@ use serde_bytes::ByteBuf;
 
 use super::{Link, Worker};
 use crate::connector::backend::{BackendSocket, SocketBackend};
-use crate::connector::handover::{HandoverStep, reach_step, receive_message, send_message};
+use crate::connector::handover::{
+    HandoverStep, reach_step, receive_extended_message, receive_message, send_message,
+};
 use crate::connector::{SessionSocket, SocketId};
 use crate::link::LinkEnd;
 
 /// What follows the sessions: the links with their peers, and each backend socket with whether it was
 /// sent before. The descriptors of the links and of the other sockets go with it, in that order.
+/// The quarantined ports come after it.
 type SavedWorker<End, Peer> = (Vec<(End, Peer)>, Vec<(SocketId, bool)>);
 
 /// The sockets that arrived before the freeze. They are registered, and belong to no session yet.
@@ -64,9 +67,10 @@ impl Worker {
             descriptors.extend((!socket.is_sent.get()).then(|| socket.as_fd()));
         }
         let saved: SavedWorker<_, _> = (links, sockets);
+        let ports = self.registry.quarantine.save();
         let result = (self.connector.save_sessions())
             .try_for_each(|part| send_message(channel, &ByteBuf::from(part), &[]))
-            .and_then(|()| send_message(channel, &saved, &descriptors));
+            .and_then(|()| send_message(channel, &(saved, ports), &descriptors));
         close_on_error(channel, result);
         reach_step(HandoverStep::Sent);
     }
@@ -85,8 +89,9 @@ impl Worker {
     pub fn receive_state(&mut self, channel: &UnixStream, mut early: EarlySockets) -> Result<()> {
         let read_part = || Ok(receive_message::<ByteBuf>(channel)?.0.into_vec());
         let link_ids = self.connector.restore_sessions(read_part)?;
-        let ((links, sockets), descriptors): (SavedWorker<LinkEnd, String>, _) =
-            receive_message(channel)?;
+        let (((links, sockets), ports), descriptors): ((SavedWorker<LinkEnd, String>, _), _) =
+            receive_extended_message(channel)?;
+        self.registry.quarantine.restore(ports);
         reach_step(HandoverStep::Received);
         let mut descriptors = descriptors.into_iter();
         let mut take_descriptor = || descriptors.next().context("a socket is missing");

@@ -3,7 +3,9 @@
 //! Handoffs succeed, are refused, abort or are released. Links fail and deliver late. Clients and
 //! the backend block, finish and reset.
 
+mod congestion;
 mod failures;
+mod linger;
 mod moves;
 
 use std::cell::RefCell;

@@ -8,7 +8,7 @@ use super::*;
 const KEY: ConnectionKey = ConnectionKey::from_bits(0);
 
 impl Simulation {
-    fn hand_over_connector(&mut self) {
+    pub(super) fn hand_over_connector(&mut self) {
         let mut next = Connector::new(self.backend.clone(), vec![ADDRESS.into()], RESUME_TIMEOUT);
         let mut parts = self.connector.save_sessions();
         (next.restore_sessions(move || Ok(parts.next().unwrap()))).unwrap();
@@ -58,7 +58,7 @@ impl Simulation {
         simulation
     }
 
-    fn exchange_frames(&mut self, node: usize) {
+    pub(super) fn exchange_frames(&mut self, node: usize) {
         for _ in 0..10 {
             self.deliver_to_node(node);
             self.deliver_to_connector(self.nodes[node].link.unwrap());

@@ -1,0 +1,82 @@
+//! The rest of a stream whose client has gone, and a backend that is slow to take it.
+
+use quic_handoff_application::{CloseReason, Metrics};
+use quic_handoff_gateway::protocol::DELIVERY_TIMEOUT;
+
+use super::*;
+
+const KEY: ConnectionKey = ConnectionKey::from_bits(0);
+const SOCKET: SocketId = SocketId {
+    key: KEY,
+    channel: Some(1),
+};
+
+impl Simulation {
+    /// Client 0 has sent 100,000 bytes and closed. The backend has taken none.
+    fn close_after_upload(end: Option<End>) -> Self {
+        let mut simulation = Self::start_traffic(0);
+        simulation.send_on_stream(0, StreamId(4), &[1; 100_000], end);
+        simulation.remove_client();
+        simulation
+    }
+
+    fn remove_client(&mut self) {
+        let client = &mut self.clients[0];
+        let (node, state) = (client.node, client.state.take().unwrap());
+        let removal = Removal::Closed(CloseReason::IdleTimeout);
+        self.nodes[node].gateway.remove(KEY, state, removal);
+        self.exchange_frames(node);
+    }
+
+    fn advance_connector_time(&mut self, duration: Duration) {
+        self.now += duration;
+        self.connector.handle_timeout(self.now);
+    }
+
+    fn count_undelivered_streams(&self) -> u64 {
+        let mut metrics = Metrics::default();
+        self.connector.report_metrics(&mut metrics);
+        let mut families = metrics.iter();
+        let (_, family) = families.find(|it| it.0 == "undelivered_streams").unwrap();
+        family.samples.values().sum()
+    }
+
+    /// The backend's byte count, whether it got a clean end, and whether it got a reset.
+    fn get_upload_result(&self) -> (usize, bool, bool) {
+        let sockets = self.backend.0.borrow();
+        let socket = sockets[&SOCKET].borrow();
+        (socket.received.len(), socket.has_clean_end, socket.is_reset)
+    }
+}
+
+#[test]
+fn slow_backend_gets_every_byte_of_a_closed_client_and_an_end_only_if_it_sent_one() {
+    for end in [Some(End::Finished), None] {
+        let mut simulation = Simulation::close_after_upload(end);
+        for index in 0..10 {
+            simulation.advance_connector_time(DELIVERY_TIMEOUT / 2);
+            if index == 5 {
+                simulation.hand_over_connector();
+            }
+            simulation.run_backend(SOCKET, 10_000);
+        }
+        // The backend ends its echo.
+        (0..2).for_each(|_| simulation.run_backend(SOCKET, 10_000));
+        simulation.advance_connector_time(Duration::from_secs(1));
+        let expected = (100_000, end.is_some(), end.is_none());
+        assert_eq!(simulation.get_upload_result(), expected);
+        assert_eq!(simulation.count_undelivered_streams(), 0);
+        assert_eq!(simulation.connector.count_sessions(), CLIENT_COUNT - 1);
+    }
+}
+
+#[test]
+fn backend_that_takes_nothing_gets_a_reset_that_is_counted() {
+    let mut simulation = Simulation::close_after_upload(Some(End::Finished));
+    simulation.run_backend(SOCKET, 10_000);
+    simulation.advance_connector_time(Duration::from_secs(1));
+    simulation.advance_connector_time(DELIVERY_TIMEOUT);
+    assert_eq!(simulation.get_upload_result(), (10_000, false, true));
+    assert_eq!(simulation.count_undelivered_streams(), 1);
+    assert_eq!(simulation.connector.count_sessions(), CLIENT_COUNT - 1);
+}
