@@ -92,7 +92,9 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
         let (mut client, _) = site.connect(site.find_node(source)?)?;
         let progress = client.run_drain(&options, |_| {})?;
         ensure!(
-            progress.phase.is_success() && progress.lost == 0,
+            progress.phase.is_success()
+                && !progress.has_losses()
+                && progress.failed_targets.is_empty(),
             "the transfer from node {source} to node {target} failed: {}",
             describe_drain(&progress)
         );

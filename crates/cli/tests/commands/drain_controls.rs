@@ -139,6 +139,26 @@ fn rebalance_skips_a_drained_node_that_is_powered_off() {
 }
 
 #[test]
+fn rebalance_fails_if_the_target_dies_before_the_clients_confirm_it() {
+    let mut site = TestSite::start(2);
+    site.cordon(1).unwrap();
+    let mut options = create_client_options(&site.describe(), 10);
+    // The round trip is the time within which the target must be killed.
+    let workload = "[connection]\nidle_timeout = '20s'\n[[class]]\nname = 'distant'\nrtt_ms = 2000\ndatagrams = { rate_hz = 20, bytes = 100 }";
+    options.workload = quic_handoff_load::Workload::parse(workload).unwrap();
+    let _clients = connect_clients(options);
+    wait_until("node 1 has completed the handshakes", || {
+        site.count_connections(0) == 10
+    });
+    site.undrain(1).unwrap();
+    let config = site.layout.admin_config_path();
+    let rebalance = std::thread::spawn(move || run_with_config("rebalance", &config));
+    wait_until("node 2 has its share", || site.count_connections(1) == 5);
+    site.nodes[1].kill().unwrap();
+    (rebalance.join().unwrap()).expect_failure(1, &["from node 1 to node 2 failed"]);
+}
+
+#[test]
 fn inspect_follows_a_connection_to_its_new_owner() {
     let site = TestSite::start(2);
     let clients = site.connect_clients_to_node(0, 3);
