@@ -3,6 +3,8 @@
 mod executor;
 mod state;
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -13,7 +15,7 @@ use quic_handoff_types::ServerId;
 use crate::drain::DeadlineOptions;
 use crate::lock::lock_path;
 use crate::output::{format_list, print_json, print_progress, print_result};
-use crate::site::{Site, parse_server_id};
+use crate::site::{NodeAddress, Site, parse_server_id};
 use executor::{Executor, Report};
 use state::{NodeRecord, RolloutState, Stage};
 
@@ -67,15 +69,17 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     // other has just returned to service.
     let _lock = lock_path(&arguments.config, "rollout")?;
     let state = prepare_state(arguments, &site, &state_path)?;
+    let absent = find_absent_nodes(arguments, &site, &state)?;
     state.save(&state_path)?;
-    let mut absent = site.find_absent_nodes(&site.list_members()?);
-    absent.retain(|&address| state.nodes.values().all(|node| node.address != address));
 
-    let mut report = Executor::new(arguments, &site, &state_path, state).patch_nodes();
+    let mut report = match report_dead_patched_nodes(arguments, &site, &state)? {
+        Some(report) => report,
+        None => Executor::new(arguments, &site, &state_path, state).patch_nodes(),
+    };
     report.failures.extend(absent.iter().map(|address| {
         format!("no live node is at {address}; start it, or remove it from the configuration file")
     }));
-    report.absent = absent;
+    report.absent.extend(absent);
     report.elapsed_ms = start_time.elapsed().as_secs_f64() * 1e3;
     if arguments.json {
         print_json(&report)?;
@@ -151,13 +155,6 @@ fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<Roll
             },
         );
     }
-    for server_id in &arguments.skip {
-        ensure!(
-            state.nodes.contains_key(server_id),
-            "--skip names node {server_id}, but the nodes of this rollout are {}",
-            format_list(state.nodes.keys())
-        );
-    }
     let patched: Vec<_> = state.list_nodes_at(Stage::Patched).collect();
     if !patched.is_empty() {
         print_progress(format_args!(
@@ -166,6 +163,57 @@ fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<Roll
         ));
     }
     Ok(state)
+}
+
+/// The addresses in the configuration file whose node is down, and neither in `state` nor skipped.
+fn find_absent_nodes(
+    arguments: &Arguments,
+    site: &Site,
+    state: &RolloutState,
+) -> Result<Vec<SocketAddr>> {
+    let mut absent = site.find_absent_nodes(&site.list_members()?);
+    absent.retain(|&address| state.nodes.values().all(|node| node.address != address));
+    // The file has no server IDs, so each unknown ID can only stand for one of those addresses.
+    let unknown_ids: BTreeSet<_> = (arguments.skip.iter())
+        .filter(|server_id| !state.nodes.contains_key(server_id))
+        .collect();
+    ensure!(
+        unknown_ids.len() <= absent.len(),
+        "--skip names node {}, but the nodes of this rollout are {}",
+        format_list(&unknown_ids),
+        format_list(state.nodes.keys())
+    );
+    if !absent.is_empty() && unknown_ids.len() == absent.len() {
+        print_progress(format_args!(
+            "skipping node {}: no live node is at {}",
+            format_list(unknown_ids),
+            format_list(absent.drain(..))
+        ));
+    }
+    Ok(absent)
+}
+
+/// A resumed rollout must not continue if a node that it has patched is down.
+fn report_dead_patched_nodes(
+    arguments: &Arguments,
+    site: &Site,
+    state: &RolloutState,
+) -> Result<Option<Report>> {
+    let (live_nodes, mut report) = (site.list_nodes()?, Report::default());
+    for (&server_id, &NodeRecord { address, stage }) in &state.nodes {
+        let node = NodeAddress { server_id, address };
+        if arguments.skip.contains(&server_id) {
+            continue;
+        } else if stage != Stage::Patched {
+            report.remaining.push(server_id);
+        } else if !live_nodes.contains(&node) && site.connect(node).is_err() {
+            report.absent.push(address);
+            report.failures.push(format!(
+                "patched node {server_id} is down, which suggests a bad release; start it, or skip it"
+            ));
+        }
+    }
+    Ok((!report.failures.is_empty()).then_some(report))
 }
 
 fn describe_report(report: &Report) -> String {

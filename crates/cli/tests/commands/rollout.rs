@@ -125,3 +125,33 @@ fn node_that_is_down_fails_the_rollout_and_is_patched_on_its_return() {
     let report = site.run_rollout("true", "").expect_success().parse_json();
     assert_eq!(report["patched"], json!([2]));
 }
+
+#[test]
+fn node_that_is_down_can_be_skipped() {
+    let mut site = TestSite::start(3);
+    site.nodes[2].kill().unwrap();
+    wait_until("node 1 has dropped node 3", || {
+        site.get_status(0).unwrap().node_count == 2
+    });
+    site.run_rollout("true", "--skip 3,11")
+        .expect_failure(1, &["--skip names node 3, 11"]);
+    let outcome = site.run_rollout("true", "--skip 3").expect_success();
+    assert_eq!(outcome.parse_json()["patched"], json!([1, 2]));
+}
+
+#[test]
+fn resumed_rollout_stops_at_a_patched_node_that_has_died() {
+    let mut site = TestSite::start(4);
+    site.run_rollout("test $QUIC_HANDOFF_SERVER_ID = 1", "")
+        .expect_failure(1, &["node 2"]);
+    site.nodes[0].kill().unwrap();
+    wait_until("peers have dropped node 1", || {
+        (1..4).all(|index| site.get_status(index).unwrap().node_count == 3)
+    });
+    site.run_rollout("true", "--resume")
+        .expect_failure(1, &["patched node 1 is down"]);
+    let outcome = site
+        .run_rollout("true", "--resume --skip 1")
+        .expect_success();
+    assert_eq!(outcome.parse_json()["patched"], json!([2, 3, 4]));
+}
