@@ -15,6 +15,10 @@ use crate::{open_with_reserve, reserve_descriptors};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A connection is not evicted before this age, so a burst of handshakes does not abort them all.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
+/// How often the listener tries to free a slot for a new connection.
+const EVICTION_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// The connections that wait in the kernel meanwhile.
+const LISTEN_BACKLOG: i32 = 4096;
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A listener that serves each connection on a thread of its own, for low-rate control traffic.
@@ -59,7 +63,8 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 impl TcpServer {
     /// Listens on `address`, and calls `serve` for each connection. While `max_connections` are
-    /// open, a new one evicts the oldest that is not authenticated, or else is closed.
+    /// open, a new one waits until it can evict the oldest that is not authenticated. If all are,
+    /// it is closed.
     pub fn start(
         address: SocketAddr,
         max_connections: usize,
@@ -76,6 +81,7 @@ impl TcpServer {
         serve: impl Fn(TcpStream, &ConnectionSlot) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         reserve_descriptors();
+        SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         let address = listener.local_addr()?;
         let shared = Arc::new(Shared {
             listener,
@@ -135,8 +141,14 @@ impl Shared {
         serve: Arc<impl Fn(TcpStream, &ConnectionSlot) + Send + Sync + 'static>,
     ) -> io::Result<()> {
         let (connection, peer) = open_with_reserve(|| self.listener.accept())?;
-        if !self.lock_connections().free_slot(max_connections, peer) {
-            return Ok(());
+        while !self.lock_connections().free_slot(max_connections, peer) {
+            if self
+                .lock_connections()
+                .are_all_authenticated(max_connections)
+            {
+                return Ok(());
+            }
+            thread::sleep(EVICTION_RETRY_DELAY);
         }
         let entry = Entry {
             socket: open_with_reserve(|| connection.try_clone())?,
@@ -159,6 +171,11 @@ impl Shared {
 }
 
 impl Connections {
+    fn are_all_authenticated(&self, max_connections: usize) -> bool {
+        let entries = self.entries.values();
+        entries.filter(|entry| entry.is_authenticated).count() >= max_connections
+    }
+
     /// Returns whether a connection from `peer` may be added.
     fn free_slot(&mut self, max_connections: usize, peer: SocketAddr) -> bool {
         if self.entries.len() < max_connections {

@@ -54,3 +54,11 @@ fn server_answers_each_request_with_its_status() {
     drop(server);
     assert!(TcpStream::connect(address).is_err());
 }
+
+#[test]
+fn request_is_answered_right_after_idle_connections_have_taken_every_slot() {
+    let server = start_monitoring_server("127.0.0.1:0".parse().unwrap(), DrainingProcess).unwrap();
+    let address = server.local_address().unwrap();
+    let _idle_connections = [(); 100].map(|()| TcpStream::connect(address).unwrap());
+    assert!(send_request(address, "GET /live HTTP/1.1").starts_with("HTTP/1.1 200 "));
+}
