@@ -5,9 +5,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use quic_handoff_config::AnyConfig;
-use quic_handoff_gateway::ConnectorConfig;
+use anyhow::{Context, Result, ensure};
+use quic_handoff_config::read_metrics_address;
 
 use crate::output::print_result;
 
@@ -25,14 +24,7 @@ pub struct Arguments {
 
 pub fn run_health(arguments: &Arguments) -> Result<()> {
     let Arguments { endpoint, config } = arguments;
-    let address = match AnyConfig::load(config)? {
-        AnyConfig::Node(node) => node.metrics_address,
-        AnyConfig::Router(router) => router.metrics_address,
-        AnyConfig::Connector => ConnectorConfig::load(config)?.metrics_address,
-        _ => bail!("{} is not the file of a node or a router", config.display()),
-    };
-    let address =
-        address.with_context(|| format!("{} has no metrics_address", config.display()))?;
+    let address = read_metrics_address(config)?;
     let status_line = fetch_status_line(address, endpoint)
         .with_context(|| format!("metrics_address {address} does not answer"))?;
     ensure!(

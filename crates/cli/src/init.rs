@@ -12,6 +12,7 @@ use quic_handoff_config::{
 use quic_handoff_types::ServerId;
 
 use crate::gateway::{check_backend_argument, create_gateway_config, export_connector};
+use crate::lock::lock_path;
 use crate::output::print_result;
 
 pub const ADMIN_FILE: &str = "admin.toml";
@@ -120,26 +121,23 @@ fn parse_id_format(text: &str) -> serde_json::Result<IdFormat> {
 pub fn run_init(arguments: Arguments) -> Result<()> {
     let directory = &arguments.directory;
     ensure!(
-        directory
-            .read_dir()
-            .map_or(true, |mut entries| entries.next().is_none()),
-        "{} is not empty, and init never replaces a site's keys; name a new directory",
-        directory.display()
-    );
-    ensure!(
         arguments.mode == Mode::Direct || !arguments.routers.is_empty(),
         "--mode relay needs at least one --router"
     );
     check_ports_are_disjoint(&arguments)?;
     check_backend_argument(&arguments.application, arguments.backend)?;
 
+    // A path such as `missing/../site` resolves only once its directories exist.
+    let describe_error = || format!("cannot create {}", directory.display());
+    std::fs::create_dir_all(directory).with_context(describe_error)?;
+    let _lock = lock_path(directory, "init command")?;
+    ensure!(
+        (directory.read_dir().with_context(describe_error)?.next()).is_none(),
+        "{} is not empty, and init never replaces a site's keys; name a new directory",
+        directory.display()
+    );
     // The files appear under their final name only if all of them are valid.
-    let create_directory = || {
-        std::fs::create_dir_all(directory)?;
-        tempfile::tempdir_in(directory)
-    };
-    let staging =
-        create_directory().with_context(|| format!("cannot create {}", directory.display()))?;
+    let staging = tempfile::tempdir_in(directory).with_context(describe_error)?;
     write_site(&arguments, staging.path())?;
     for entry in staging.path().read_dir()? {
         let entry = entry?;
@@ -243,7 +241,7 @@ pub fn run_certificate(command: CertificateCommand) -> Result<()> {
     let admin = AdminConfig::load(&directory.join(ADMIN_FILE))?;
     let mut files = SiteFiles::open(&directory, &admin.site_name)?;
     files.validity = Validity::from_days(days);
-    let issued = files.issue_credentials(role)?;
+    let issued = files.renew_credentials(role)?;
     print_result(format_args!(
         "Wrote {} and {}, valid for {days} days.",
         issued.certificate.display(),

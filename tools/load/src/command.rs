@@ -132,8 +132,9 @@ fn build_options(arguments: &Arguments) -> Result<GeneratorOptions> {
         Workload::load_by_name(&arguments.workload)?.scale_rates(arguments.rate_scale)?;
     let service = find_service(arguments)?;
     let mut tls = TlsOptions {
-        ca_pem: std::fs::read(&service.ca_certificate)
-            .with_context(|| format!("cannot read {}", service.ca_certificate.display()))?,
+        ca_pem: quic_handoff_config::read_certificate_pem(&service.ca_certificate)?
+            .as_bytes()
+            .into(),
         server_name: service.server_name,
         key_log: None,
     };

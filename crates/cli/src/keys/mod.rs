@@ -1,18 +1,21 @@
 //! `keys`.
 
+mod copies;
 mod preconditions;
 
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use quic_handoff_config::{NodeKeyring, RotationStep, SiteFiles, SiteKeyring, write_secret_file};
+use quic_handoff_config::{NodeKeyring, RotationStep, SiteFiles, SiteKeyring, StagedFile};
 use quic_handoff_types::KeyringFingerprints;
 
 use crate::init::ADMIN_FILE;
 use crate::lock::lock_path;
 use crate::output::print_result;
 use crate::site::Site;
+use copies::{check_copies, list_copies};
 use preconditions::{
     check_connection_ids_are_replaced, check_keyring_is_loaded, wait_for_preconditions,
 };
@@ -69,21 +72,15 @@ pub fn run_keys(arguments: &Arguments) -> Result<()> {
     let path = arguments.directory.join(file_name);
     // A step that waits for the site must not overwrite the result of another step.
     let _lock = lock_path(&arguments.directory, "keys command")?;
-    let read_keyring =
-        || std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()));
-    let old_content = read_keyring()?;
-    let key_id = apply_step(arguments, &path)?;
-    let new_content = read_keyring()?;
-    // `init` has put a copy in each member's directory, and a stale one would undo the rotation.
-    for entry in arguments.directory.read_dir()? {
-        let copy_path = entry?.path().join(file_name);
-        let is_member = ["node.toml", "router.toml"]
-            .iter()
-            .any(|name| copy_path.with_file_name(name).exists());
-        if is_member && std::fs::read(&copy_path).is_ok_and(|content| content == old_content) {
-            write_secret_file(&copy_path, &new_content)?;
-        }
-    }
+    let copy_paths = list_copies(&arguments.directory, file_name)?;
+    check_copies(arguments.purpose, &path, &copy_paths)?;
+    let (key_id, content) = apply_step(arguments, &path)?;
+    // The main file comes last, so a step that is interrupted can be run again.
+    let paths = copy_paths.iter().chain([&path]);
+    let staged_files: Vec<_> = paths
+        .map(|path| StagedFile::create_secret(path, content.as_bytes()))
+        .collect::<Result<_, _>>()?;
+    staged_files.into_iter().try_for_each(StagedFile::commit)?;
     let (outcome, next_step) = match arguments.step {
         Step::Add => ("is accepted", " Then run `keys activate`."),
         Step::Activate => ("is active", " Then run `keys retire`."),
@@ -95,8 +92,8 @@ pub fn run_keys(arguments: &Arguments) -> Result<()> {
     ))
 }
 
-/// Edits the keyring at `path`, and returns the ID of its newest key.
-fn apply_step(arguments: &Arguments, path: &Path) -> Result<u8> {
+/// Returns the ID of the newest key, and the new content of the keyring at `path`.
+fn apply_step(arguments: &Arguments, path: &Path) -> Result<(u8, impl Deref<Target = String>)> {
     let step = match arguments.step {
         Step::Add => RotationStep::Add,
         Step::Activate => RotationStep::Activate,
@@ -107,8 +104,7 @@ fn apply_step(arguments: &Arguments, path: &Path) -> Result<u8> {
     if arguments.purpose == Purpose::Token {
         let mut keyring = NodeKeyring::load(path)?;
         let key_id = keyring.rotate_token_keys(step).map_err(convert_error)?;
-        keyring.save(path)?;
-        return Ok(key_id);
+        return Ok((key_id, keyring.format_toml()));
     }
     let mut keyring = SiteKeyring::load(path)?;
     let previous_fingerprints = keyring.compute_fingerprints();
@@ -122,8 +118,7 @@ fn apply_step(arguments: &Arguments, path: &Path) -> Result<u8> {
             "the step could lose connections, so nothing was changed (--force skips this check)",
         )?;
     }
-    keyring.save(path)?;
-    Ok(key_id)
+    Ok((key_id, keyring.format_toml()))
 }
 
 fn wait_until_step_is_safe(

@@ -154,6 +154,8 @@ fn init_writes_valid_files_and_never_replaces_them() {
     run(&format!("{init} 127.0.0.1:443,[::1]:443")).expect_success();
     run(&format!("{init} 127.0.0.1:443")).expect_failure(1, &["not empty"]);
     run("cluster up --dir site --nodes 1").expect_failure(1, &["another site's keys"]);
+    let indirect_init = init.replace("--dir site", "--dir missing/../site");
+    run(&format!("{indirect_init} 127.0.0.1:443")).expect_failure(1, &["not empty"]);
 
     let site = directory.path().join("site");
     assert_eq!(site.join("router-1").read_dir().unwrap().count(), 2);
@@ -165,5 +167,22 @@ fn init_writes_valid_files_and_never_replaces_them() {
         "site/admin.toml",
     ] {
         run(&format!("config check --config {file}")).expect_success();
+    }
+}
+
+#[test]
+fn health_check_passes_while_the_file_of_a_running_node_has_an_error() {
+    let site = TestSite::start(1);
+    let path = site.nodes[0].config_path();
+    let text = std::fs::read_to_string(path).unwrap();
+    for edited in [
+        format!("retry_treshold = 512\n{text}"),
+        format!("workers = \"unterminated\n{text}"),
+        format!("{text}\n[limits\n"),
+    ] {
+        std::fs::write(path, edited).unwrap();
+        site.run_on_node(0, "config check")
+            .expect_failure(1, &["line "]);
+        site.run_on_node(0, "health live").expect_success();
     }
 }

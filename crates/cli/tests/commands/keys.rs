@@ -122,13 +122,67 @@ fn step_is_refused_until_every_member_has_loaded_the_previous_one() {
     );
 }
 
-#[test]
-fn stopped_site_is_rotated_with_force_and_member_directories_follow() {
+fn create_stopped_site() -> (tempfile::TempDir, PortRange) {
     let directory = tempfile::tempdir().unwrap();
     let mut ports = PortRange::reserve(8).unwrap();
     let [node, router, service] = [3, 3, 1].map(|count| ports.take_address(count));
+    let init = format!(
+        "init --dir . --site paris --workers 1 --node {node} --router {router} --service-address {service}"
+    );
+    run_in_directory(directory.path(), &init).expect_success();
+    (directory, ports)
+}
+
+#[test]
+fn copies_follow_whatever_their_format_or_step() {
+    let (directory, _ports) = create_stopped_site();
+    let directory = directory.path();
+    let original = format!("# Rotated every quarter.\n{}", read_keyring(directory));
+    // The second run finds the state of an interrupted step: only the copies have changed.
+    for _ in 0..2 {
+        std::fs::write(
+            directory.join("keyring.toml"),
+            original.replace('\n', "\r\n"),
+        )
+        .unwrap();
+        run_in_directory(directory, "keys add site --dir .").expect_success();
+        for member in ["node-1", "router-1"] {
+            assert!(read_keyring(&directory.join(member)) == read_keyring(directory));
+        }
+    }
+}
+
+#[test]
+fn copy_with_unrelated_keys_is_named_and_nothing_changes() {
+    let (directory, _ports) = create_stopped_site();
+    let directory = directory.path();
+    let unrelated = SiteKeyring::generate(Default::default());
+    (unrelated.save(&directory.join("router-1/keyring.toml"))).unwrap();
+    let read_keyrings = || [".", "node-1", "router-1"].map(|it| read_keyring(&directory.join(it)));
+    let expected = read_keyrings();
+    run_in_directory(directory, "keys add site --dir .")
+        .expect_failure(1, &["router-1/keyring.toml", "nothing was changed"]);
+    assert!(read_keyrings() == expected);
+}
+
+#[test]
+fn reload_refuses_a_keyring_from_before_a_rotation() {
+    let mut site = TestSite::start(2);
+    let clients = site.connect_clients(10);
+    let old_keyring = read_keyring(site.directory());
+    for step in ["add", "activate"] {
+        apply_rotation_step(&mut site, step);
+    }
+    std::fs::write(site.directory().join("keyring.toml"), old_keyring).unwrap();
+    site.run_on_node(0, "reload")
+        .expect_failure(1, &["keyring.toml", "site_keys lacks the key"]);
+    verify_clients(clients);
+}
+
+#[test]
+fn stopped_site_is_rotated_with_force_and_member_directories_follow() {
+    let (directory, _ports) = create_stopped_site();
     let run = |words: &str| run_in_directory(directory.path(), words);
-    run(&format!("init --dir . --site paris --workers 1 --node {node} --router {router} --service-address {service}")).expect_success();
     let old_keyring = read_keyring(directory.path());
     let backup_directory = directory.path().join("backup");
     std::fs::create_dir(&backup_directory).unwrap();

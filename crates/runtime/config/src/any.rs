@@ -1,6 +1,9 @@
+use std::net::SocketAddr;
 use std::path::Path;
 
-use crate::file::{Secrecy, load_config, read_toml};
+use toml::de::DeTable;
+
+use crate::file::{Secrecy, load_config, read_text, read_toml};
 use crate::{AdminConfig, ConfigError, NodeConfig, RouterConfig};
 
 /// A configuration file of any kind.
@@ -35,4 +38,15 @@ impl AnyConfig {
             Err(ConfigError::invalid(path, reason))
         }
     }
+}
+
+/// The `metrics_address` of a member's file, whatever errors its other keys have. A process keeps
+/// running with its previous settings while its file is invalid.
+pub fn read_metrics_address(path: &Path) -> Result<SocketAddr, ConfigError> {
+    let text = read_text(path, Secrecy::Public)?;
+    let (table, _) = DeTable::parse_recoverable(&text);
+    let value = (table.get_ref().get("metrics_address"))
+        .ok_or_else(|| ConfigError::invalid(path, "has no metrics_address"))?;
+    let address = value.get_ref().as_str().and_then(|it| it.parse().ok());
+    address.ok_or_else(|| ConfigError::invalid(path, "key metrics_address: expected \"IP:PORT\""))
 }

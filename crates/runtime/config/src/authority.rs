@@ -8,8 +8,9 @@ use rcgen::{
 };
 use zeroize::Zeroizing;
 
-use crate::file::{Secrecy, read_text, write_public_file, write_secret_file};
-use crate::{CertificateFiles, ConfigError, SiteIdentity};
+use crate::certificates::{CertificateSummary, read_certificates};
+use crate::file::{Secrecy, read_text};
+use crate::{CertificateFiles, ConfigError, SiteIdentity, StagedFile};
 
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -45,18 +46,33 @@ impl CertificateAuthority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = generate_key()?;
-        write_files(files, &parameters.self_signed(&key)?, &key)?;
+        StagedCertificate::create(files, &parameters.self_signed(&key)?, &key)?.commit()?;
         Ok(Self {
             issuer: Issuer::new(parameters, key),
         })
     }
 
-    /// Reads a CA whose key is in PKCS #8 format.
+    /// Reads a CA whose key is in PKCS #8 format. Of several certificates, it takes the last valid
+    /// one of that key.
     pub fn load(files: &CertificateFiles) -> Result<Self, ConfigError> {
         let key = KeyPair::from_pem(&read_text(&files.private_key, Secrecy::Secret)?)
             .map_err(|error| ConfigError::invalid(&files.private_key, error))?;
-        let certificate = read_text(&files.certificate, Secrecy::Public)?;
-        let issuer = Issuer::from_ca_cert_pem(&certificate, key)
+        let mut selection = Err(format!(
+            "has no certificate for the private key in {}",
+            files.private_key.display()
+        ));
+        for certificate in read_certificates(&files.certificate)? {
+            let summary = CertificateSummary::parse(&certificate)
+                .map_err(|reason| ConfigError::invalid(&files.certificate, reason))?;
+            if summary.public_key == key.public_key_raw() {
+                let validity = summary.check_validity(SystemTime::now());
+                selection =
+                    (validity.map(|()| certificate)).or_else(|reason| selection.or(Err(reason)));
+            }
+        }
+        let certificate =
+            selection.map_err(|reason| ConfigError::invalid(&files.certificate, reason))?;
+        let issuer = Issuer::from_ca_cert_der(&certificate, key)
             .map_err(|error| ConfigError::invalid(&files.certificate, error))?;
         Ok(Self { issuer })
     }
@@ -68,10 +84,20 @@ impl CertificateAuthority {
         validity: Validity,
         files: &CertificateFiles,
     ) -> Result<(), ConfigError> {
+        self.stage_site_certificate(identity, validity, files)?
+            .commit()
+    }
+
+    pub(crate) fn stage_site_certificate(
+        &self,
+        identity: &SiteIdentity,
+        validity: Validity,
+        files: &CertificateFiles,
+    ) -> Result<StagedCertificate, ConfigError> {
         let names = identity.list_dns_names();
         let mut parameters = create_parameters(&identity.role.to_string(), names, validity)?;
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue_certificate(parameters, files)
+        self.stage_certificate(parameters, files)
     }
 
     /// Writes a new key, and a server certificate for the DNS names and IP addresses in `names`.
@@ -82,20 +108,20 @@ impl CertificateAuthority {
         files: &CertificateFiles,
     ) -> Result<(), ConfigError> {
         let parameters = create_parameters("quic-handoff server", names.to_vec(), validity)?;
-        self.issue_certificate(parameters, files)
+        self.stage_certificate(parameters, files)?.commit()
     }
 
-    fn issue_certificate(
+    fn stage_certificate(
         &self,
         mut parameters: CertificateParams,
         files: &CertificateFiles,
-    ) -> Result<(), ConfigError> {
+    ) -> Result<StagedCertificate, ConfigError> {
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.insert_extended_key_usage(ExtendedKeyUsagePurpose::ServerAuth);
         parameters.use_authority_key_identifier_extension = true;
         let key = generate_key()?;
-        write_files(files, &parameters.signed_by(&key, &self.issuer)?, &key)
+        StagedCertificate::create(files, &parameters.signed_by(&key, &self.issuer)?, &key)
     }
 }
 
@@ -111,14 +137,32 @@ fn create_parameters(
     Ok(parameters)
 }
 
-fn write_files(
-    files: &CertificateFiles,
-    certificate: &rcgen::Certificate,
-    key: &KeyPair,
-) -> Result<(), ConfigError> {
-    let key_text = Zeroizing::new(key.serialize_pem());
-    write_secret_file(&files.private_key, key_text.as_bytes())?;
-    write_public_file(&files.certificate, certificate.pem().as_bytes())
+/// A certificate and its key, which replace their files only together.
+pub(crate) struct StagedCertificate {
+    pub(crate) certificate: StagedFile,
+    pub(crate) private_key: StagedFile,
+}
+
+impl StagedCertificate {
+    fn create(
+        files: &CertificateFiles,
+        certificate: &rcgen::Certificate,
+        key: &KeyPair,
+    ) -> Result<Self, ConfigError> {
+        let key_text = Zeroizing::new(key.serialize_pem());
+        Ok(Self {
+            private_key: StagedFile::create_secret(&files.private_key, key_text.as_bytes())?,
+            certificate: StagedFile::create_public(
+                &files.certificate,
+                certificate.pem().as_bytes(),
+            )?,
+        })
+    }
+
+    pub(crate) fn commit(self) -> Result<(), ConfigError> {
+        self.private_key.commit()?;
+        self.certificate.commit()
+    }
 }
 
 /// P-256, because signing and verifying with rcgen's default, P-384, costs several times as much.

@@ -12,6 +12,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
 use x509_parser::extensions::GeneralName;
 use x509_parser::time::ASN1Time;
+use zeroize::Zeroizing;
 
 use crate::error::ConfigError;
 use crate::file::{Secrecy, read_text};
@@ -23,6 +24,7 @@ pub(crate) fn create_crypto_provider() -> Arc<CryptoProvider> {
 /// The fields of a certificate that this crate checks and reports.
 pub(crate) struct CertificateSummary {
     pub(crate) dns_names: Vec<String>,
+    pub(crate) public_key: Vec<u8>,
     not_before: SystemTime,
     pub(crate) not_after: SystemTime,
 }
@@ -45,12 +47,13 @@ impl CertificateSummary {
         };
         Ok(Self {
             dns_names,
+            public_key: certificate.public_key().subject_public_key.data.to_vec(),
             not_before: convert_time(certificate.validity().not_before),
             not_after: convert_time(certificate.validity().not_after),
         })
     }
 
-    fn check_validity(&self, now: SystemTime) -> Result<(), String> {
+    pub(crate) fn check_validity(&self, now: SystemTime) -> Result<(), String> {
         if now > self.not_after {
             Err(format!(
                 "the certificate expired at {}; replace it with a new one",
@@ -114,9 +117,32 @@ pub fn load_trust_roots(path: &Path) -> Result<Arc<RootCertStore>, ConfigError> 
     Ok(Arc::new(roots))
 }
 
+/// Reads a PEM file, and starts a line at each section. The parser would skip one that follows a byte
+/// order mark, indentation, or a concatenated file that lacks its final newline.
+pub fn read_certificate_pem(path: &Path) -> Result<Zeroizing<String>, ConfigError> {
+    let text = read_text(path, Secrecy::Public)?;
+    // The file may also hold a private key, so the buffer must not be reallocated.
+    let mut pem = Zeroizing::new(String::with_capacity(2 * text.len() + 1));
+    for line in text.split(['\n', '\r']) {
+        let line = line.trim_matches(is_blank);
+        let next_section = (line.find("-----BEGIN ")).filter(|_| line.starts_with("-----END "));
+        let (end, rest) = line.split_at(next_section.unwrap_or(0));
+        for part in [end.trim_matches(is_blank), rest] {
+            if !part.is_empty() {
+                pem.extend([part, "\n"]);
+            }
+        }
+    }
+    Ok(pem)
+}
+
+fn is_blank(character: char) -> bool {
+    character.is_whitespace() || character == '\u{feff}'
+}
+
 /// Reads the certificates of a PEM file, which must hold at least one.
 pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
-    let text = read_text(path, Secrecy::Public)?;
+    let text = read_certificate_pem(path)?;
     let certificates: Vec<_> = CertificateDer::pem_slice_iter(text.as_bytes())
         .collect::<Result<_, _>>()
         .map_err(|error| ConfigError::invalid(path, format_args!("invalid PEM: {error}")))?;

@@ -1,7 +1,7 @@
-//! Reading and writing of TOML, PEM and secret files.
+//! Reading of TOML, PEM and secret files, and writing of configuration files.
 
-use std::fs::{File, Permissions};
-use std::io::{Read, Write};
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 use crate::error::{ConfigError, Validation};
+use crate::staged_file::write_public_file;
 
 /// The largest configuration or credential file, in bytes.
 const MAX_FILE_SIZE: u64 = 4 << 20;
@@ -173,31 +174,4 @@ pub(crate) fn read_text(path: &Path, secrecy: Secrecy) -> Result<Zeroizing<Strin
         text.remove(0);
     }
     Ok(text)
-}
-
-/// Atomically replaces `path` with a file that all users may read.
-pub fn write_public_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
-    write_atomically(path, content, 0o644)
-}
-
-/// Atomically replaces `path` with a file that only its owner may read.
-pub fn write_secret_file(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
-    write_atomically(path, content, 0o600)
-}
-
-fn write_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), ConfigError> {
-    let write = || {
-        let absolute_path = std::path::absolute(path)?;
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(absolute_path.parent().unwrap_or(&absolute_path))?;
-        file.write_all(content)?;
-        // A power failure must not replace a complete file, such as a keyring, with an empty one.
-        if path.exists() {
-            file.as_file().sync_all()?;
-        }
-        file.persist(path)?;
-        Ok(())
-    };
-    write().map_err(|cause| ConfigError::io("write", path, cause))
 }

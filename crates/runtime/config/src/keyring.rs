@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::error::{ConfigError, Validation, require, require_range};
-use crate::file::{Secrecy, read_toml, write_secret_file};
+use crate::file::{Secrecy, read_toml};
+use crate::staged_file::write_secret_file;
 
 /// The IDs of site keys and token keys. Those of connection ID keys depend on the format.
 const KEY_IDS: RangeInclusive<u8> = 0..=6;
@@ -74,9 +75,14 @@ impl SiteKeyring {
         Ok(keyring)
     }
 
-    /// Writes the file atomically, with mode 0600.
+    /// Writes the file atomically. A new one has mode 0600.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        save_keyring(self, path)
+        write_secret_file(path, self.format_toml().as_bytes())
+    }
+
+    /// The content of the file.
+    pub fn format_toml(&self) -> Zeroizing<String> {
+        format_keyring(self)
     }
 }
 
@@ -111,15 +117,19 @@ impl NodeKeyring {
         Ok(keyring)
     }
 
-    /// Writes the file atomically, with mode 0600.
+    /// Writes the file atomically. A new one has mode 0600.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        save_keyring(self, path)
+        write_secret_file(path, self.format_toml().as_bytes())
+    }
+
+    /// The content of the file.
+    pub fn format_toml(&self) -> Zeroizing<String> {
+        format_keyring(self)
     }
 }
 
-fn save_keyring(keyring: &impl Serialize, path: &Path) -> Result<(), ConfigError> {
-    let text = toml::to_string(keyring).map_err(|error| ConfigError::invalid(path, error))?;
-    write_secret_file(path, Zeroizing::new(text).as_bytes())
+fn format_keyring(keyring: &impl Serialize) -> Zeroizing<String> {
+    Zeroizing::new(toml::to_string(keyring).expect("a keyring has only values that TOML has"))
 }
 
 /// The accepted keys for one purpose, of `LENGTH` bytes each, of which one is active.
@@ -158,6 +168,22 @@ impl<const LENGTH: usize> Keyring<LENGTH> {
     /// The accepted key with the ID `id`.
     pub fn find_key(&self, id: u8) -> Option<&Key<LENGTH>> {
         self.keys.iter().find(|key| key.id == id)
+    }
+
+    /// Whether `other` has one of these keys.
+    pub fn shares_key_with(&self, other: &Self) -> bool {
+        self.keys.iter().any(|key| other.contains_key(key))
+    }
+
+    /// Whether a running member that has these keys can go on with `next`. Its peers and its clients
+    /// use the active key, or the newest one once that is activated.
+    pub(crate) fn can_change_to(&self, next: &Self) -> bool {
+        let mut keys = [self.active_key()].into_iter().chain(self.keys.last());
+        keys.any(|key| next.contains_key(key))
+    }
+
+    fn contains_key(&self, key: &Key<LENGTH>) -> bool {
+        (self.find_key(key.id)).is_some_and(|own| own.secret == key.secret)
     }
 
     /// A hash of the keys and of the active key's ID. It is never 0.

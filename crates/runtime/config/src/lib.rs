@@ -20,17 +20,16 @@ mod routing_keyrings;
 mod site;
 mod site_credentials;
 mod site_files;
+mod staged_file;
 mod tuning;
 mod xdp;
 
 pub use admin::AdminConfig;
-pub use any::AnyConfig;
+pub use any::{AnyConfig, read_metrics_address};
 pub use authority::{CertificateAuthority, Validity};
-pub use certificates::{load_trust_roots, read_certificates};
+pub use certificates::{load_trust_roots, read_certificate_pem, read_certificates};
 pub use error::ConfigError;
-pub use file::{
-    ConfigFile, export_config, load_config, save_config, write_public_file, write_secret_file,
-};
+pub use file::{ConfigFile, export_config, load_config, save_config};
 pub use host_address::HostAddress;
 pub use identity::{Role, SiteIdentity};
 pub use keyring::{Key, Keyring, NodeKeyring, RotationStep, SiteKeyring};
@@ -45,5 +44,6 @@ pub use routing_keyrings::RoutingKeyrings;
 pub use site::{MAX_WORKERS, ServiceConfig, SiteConfig, count_site_ports};
 pub use site_credentials::{SiteCredentialFiles, SiteCredentials};
 pub use site_files::SiteFiles;
+pub use staged_file::{StagedFile, write_public_file, write_secret_file};
 pub use tuning::{HandoffConfig, TransportConfig};
 pub use xdp::{FastPathConfig, XdpConfig};

@@ -15,15 +15,36 @@ pub struct RoutingKeyrings {
     pub site: Arc<routing::SiteKeyring>,
     /// What the process reports about these keys.
     pub fingerprints: KeyringFingerprints,
+    file: Arc<SiteKeyring>,
 }
 
 impl RoutingKeyrings {
     /// Reads and validates a [`SiteKeyring`] file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Self::create(&SiteKeyring::load(path)?).map_err(|error| ConfigError::invalid(path, error))
+        Self::create(SiteKeyring::load(path)?).map_err(|error| ConfigError::invalid(path, error))
     }
 
-    fn create(file: &SiteKeyring) -> Result<Self, KeyringError> {
+    /// Checks that a running member with these keys keeps its peers and its clients with `next`,
+    /// which it has read from `path`.
+    pub fn check_replacement(&self, next: &Self, path: &Path) -> Result<(), ConfigError> {
+        let (old, new) = (&self.file, &next.file);
+        let name = if !old.site_keys.can_change_to(&new.site_keys) {
+            "site_keys"
+        } else if !old
+            .connection_id_keys
+            .can_change_to(&new.connection_id_keys)
+        {
+            "connection_id_keys"
+        } else {
+            return Ok(());
+        };
+        let reason = format_args!(
+            "{name} lacks the key that this member uses, so it would lose every connection; install the site's current keyring, or restart the member to replace all keys at once"
+        );
+        Err(ConfigError::invalid(path, reason))
+    }
+
+    fn create(file: SiteKeyring) -> Result<Self, KeyringError> {
         let mut id_configs = (file.connection_id_keys.iter_active_first())
             .map(|key| IdConfig::new(key.id, file.connection_id_format, &key.secret))
             .collect::<Result<Vec<_>, _>>()?;
@@ -34,6 +55,7 @@ impl RoutingKeyrings {
             connection_ids: Arc::new(IdKeyring::new(id_configs.remove(0), id_configs)?),
             site: Arc::new(routing::SiteKeyring::new(site_keys.remove(0), site_keys)?),
             fingerprints: file.compute_fingerprints(),
+            file: Arc::new(file),
         })
     }
 }

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::UnixTime;
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -55,7 +56,7 @@ pub struct SiteCredentials {
 
 impl SiteCredentials {
     /// Reads the files, and checks that the certificate is valid now, matches its key, comes from
-    /// a trusted CA and names the site `site_name`.
+    /// a trusted CA, has the key usages of its role and names the site `site_name`.
     pub fn load(files: &SiteCredentialFiles, site_name: &str) -> Result<Self, ConfigError> {
         let refuse = |reason: String| ConfigError::invalid(&files.certificate, reason);
         let (certified_key, _, summary) =
@@ -89,6 +90,20 @@ impl SiteCredentials {
                 "the certificate must have the DNS names {required_names:?}, but has {:?}",
                 summary.dns_names
             )));
+        }
+        if identity.role != Role::Admin {
+            let algorithms = create_crypto_provider().signature_verification_algorithms;
+            ParsedCertificate::try_from(leaf)
+                .and_then(|leaf| {
+                    let now = UnixTime::now();
+                    verify_server_cert_signed_by_trust_anchor(&leaf, &trust_roots, intermediates, now, algorithms.all)
+                })
+                .map_err(|error| {
+                    refuse(format!(
+                        "the role {} accepts connections, but this certificate fails verification as a server's ({error}); it needs the extended key usages serverAuth and clientAuth",
+                        identity.role
+                    ))
+                })?;
         }
         Ok(Self {
             identity,

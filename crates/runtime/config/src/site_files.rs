@@ -10,7 +10,7 @@ use crate::site::{get_default_worker_count, validate_site_name};
 use crate::{
     AdminConfig, ApplicationConfig, CertificateAuthority, CertificateFiles, ConfigError,
     NodeConfig, NodeKeyring, Role, RouterConfig, ServiceConfig, SiteConfig, SiteCredentialFiles,
-    SiteIdentity, SiteKeyring, TlsConfig, Validity,
+    SiteCredentials, SiteIdentity, SiteKeyring, TlsConfig, Validity,
 };
 
 const SITE_CA: &str = "site-ca";
@@ -56,7 +56,7 @@ impl SiteFiles {
         Ok(files)
     }
 
-    /// Fails if `directory` has a keyring, a private key or a certificate, because
+    /// Creates `directory`, and fails if it has a keyring, a private key or a certificate, because
     /// [`Self::generate`] could replace it.
     pub fn check_no_credentials(directory: &Path) -> Result<(), ConfigError> {
         let is_credential = |name: &String| {
@@ -64,8 +64,13 @@ impl SiteFiles {
                 .iter()
                 .any(|suffix| name.ends_with(suffix))
         };
-        let entries = directory.read_dir().into_iter().flatten().flatten();
-        let mut names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+        // A path such as `missing/../site` resolves only once its directories exist.
+        let entries = std::fs::create_dir_all(directory)
+            .and_then(|()| directory.read_dir()?.collect::<Result<Vec<_>, _>>())
+            .map_err(|cause| ConfigError::io("read", directory, cause))?;
+        let mut names = entries
+            .into_iter()
+            .filter_map(|entry| entry.file_name().into_string().ok());
         match names.find(is_credential) {
             Some(name) => Err(ConfigError::invalid(
                 directory,
@@ -117,14 +122,42 @@ impl SiteFiles {
 
     /// Writes `ROLE.pem` and `ROLE.key`.
     pub fn issue_credentials(&self, role: Role) -> Result<SiteCredentialFiles, ConfigError> {
+        self.write_credentials(role, |_| Ok(()))
+    }
+
+    /// Like [`Self::issue_credentials`], but changes nothing unless a member can load the result.
+    pub fn renew_credentials(&self, role: Role) -> Result<SiteCredentialFiles, ConfigError> {
+        self.write_credentials(role, |staged| {
+            let result = SiteCredentials::load_for_role(staged, &self.site_name, role);
+            result.map(drop).map_err(|error| {
+                let reason =
+                    format_args!("issues an invalid certificate, so nothing was changed: {error}");
+                ConfigError::invalid(&staged.ca_certificate, reason)
+            })
+        })
+    }
+
+    fn write_credentials(
+        &self,
+        role: Role,
+        check_files: impl FnOnce(&SiteCredentialFiles) -> Result<(), ConfigError>,
+    ) -> Result<SiteCredentialFiles, ConfigError> {
         let identity = SiteIdentity {
             site: self.site_name.clone(),
             role,
         };
         let files = name_files(&self.directory, &role.to_string());
-        (self.site_authority).issue_site_certificate(&identity, self.validity, &files)?;
+        let staged =
+            (self.site_authority).stage_site_certificate(&identity, self.validity, &files)?;
+        let ca_certificate = name_files(&self.directory, SITE_CA).certificate;
+        check_files(&SiteCredentialFiles {
+            ca_certificate: ca_certificate.clone(),
+            certificate: staged.certificate.temporary_path().into(),
+            private_key: staged.private_key.temporary_path().into(),
+        })?;
+        staged.commit()?;
         Ok(SiteCredentialFiles {
-            ca_certificate: name_files(&self.directory, SITE_CA).certificate,
+            ca_certificate,
             certificate: files.certificate,
             private_key: files.private_key,
         })

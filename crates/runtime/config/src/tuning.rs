@@ -37,10 +37,15 @@ impl HandoffConfig {
             ("handoff.ready_timeout", self.ready_timeout),
             ("handoff.commit_timeout", self.commit_timeout),
             ("handoff.stall_budget", self.stall_budget),
-            ("handoff.drain_duration", self.drain_duration),
         ] {
             require_range(key, duration, MILLISECOND, longest)?;
         }
+        require_range(
+            "handoff.drain_duration",
+            self.drain_duration,
+            Duration::ZERO,
+            longest,
+        )?;
         require_range(
             "handoff.max_batch_connections",
             self.max_batch_connections,

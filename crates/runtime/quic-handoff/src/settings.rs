@@ -30,6 +30,7 @@ pub(crate) struct Settings {
     /// The earliest expiry of the certificates that clients see.
     pub(crate) public_certificate_expiry: Option<SystemTime>,
     pub(crate) id_keyring: Arc<IdKeyring>,
+    keyrings: RoutingKeyrings,
     transport: ServerConfig,
 }
 
@@ -50,8 +51,9 @@ impl Settings {
                 .min(),
             transport: create_transport_config(&config, public_credentials, application)?,
             keyring_fingerprints: keyrings.fingerprints,
-            site_keyring: keyrings.site,
-            id_keyring: keyrings.connection_ids,
+            site_keyring: keyrings.site.clone(),
+            id_keyring: keyrings.connection_ids.clone(),
+            keyrings,
             config,
         })
     }
@@ -86,7 +88,7 @@ impl Settings {
             .find(|(_, is_unchanged)| !is_unchanged)
         {
             Some((key, _)) => Err(Error::NeedsRestart(key)),
-            None => Ok(()),
+            None => Ok((self.keyrings).check_replacement(&reloaded.keyrings, &new.keyring)?),
         }
     }
 

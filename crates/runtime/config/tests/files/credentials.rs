@@ -1,7 +1,10 @@
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 
-use quic_handoff_config::{Role, SiteCredentials};
+use quic_handoff_config::{
+    CertificateAuthority, CertificateFiles, Role, SiteCredentials, SiteFiles, SiteIdentity,
+    read_certificates,
+};
 use quic_handoff_types::ServerId;
 
 use crate::{Fixture, assert_error_contains};
@@ -56,4 +59,82 @@ fn private_key_must_be_closed_to_other_users() {
         fixture.node.tls.load(),
         &["server.key", "0644", "chmod 600"],
     );
+}
+
+#[test]
+fn concatenated_certificates_are_all_read() {
+    let fixture = Fixture::generate();
+    let files = &fixture.node.credentials;
+    let paths = [&files.certificate, &files.ca_certificate];
+    let [first, second] = paths.map(|path| std::fs::read_to_string(path).unwrap());
+    let expected = paths.map(|path| read_certificates(path).unwrap().remove(0));
+    let path = fixture.files.directory().join("chain.pem");
+    for chain in [
+        format!("{}{second}", first.trim_end()),
+        format!("\u{feff}{first}\u{feff}{second}"),
+        format!("{}\u{feff}{second}", first.trim_end()),
+        format!("{first}  {}", second.replace('\n', "\r\n  ")),
+        format!("{first}# {}\n{second}", first.replace('\n', "\n# ")),
+    ] {
+        std::fs::write(&path, &chain).unwrap();
+        assert_eq!(read_certificates(&path).unwrap(), expected, "{chain}");
+    }
+}
+
+#[test]
+fn certificate_comes_from_the_ca_of_the_key_in_a_file_of_two() {
+    let fixture = Fixture::generate();
+    let directory = fixture.files.directory();
+    let new_files = CertificateFiles {
+        certificate: directory.join("new-ca.pem"),
+        private_key: directory.join("site-ca.key"),
+    };
+    CertificateAuthority::generate("second CA", &new_files).unwrap();
+    assert_error_contains(
+        SiteFiles::open(directory, "paris").map(drop),
+        &["site-ca.pem", "no certificate for the private key"],
+    );
+
+    let ca_path = &fixture.node.credentials.ca_certificate;
+    let bundle = [ca_path, &new_files.certificate].map(|path| std::fs::read(path).unwrap());
+    std::fs::write(ca_path, bundle.concat()).unwrap();
+    let files = SiteFiles::open(directory, "paris").unwrap();
+    SiteCredentials::load(&files.issue_credentials(Role::Admin).unwrap(), "paris").unwrap();
+}
+
+#[test]
+fn invalid_renewal_changes_nothing() {
+    let mut fixture = Fixture::generate();
+    fixture.files.validity.not_after = fixture.files.validity.not_before;
+    assert_error_contains(
+        fixture.files.renew_credentials(Role::Node(ServerId(7))),
+        &["nothing was changed", "expired"],
+    );
+    fixture.node.load_credentials().unwrap();
+}
+
+#[test]
+fn only_an_administrator_may_lack_the_server_usage() {
+    let fixture = Fixture::generate();
+    let read_file = |name| std::fs::read_to_string(fixture.files.directory().join(name)).unwrap();
+    let ca_key = rcgen::KeyPair::from_pem(&read_file("site-ca.key")).unwrap();
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&read_file("site-ca.pem"), ca_key).unwrap();
+    for role in [Role::Node(ServerId(7)), Role::Connector, Role::Admin] {
+        let files = fixture.files.issue_credentials(role).unwrap();
+        let identity = SiteCredentials::load(&files, "paris").unwrap().identity;
+        let mut names = vec![identity.to_string()];
+        if let Role::Node(_) = role {
+            names.push(SiteIdentity::site_server_name("paris").to_str().into());
+        }
+        let mut parameters = rcgen::CertificateParams::new(names).unwrap();
+        parameters.extended_key_usages = vec![rcgen::ExtendedKeyUsagePurpose::ClientAuth];
+        let key = std::fs::read_to_string(&files.private_key).unwrap();
+        let certificate = parameters.signed_by(&rcgen::KeyPair::from_pem(&key).unwrap(), &issuer);
+        std::fs::write(&files.certificate, certificate.unwrap().pem()).unwrap();
+        let result = SiteCredentials::load(&files, "paris");
+        match role {
+            Role::Admin => drop(result.unwrap()),
+            _ => drop(assert_error_contains(result, &["serverAuth"])),
+        }
+    }
 }

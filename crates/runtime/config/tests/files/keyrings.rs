@@ -1,3 +1,6 @@
+use std::fs::Permissions;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
 use quic_handoff_config::{IdFormat, RotationStep, SiteKeyring};
 
 use crate::{Fixture, assert_error_contains};
@@ -71,4 +74,31 @@ fn keyring_with_the_removed_aws_nlb_format_gets_the_upgrade_step() {
             "set connection_id_format to encrypted",
         ],
     );
+}
+
+#[test]
+fn saved_keyring_keeps_its_owner_mode_and_symbolic_link() {
+    let fixture = Fixture::generate();
+    let (path, link) = (
+        &fixture.node.keyring,
+        fixture.node_path.with_file_name("link"),
+    );
+    std::os::unix::fs::symlink(path, &link).unwrap();
+    std::fs::set_permissions(path, Permissions::from_mode(0o640)).unwrap();
+    if path.metadata().unwrap().uid() == 0 {
+        std::os::unix::fs::chown(path, Some(65534), Some(65533)).unwrap();
+    }
+    let get_access = || {
+        path.metadata()
+            .map(|it| (it.uid(), it.gid(), it.mode()))
+            .unwrap()
+    };
+    let expected = get_access();
+    let mut keyring = SiteKeyring::load(path).unwrap();
+    keyring.rotate_site_keys(RotationStep::Add).unwrap();
+    for saved_path in [&link, path] {
+        keyring.save(saved_path).unwrap();
+        assert_eq!(get_access(), expected);
+        assert_eq!(SiteKeyring::load(path).unwrap().site_keys.keys.len(), 2);
+    }
 }

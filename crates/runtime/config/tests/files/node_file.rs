@@ -112,3 +112,10 @@ fn empty_file_is_not_taken_for_any_kind() {
         &["is not the configuration file"],
     );
 }
+
+#[test]
+fn documented_default_of_drain_duration_is_valid() {
+    let edit = |text| text + "\n[handoff]\ndrain_duration = \"0s\"\n";
+    let config = load_edited(&Fixture::generate(), edit).unwrap();
+    assert_eq!(config.handoff.drain_duration, Some(Duration::ZERO));
+}
