@@ -1,5 +1,8 @@
 //! Log output of the long-running commands.
 
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+
 use anyhow::Result;
 use quic_handoff::{LOG_FILTER_VARIABLE, LOG_FORMAT_VARIABLE, install_log_subscriber};
 
@@ -18,6 +21,22 @@ pub struct LogOptions {
 pub fn install_subscriber_on_request() -> Result<()> {
     let filter = std::env::var(LOG_FILTER_VARIABLE);
     Ok(filter.map_or(Ok(()), |filter| install_log_subscriber(&filter, "text"))?)
+}
+
+/// The arguments for [`LogOptions`] on the command line of process `pid`, if that is visible.
+pub fn read_log_options(pid: u32) -> Vec<OsString> {
+    let command_line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    let mut arguments = command_line.split(|&byte| byte == 0);
+    let mut options = Vec::new();
+    while let Some(argument) = arguments.next() {
+        let mut parts = argument.splitn(2, |&byte| byte == b'=');
+        if let Some(name @ (b"--log" | b"--log-format")) = parts.next()
+            && let Some(value) = parts.next().or_else(|| arguments.next())
+        {
+            options.push(OsStr::from_bytes(&[name, value].join(&b'=')).to_owned());
+        }
+    }
+    options
 }
 
 impl LogOptions {

@@ -20,6 +20,7 @@ mod rollout;
 mod serve;
 mod site;
 mod status;
+mod supervision;
 #[cfg(feature = "tools")]
 mod tools;
 mod upgrade;
@@ -58,6 +59,9 @@ enum Command {
     Connector(serve::ConnectorArguments),
     /// Replace a running node, router or connector with this program, without a disconnect
     Upgrade(upgrade::Arguments),
+    /// Stand in as a systemd unit's main process until one process of an upgrade has ended
+    #[command(hide = true)]
+    WatchUpgrade(supervision::Arguments),
     /// Move a node's connections to its peers, and wait until it is safe to stop
     Drain(drain::Arguments),
     /// Cancel or end a drain or a cordon, and wait until the node gets new connections
@@ -109,10 +113,11 @@ fn run_command(command: Command) -> Result<ExitCode> {
         #[cfg(feature = "tools")]
         Command::Tool(command) => return tools::run_tool(command),
         Command::Init(arguments) => init::run_init(arguments)?,
-        Command::Node(arguments) => serve::run_node(&arguments)?,
+        Command::Node(arguments) => return serve::run_node(&arguments),
         Command::Router(arguments) => serve::run_router(&arguments)?,
         Command::Connector(arguments) => serve::run_connector(&arguments)?,
         Command::Upgrade(arguments) => return upgrade::run_upgrade(&arguments),
+        Command::WatchUpgrade(arguments) => return supervision::run_watcher(&arguments),
         Command::Drain(arguments) => return drain::run_drain(&arguments),
         Command::Undrain(selection) => node_control::run_undrain(&selection)?,
         Command::Cordon(selection) => node_control::run_cordon(&selection)?,

@@ -1,6 +1,7 @@
 //! `node`, `router` and `connector`.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::Result;
 use quic_handoff_config::{NodeConfig, RouterConfig};
@@ -9,7 +10,9 @@ use quic_handoff_gateway::{ConnectorConfig, connector};
 
 use crate::allocator::start_purge_thread;
 use crate::application::BuiltinApplication;
+use crate::drain::EXIT_LOST;
 use crate::logging::LogOptions;
+use crate::output::print_progress;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,15 +35,23 @@ pub struct ConnectorArguments {
     inherit_log: bool,
 }
 
-pub fn run_node(arguments: &Arguments) -> Result<()> {
+pub fn run_node(arguments: &Arguments) -> Result<ExitCode> {
     arguments.log_options.install_subscriber()?;
     start_purge_thread()?;
     let config = NodeConfig::load(&arguments.config)?;
-    BuiltinApplication::parse(&config, &arguments.config)?.run_node(
-        &config,
-        &arguments.config,
-        arguments.take_over,
-    )
+    let application = BuiltinApplication::parse(&config, &arguments.config)?;
+    match application.run_node(&config, &arguments.config, arguments.take_over) {
+        Err(error)
+            if matches!(
+                error.downcast_ref(),
+                Some(quic_handoff::Error::LossyTakeover(_))
+            ) =>
+        {
+            print_progress(format_args!("error: {error}"));
+            Ok(ExitCode::from(EXIT_LOST))
+        }
+        result => result.map(|()| ExitCode::SUCCESS),
+    }
 }
 
 pub fn run_connector(arguments: &ConnectorArguments) -> Result<()> {

@@ -11,7 +11,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use quic_handoff_admin::{Client, DrainOptions, DrainProgress, NodeState};
+use quic_handoff_admin::{
+    Client, DrainOptions, DrainProgress, NodeState, NodeStatus, ProcessStatus,
+};
 use quic_handoff_types::ServerId;
 use serde::Serialize;
 
@@ -160,8 +162,19 @@ impl<'a> Executor<'a> {
             Err(error) => return Err(error),
         };
         self.record_stage(node, Stage::Started)?;
-        self.run_operator_command(node)?;
-        let incarnation = self.wait_until_serving(node, old_incarnation)?;
+        let result = (self.run_operator_command(node))
+            .and_then(|()| self.wait_until_serving(node, old_incarnation));
+        if self.arguments.in_place {
+            // The command fails after a takeover that lost connections, which the report must count.
+            let status = (result.as_ref().ok().cloned())
+                .or_else(|| self.site.connect(node).ok().map(|(_, status)| status));
+            if let Some(status) =
+                status.filter(|it| old_incarnation.is_some_and(|old| old != it.incarnation))
+            {
+                self.record_takeover(node, &status.process.unwrap_or_default());
+            }
+        }
+        let incarnation = result?.incarnation;
         self.record_stage(node, Stage::Patched)?;
 
         let mut progress = self.lock_progress();
@@ -230,10 +243,29 @@ impl<'a> Executor<'a> {
             preferred_targets,
             ..self.arguments.deadline.to_drain_options()
         };
-        self.record_drain(node, &client.run_drain(&options, |_| {})?)
+        let drain = client.run_drain(&options, |_| {})?;
+        self.record_drain(node, &drain);
+        ensure!(drain.phase.is_success(), "drain {}", describe_drain(&drain));
+        Ok(())
     }
 
-    fn record_drain(&self, node: NodeAddress, drain: &DrainProgress) -> Result<()> {
+    /// Records how `process` has replaced the node's previous one.
+    fn record_takeover(&self, node: NodeAddress, process: &ProcessStatus) {
+        for drain in &process.takeover_drains {
+            self.record_drain(node, drain);
+        }
+        let mut problems = process.takeover_losses.clone();
+        problems.extend(process.takeover_failure.clone());
+        if process.takeover_drains.is_empty() && !process.is_taking_over {
+            problems.push("it was restarted, not upgraded in place, so an unknown number of connections may be lost".into());
+        } else if (process.takeover_drains.iter()).any(|drain| drain.closed > 0) {
+            problems.push("connections were closed in its upgrade".into());
+        }
+        let describe = |problem| format!("node {}: {problem}", node.server_id);
+        (self.lock_progress().report.failures).extend(problems.into_iter().map(describe));
+    }
+
+    fn record_drain(&self, node: NodeAddress, drain: &DrainProgress) {
         let report = &mut self.lock_progress().report;
         report.moved += drain.moved;
         report.confirmed += drain.confirmed;
@@ -242,7 +274,6 @@ impl<'a> Executor<'a> {
         report.lost += drain.lost;
         report.closed += drain.closed;
         report.max_freeze_ms = report.max_freeze_ms.max(drain.max_freeze_ms);
-        ensure!(drain.phase.is_success(), "drain {}", describe_drain(drain));
         print_progress(format_args!(
             "node {}: {}",
             node.server_id,
@@ -265,7 +296,6 @@ impl<'a> Executor<'a> {
                     target.server_id, target.reason
                 )
             }));
-        Ok(())
     }
 
     fn run_operator_command(&self, node: NodeAddress) -> Result<()> {
@@ -290,31 +320,27 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    /// Returns the node's incarnation. Without `--no-restart`, the old process is never
+    /// Returns the node's status. Without `--no-restart`, the old process is never
     /// undrained: a command such as `reboot` returns before it has stopped that process.
-    fn wait_until_serving(&self, node: NodeAddress, old_incarnation: Option<u64>) -> Result<u64> {
+    fn wait_until_serving(
+        &self,
+        node: NodeAddress,
+        old_incarnation: Option<u64>,
+    ) -> Result<NodeStatus> {
         let start_time = Instant::now();
         loop {
             let reason = match self.site.connect(node) {
                 Ok((mut client, status)) => {
-                    let process = status.process.unwrap_or_default();
                     let is_old_process = Some(status.incarnation) == old_incarnation;
                     if is_old_process && !self.arguments.no_restart {
                         "its process has not restarted; pass --no-restart if that is intended"
                             .to_owned()
-                    } else if process.is_taking_over {
+                    } else if status.process.as_ref().is_some_and(|it| it.is_taking_over) {
                         "it is still taking over".to_owned()
                     } else if status.is_ready
                         || self.arguments.in_place && status.state == NodeState::Cordoned
                     {
-                        for drain in process
-                            .takeover_drains
-                            .iter()
-                            .filter(|_| self.arguments.in_place)
-                        {
-                            self.record_drain(node, drain)?;
-                        }
-                        return Ok(status.incarnation);
+                        return Ok(status);
                     } else if is_old_process && status.state != NodeState::Serving {
                         client.undrain()?;
                         continue;

@@ -15,7 +15,8 @@ pub enum Request {
     WaitForDrain {
         timeout_ms: u64,
     },
-    /// Makes `StartDrain` fail until this connection ends, and then returns the status.
+    /// Makes `StartDrain`, `Cordon`, `Undrain` and itself fail on other connections until this one
+    /// ends, and then returns the status.
     ReserveUpgrade,
     /// Drains to another process of the same machine. The node serves again if that one fails.
     HandOver {

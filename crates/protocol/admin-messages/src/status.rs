@@ -95,6 +95,26 @@ pub struct ProcessStatus {
     pub is_taking_over: bool,
     /// The drains by which it took over.
     pub takeover_drains: Vec<DrainProgress>,
+    /// One sentence for each node that ended during the takeover with an unknown number of
+    /// connections.
+    pub takeover_losses: Vec<String>,
+    /// Why the node did not get the connections in the takeover, if it did not.
+    pub takeover_failure: Option<String>,
+    /// Whether its release understands [`Request::ReserveUpgrade`](crate::Request), and reports the
+    /// fields below.
+    pub accepts_reservations: bool,
+    /// Whether systemd runs it.
+    pub is_supervised: bool,
+    /// Its `metrics_address`.
+    pub metrics_address: Option<SocketAddr>,
+}
+
+impl ProcessStatus {
+    /// Whether connections were or may have been lost or closed in the takeover.
+    pub fn has_takeover_losses(&self) -> bool {
+        !self.takeover_losses.is_empty()
+            || (self.takeover_drains.iter()).any(|drain| drain.has_losses() || drain.closed > 0)
+    }
 }
 
 /// What a member of a site does.

@@ -147,6 +147,13 @@ impl MemberTable {
             && get_ip(first).is_some_and(|ip| Some(ip) == get_ip(second))
     }
 
+    /// The other node of an upgrade in place on the machine of `server_id`.
+    pub fn get_upgrade_peer(&self, server_id: ServerId) -> Option<&NodeEntry> {
+        let peer = self.get_node(server_id.toggle_interim())?;
+        self.is_upgrade_pair(server_id, peer.server_id)
+            .then_some(peer)
+    }
+
     /// Whether `target` takes the connections of `source` whatever their load, because it carries them
     /// no worse. An interim node must always be able to pass its connections on.
     pub fn is_replacement(&self, source: ServerId, target: ServerId) -> bool {

@@ -17,6 +17,11 @@ impl ServerId {
         (!self.is_interim()).then_some(Self(self.0 | Self::INTERIM_BIT))
     }
 
+    /// The ID of the node's interim node, or the reverse.
+    pub fn toggle_interim(self) -> Self {
+        Self(self.0 ^ Self::INTERIM_BIT)
+    }
+
     /// Whether [`Self::to_interim`] can return this ID. An ordinary node may have it too.
     pub fn is_interim(self) -> bool {
         self.0 & Self::INTERIM_BIT != 0

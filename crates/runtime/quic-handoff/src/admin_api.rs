@@ -2,15 +2,15 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use quic_handoff_admin::{Channel, IdRotationStatus, Protocol, Request, Response};
 use quic_handoff_config::Role;
 use quic_handoff_io::{ConnectionSlot, TcpServer};
 
-use crate::control::{Event, MAX_WAIT};
+use crate::control::{Event, MAX_WAIT, Requester};
 use crate::peer_link::answer_peer;
 use crate::shared::{Shared, THREAD_TIMEOUT};
 use crate::worker::{Inspection, Message};
@@ -40,7 +40,8 @@ pub(crate) fn start_listener(shared: Arc<Shared>) -> io::Result<TcpServer> {
 }
 
 /// Answers `request`. Whatever may take long runs on the calling thread, not the control thread.
-pub(crate) fn handle_request(shared: &Shared, request: Request) -> Response {
+/// `connection` identifies the sender's admin connection, and is dead once that has closed.
+pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak<()>) -> Response {
     let mut workers = shared.workers.iter();
     let response = match request {
         Request::ListConnections { limit } => {
@@ -74,11 +75,11 @@ pub(crate) fn handle_request(shared: &Shared, request: Request) -> Response {
             total.map(Response::IdRotation)
         }
         Request::ReloadConfig => Some(match shared.reload_config() {
-            Ok(()) => handle_request(shared, Request::GetStatus),
+            Ok(()) => handle_request(shared, Request::GetStatus, connection),
             Err(error) => Response::Error(error.to_string()),
         }),
         _ => shared.control.call(MAX_WAIT + THREAD_TIMEOUT, |reply| {
-            Event::Request(request, reply)
+            Event::Request(request, Requester::Client(connection), reply)
         }),
     };
     response.unwrap_or_else(|| {
@@ -135,7 +136,7 @@ fn serve_connection(shared: &Shared, socket: TcpStream, slot: &ConnectionSlot) -
 
 fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
     let _span = tracing::info_span!("admin", role = %channel.peer_role()).entered();
-    let mut upgrade_reservation = None;
+    let connection = Arc::new(());
     loop {
         let response = match channel
             .receive_message::<serde_json::Value>(IDLE_TIMEOUT)
@@ -155,10 +156,7 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                 ) {
                     tracing::info!(?request, "received an admin request");
                 }
-                if request == Request::ReserveUpgrade {
-                    upgrade_reservation.get_or_insert_with(|| shared.upgrade_reservation.clone());
-                }
-                handle_request(shared, request)
+                handle_request(shared, request, Arc::downgrade(&connection))
             }
             Err(error) => Response::Error(format!(
                 "release {} does not understand the request: {error}",

@@ -51,6 +51,9 @@ pub enum Error {
     /// An in-place upgrade failed.
     #[error("cannot take over from the running node: {0}")]
     Takeover(String),
+    /// An in-place upgrade failed, and connections were or may have been lost.
+    #[error("cannot take over from the running node: {0}")]
+    LossyTakeover(String),
     /// An operator has told the site that this process is dead, so its clients have been reset.
     #[error("this process was declared dead by `declare-dead`; start the node again")]
     DeclaredDead,

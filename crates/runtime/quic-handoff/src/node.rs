@@ -1,8 +1,9 @@
 //! Starts and stops a node's threads.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use quic_handoff_admin::{DrainProgress, ProcessStatus, Request, Response};
 use quic_handoff_application::{Application, WorkerContext};
@@ -12,8 +13,9 @@ use quic_handoff_node::controller::Controller;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::Random;
 
-use crate::control::{ControlThread, Event};
+use crate::control::{ControlThread, Event, Requester};
 use crate::mailbox::create_mailbox;
+use crate::process::is_supervised;
 use crate::settings::Settings;
 use crate::shared::{Monitor, Shared};
 use crate::worker::WorkerThreads;
@@ -123,14 +125,16 @@ impl Node {
                 is_taking_over: role != Role::Ordinary,
                 pid: std::process::id(),
                 program_id: quic_handoff_io::read_program_id(),
-                takeover_drains: Vec::new(),
+                accepts_reservations: true,
+                is_supervised: supervision == Supervision::Notify && is_supervised(),
+                metrics_address: settings.config.metrics_address,
+                ..ProcessStatus::default()
             }),
             control,
             workers: workers.get_mailboxes(),
             fast_path: workers.fast_path.clone(),
             settings: Mutex::new(settings.clone()),
             reload_lock: Mutex::default(),
-            upgrade_reservation: Arc::default(),
             is_accepting: false.into(),
             oldest_sample_time: read_clock().as_micros().into(),
             failed_reload_count: 0.into(),
@@ -159,9 +163,32 @@ impl Node {
         self.handle.0.set_receiving(true);
     }
 
-    pub(crate) fn finish_takeover(&self, drains: Vec<DrainProgress>) {
+    pub(crate) fn leave_standby(&self) {
+        self.handle.0.control.post(Event::LeaveStandby);
+    }
+
+    /// Sends a request of this process's takeover to the control thread. It has no timeout, which a
+    /// pause of the process would make look like the node's end.
+    pub(crate) fn send_takeover_request(&self, request: Request) -> Result<Response, String> {
+        let create_event = |reply| Event::Request(request, Requester::Takeover, reply);
+        let response = self.handle.0.control.call(Duration::MAX, create_event);
+        takeover::expect_success(response.ok_or_else(|| Error::Stopped.to_string())?)
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        (self.control_thread.as_ref()).is_none_or(JoinHandle::is_finished)
+    }
+
+    /// The parameters are the fields of [`ProcessStatus`] with the prefix `takeover_`.
+    pub(crate) fn finish_takeover(
+        &self,
+        drains: Vec<DrainProgress>,
+        losses: Vec<String>,
+        failure: Option<String>,
+    ) {
         let mut process = self.handle.0.lock_process();
         (process.is_taking_over, process.takeover_drains) = (false, drains);
+        (process.takeover_losses, process.takeover_failure) = (losses, failure);
     }
 
     fn join_control_thread(&mut self) -> Result<(), Error> {
@@ -180,7 +207,7 @@ impl Drop for Node {
 impl NodeHandle {
     /// Answers a request of the admin API, without a network connection.
     pub fn handle_request(&self, request: Request) -> Response {
-        admin_api::handle_request(&self.0, request)
+        admin_api::handle_request(&self.0, request, Weak::new())
     }
 
     /// Reads the configuration, certificates and keyrings again. On an error nothing changes.

@@ -45,8 +45,18 @@ pub fn take_over_node<A: Application>(
     create_application: impl Fn(WorkerContext) -> Result<A, ApplicationError> + Send + Sync + 'static,
 ) -> Result<(), Error> {
     run_process(|signals| {
-        let is_stop_requested = || signals.pending().any(|signal| signal != SIGHUP);
-        crate::takeover::take_over(config_path, create_application, is_stop_requested)
+        let mut is_reload_requested = false;
+        let is_stop_requested = || {
+            let pending: Vec<_> = signals.pending().collect();
+            is_reload_requested |= pending.contains(&SIGHUP);
+            pending.iter().any(|&signal| signal != SIGHUP)
+        };
+        let node = crate::takeover::take_over(config_path, create_application, is_stop_requested)?;
+        if is_reload_requested {
+            // A failed reload is logged and counted, and the node carries on.
+            let _ = node.handle().reload_config();
+        }
+        Ok(node)
     })
 }
 
@@ -75,4 +85,9 @@ fn handle_signals(signals: &mut Signals, node: &NodeHandle) {
             _ => node.start_shutdown(),
         }
     }
+}
+
+/// Whether systemd runs the process, or another supervisor that reads its notifications.
+pub(crate) fn is_supervised() -> bool {
+    std::env::var_os("NOTIFY_SOCKET").is_some()
 }

@@ -34,8 +34,6 @@ pub(crate) struct Shared {
     pub(crate) settings: Mutex<Arc<Settings>>,
     /// Held during a reload, so that two reloads apply in the order in which they read the files.
     pub(crate) reload_lock: Mutex<()>,
-    /// Each admin connection that has reserved an upgrade in place holds a clone.
-    pub(crate) upgrade_reservation: Arc<()>,
     pub(crate) is_accepting: AtomicBool,
     /// The time, in microseconds, since which the control thread has heard from every worker.
     pub(crate) oldest_sample_time: AtomicU64,
@@ -43,11 +41,6 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// Whether this process is taking over, or another one has announced that it will.
-    pub(crate) fn is_upgrading(&self) -> bool {
-        Arc::strong_count(&self.upgrade_reservation) > 1 || self.lock_process().is_taking_over
-    }
-
     /// The settings in force.
     pub(crate) fn get_settings(&self) -> Arc<Settings> {
         self.settings

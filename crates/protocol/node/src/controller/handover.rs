@@ -24,7 +24,35 @@ pub(super) struct Handover {
     initial_state: MemberState,
 }
 
+/// The state of a node that holds the connections between an old process and a new one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum InterimState {
+    /// It takes no connection, and passes handshakes to other nodes, even while it serves.
+    Standby,
+    Active,
+}
+
 impl Controller {
+    /// Makes a node that has not joined yet an interim node, cordoned and in standby.
+    pub fn enter_standby(&mut self) {
+        self.interim_state = Some(InterimState::Standby);
+        self.site.set_state(MemberState::Cordoned);
+    }
+
+    /// Lets an interim node take connections.
+    pub fn leave_standby(&mut self) {
+        self.interim_state = self.interim_state.and(Some(InterimState::Active));
+    }
+
+    /// Sets whether another process is about to take over, so that a shutdown waits for it.
+    pub fn set_upgrade_reserved(&mut self, is_reserved: bool) {
+        self.site.is_upgrade_reserved = is_reserved;
+    }
+
+    pub(super) fn is_in_standby(&self) -> bool {
+        self.interim_state == Some(InterimState::Standby)
+    }
+
     /// Drains to `successor` alone. The node serves again by itself if that drain fails, or if the
     /// successor dies before this process has exited.
     pub fn start_handover(
@@ -66,7 +94,9 @@ impl Controller {
 
     /// Whether that process should get all packets for the service address.
     pub fn has_left_service_address(&self) -> bool {
-        self.is_handing_over() && self.site.state() == MemberState::Drained
+        self.is_in_standby()
+            || (self.is_handing_over() || self.interim_state.is_some())
+                && self.site.state() == MemberState::Drained
     }
 
     pub(super) fn supervise_handover(&mut self, now: Instant) {

@@ -109,6 +109,7 @@ pub struct Controller {
     drain: Option<Drain>,
     stranded: stranded::StrandedMover,
     handover: Option<handover::Handover>,
+    interim_state: Option<handover::InterimState>,
     is_accepting: bool,
     accepts_handoffs: bool,
     groups: Option<GroupSite>,
@@ -133,6 +134,7 @@ impl Controller {
             drain: None,
             stranded: Default::default(),
             handover: None,
+            interim_state: None,
             is_accepting: false,
         }
     }
@@ -369,12 +371,13 @@ impl Controller {
         let is_accepting = self.site.membership.join_status() == JoinStatus::Joined
             && self.site.state() == MemberState::Serving;
         // The groups of a cordoned node still get their new members.
-        let handoffs =
-            is_accepting || self.groups.is_some() && self.site.state() == MemberState::Cordoned;
+        let handoffs = !self.is_in_standby()
+            && (is_accepting
+                || self.groups.is_some() && self.site.state() == MemberState::Cordoned);
         if (self.is_accepting, self.accepts_handoffs) != (is_accepting, handoffs) {
             (self.is_accepting, self.accepts_handoffs) = (is_accepting, handoffs);
             self.workers.broadcast(&Command::SetAccepting {
-                new_connections: is_accepting,
+                new_connections: is_accepting && !self.is_in_standby(),
                 handoffs,
             });
         }

@@ -25,6 +25,8 @@ pub(super) struct SiteView {
     pub(super) reply_mode: ReplyMode,
     /// Whether the site has had another node since this process started.
     has_had_peer: bool,
+    /// Whether another process has announced that it starts an interim node.
+    pub(super) is_upgrade_reserved: bool,
     server_id: ServerId,
 }
 
@@ -70,6 +72,7 @@ impl SiteView {
             capabilities,
             environment: None,
             has_had_peer: false,
+            is_upgrade_reserved: false,
             demand: Demand::default(),
             routing_lag: RoutingLag::default(),
             policy,
@@ -191,7 +194,9 @@ impl SiteView {
 
     /// Whether no node could take a connection, now or after a restart.
     pub(super) fn is_only_node(&self) -> bool {
-        !self.has_had_peer && !self.has_peer_in_state(MemberState::Serving)
+        !self.has_had_peer
+            && !self.is_upgrade_reserved
+            && !self.has_peer_in_state(MemberState::Serving)
     }
 
     /// Whether a balancer has no other node through which to reach this draining one's connections.
@@ -217,7 +222,7 @@ impl SiteView {
         let create_plan = |allows_partial| {
             let candidates = self.iter_peers().map(|(server_id, node)| Candidate {
                 server_id,
-                free_count: node.capacity.saturating_sub(node.load).into(),
+                free_count: self.count_free_slots(server_id, node).into(),
                 load: (node.measured_load).filter(|_| !self.is_replacement(server_id)),
                 rejection_reason: (health.get_exclusion_reason(server_id))
                     .or_else(|| self.find_rejection_reason(now, server_id, node, allows_partial)),
@@ -258,6 +263,18 @@ impl SiteView {
         Selection {
             plan,
             ready_targets,
+        }
+    }
+
+    /// The two nodes of an upgrade share one limit, so a move between them adds no connection. Only a
+    /// lower limit in the new file can refuse the old node's.
+    fn count_free_slots(&self, server_id: ServerId, node: &MemberInfo) -> u32 {
+        if self.is_upgrade_peer(server_id)
+            && (self.server_id.is_interim() || node.capacity >= self.membership.local().capacity)
+        {
+            u32::MAX
+        } else {
+            node.capacity.saturating_sub(node.load)
         }
     }
 

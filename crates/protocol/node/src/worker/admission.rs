@@ -204,7 +204,12 @@ impl Admission {
         } else if let Some(origin) = packet.arrival.origin.rehash() {
             let worker = match is_busy {
                 true => members.route_past_node(header.destination_id, core.id.server_id, now),
-                false => members.route_foreign_id(header.destination_id),
+                // An interim node in standby serves, and so may be the choice itself.
+                false => (members.route_foreign_id(header.destination_id))
+                    .filter(|worker| worker.server_id != core.id.server_id)
+                    .or_else(|| {
+                        members.route_past_node(header.destination_id, core.id.server_id, now)
+                    }),
             };
             if let Some(worker) = worker.filter(|worker| worker.server_id != core.id.server_id) {
                 packet.arrival.origin = origin;
@@ -230,9 +235,14 @@ impl Admission {
     }
 
     /// The connections that handoffs may add. Workers grant credit independently, so each keeps
-    /// to an equal share of the node's limit.
+    /// to an equal share of the node's limit. The connections of the other node of an upgrade in
+    /// place are on this machine already, so there is room for them while that node drains.
     pub(super) fn count_free_slots(&self, core: &Core<impl Application>) -> usize {
         let limit = core.table.quotas.limits.max_connections;
+        let upgrade_peer = core.egress.members().get_upgrade_peer(core.id.server_id);
+        if upgrade_peer.is_some_and(|peer| peer.state == MemberState::Draining) {
+            return limit;
+        }
         let share = limit.div_ceil(self.worker_count.into());
         (share.saturating_sub(core.table.len())).min(core.table.quotas.count_free())
     }

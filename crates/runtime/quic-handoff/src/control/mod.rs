@@ -2,6 +2,7 @@
 //! heartbeats stay punctual however busy the node is.
 
 mod requests;
+mod reservation;
 
 use std::io;
 use std::ops::ControlFlow;
@@ -30,6 +31,8 @@ use crate::shared::Shared;
 use crate::worker::{Message, SocketCounters};
 pub(crate) use requests::MAX_WAIT;
 use requests::PendingRequest;
+pub(crate) use reservation::Requester;
+use reservation::Reservation;
 
 const SOCKET_BUFFER_SIZE: usize = 4 << 20;
 const RECEIVE_SLOT_COUNT: usize = 16;
@@ -45,12 +48,14 @@ const STOP_TIMEOUT_MARGIN: Duration = Duration::from_secs(15);
 pub(crate) enum Event {
     Status(Box<WorkerReport>),
     WorkerFailed(Error),
-    Request(Request, Sender<Response>),
+    Request(Request, Requester, Sender<Response>),
     /// A peer has dialled. The reply comes once the workers have been sent the key.
     LinkAccepted(Box<Link>, Sender<Hello>),
     DialFinished(ServerId, io::Result<Box<Link>>),
     CollectMetrics(Sender<Metrics>),
     Reload(Arc<Settings>),
+    /// Lets an interim node take connections.
+    LeaveStandby,
     Shutdown,
     Abort,
 }
@@ -80,6 +85,7 @@ pub(crate) struct ControlThread {
     is_shutting_down: bool,
     /// Whether the workers have stopped receiving on the service address for a handover.
     has_left_service_address: bool,
+    reservation: Option<Reservation>,
     interim_prover: InterimProver,
     supervision: Supervision,
     /// The state that was last reported, once the node has been ready.
@@ -95,6 +101,9 @@ impl ControlThread {
         supervision: Supervision,
     ) -> io::Result<Self> {
         controller.set_environment(shared.get_settings().get_environment(&shared.application));
+        if shared.is_interim {
+            controller.enter_standby();
+        }
         let options = SocketOptions {
             receive_buffer_size: SOCKET_BUFFER_SIZE,
             send_buffer_size: SOCKET_BUFFER_SIZE,
@@ -102,6 +111,7 @@ impl ControlThread {
         };
         let socket = UdpSocket::bind(shared.get_settings().config.site.address, &options)?;
         Ok(Self {
+            has_left_service_address: controller.has_left_service_address(),
             socket_counters: vec![SocketCounters::default(); shared.workers.len()],
             application_metrics: vec![Default::default(); shared.workers.len()],
             shared,
@@ -115,7 +125,7 @@ impl ControlThread {
             rejected_heartbeat_count: 0,
             start_time: read_clock(),
             is_shutting_down: false,
-            has_left_service_address: false,
+            reservation: None,
             interim_prover: InterimProver::default(),
             supervision,
             reported_state: None,
@@ -141,6 +151,7 @@ impl ControlThread {
                     return result;
                 }
             }
+            self.expire_reservation(now);
             let previous_table = self.controller.membership().table().clone();
             self.controller.make_due_decisions(now);
             self.publish_state();
@@ -207,7 +218,12 @@ impl ControlThread {
                     report.status,
                 );
             }
-            Event::Request(request, reply) => self.start_request(now, request, reply),
+            Event::Request(request, requester, reply) => {
+                match self.admit_request(now, &request, requester) {
+                    Ok(()) => self.start_request(now, request, reply),
+                    Err(reason) => drop(reply.send(Response::Error(reason))),
+                }
+            }
             Event::LinkAccepted(link, reply) => {
                 self.controller.add_link(now, &link);
                 self.accepted_links.push(reply);
@@ -236,6 +252,7 @@ impl ControlThread {
                 self.controller
                     .set_environment(settings.get_environment(&self.shared.application));
             }
+            Event::LeaveStandby => self.controller.leave_standby(),
             Event::Shutdown => self.start_shutdown(now),
             Event::WorkerFailed(error) => return ControlFlow::Break(Err(error)),
             Event::Abort => return ControlFlow::Break(Ok(())),

@@ -55,12 +55,6 @@ impl ControlThread {
                 controller.refresh_targets();
                 Ok((Condition::Plan(options), MAX_WAIT))
             }
-            // The other node of the upgrade may hold connections, on this same machine.
-            Request::StartDrain(_)
-                if controller.has_upgrade_peer() || self.shared.is_upgrading() =>
-            {
-                Err("an upgrade in place is in progress; drain the node when it has ended".into())
-            }
             Request::StartDrain(options) => controller
                 .start_drain(now, options)
                 .map(|()| (Condition::DrainStarted, MAX_WAIT)),

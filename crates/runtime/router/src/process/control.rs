@@ -12,9 +12,10 @@ use quic_handoff_routing::{
     Endpoint, JoinStatus, MemberInfo, MemberState, MemberTable, Membership, MembershipConfig, Role,
 };
 use quic_handoff_types::{Instant, Random};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::SIGHUP;
 
 use super::shared::Shared;
+use super::takeover::{check_added_ports, check_service_addresses};
 use crate::Counter;
 use crate::active_workers::ActiveWorkers;
 
@@ -22,6 +23,8 @@ use crate::active_workers::ActiveWorkers;
 const STOP_QUIET_PERIOD: Duration = Duration::from_millis(300);
 /// It exits after this long in any case: traffic to a shared port never stops by itself.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an interim router waits for a heartbeat of the old one, which may have died.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 const BATCH_SIZE: usize = 32;
 /// The most batches that one iteration reads, so that a flood cannot suppress heartbeats.
 const MAX_BATCHES: usize = 64;
@@ -40,7 +43,7 @@ pub(super) struct ControlThread<'a> {
     socket: UdpSocket,
     poller: Poller,
     batch: ReceiveBatch,
-    is_stop_requested: Arc<AtomicBool>,
+    start_time: Instant,
     is_reload_requested: Arc<AtomicBool>,
     stop: Option<Stop>,
     active_workers: ActiveWorkers,
@@ -49,7 +52,7 @@ pub(super) struct ControlThread<'a> {
 }
 
 impl<'a> ControlThread<'a> {
-    /// Installs the signal handlers. `socket` is for heartbeats.
+    /// Installs the handler of SIGHUP. `socket` is for heartbeats.
     pub(super) fn new(
         config: &'a RouterConfig,
         keyrings: &RoutingKeyrings,
@@ -58,15 +61,8 @@ impl<'a> ControlThread<'a> {
         shared: Arc<Shared>,
         random: &mut Random,
     ) -> io::Result<Self> {
-        let [is_stop_requested, is_reload_requested] =
-            std::array::from_fn(|_| Arc::<AtomicBool>::default());
-        for (signal, flag) in [
-            (SIGTERM, &is_stop_requested),
-            (SIGINT, &is_stop_requested),
-            (SIGHUP, &is_reload_requested),
-        ] {
-            signal_hook::flag::register(signal, flag.clone())?;
-        }
+        let is_reload_requested = Arc::<AtomicBool>::default();
+        signal_hook::flag::register(SIGHUP, is_reload_requested.clone())?;
         let membership_config = MembershipConfig {
             local: MemberInfo {
                 capacity: endpoint.worker_count.into(),
@@ -91,7 +87,7 @@ impl<'a> ControlThread<'a> {
             socket,
             poller,
             batch: ReceiveBatch::new(BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
-            is_stop_requested,
+            start_time: read_clock(),
             is_reload_requested,
             stop: None,
         })
@@ -140,7 +136,12 @@ impl<'a> ControlThread<'a> {
             }
             let nodes = self.membership.table().nodes();
             let has_node = nodes.iter().any(|node| node.state != MemberState::Drained);
-            if !is_receiving && !nodes.is_empty() && self.membership.is_state_applied_by_nodes() {
+            if !is_receiving
+                && self.stop.is_none()
+                && !nodes.is_empty()
+                && self.membership.is_state_applied_by_nodes()
+                && self.check_predecessor(now)?
+            {
                 (self.shared.lifecycle.is_receiving).store(true, Ordering::Relaxed);
             }
             if std::mem::replace(&mut is_receiving, self.shared.is_receiving()) != is_receiving {
@@ -150,6 +151,20 @@ impl<'a> ControlThread<'a> {
             // The machine stays ready while another process takes this one's place.
             let is_ready = has_node && (self.stop.is_none() || self.shared.is_replaced());
             self.shared.is_ready.store(is_ready, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether the router may receive. An interim router fails if the new one could not take
+    /// the old one's place.
+    fn check_predecessor(&self, now: Instant) -> io::Result<bool> {
+        let Some(address) = self.shared.lifecycle.predecessor_address else {
+            return Ok(true);
+        };
+        match (self.membership.members()).find(|it| it.endpoint.site_address == address) {
+            Some(predecessor) => check_service_addresses(self.config, predecessor)
+                .and_then(|()| check_added_ports(self.config, predecessor))
+                .map(|()| true),
+            None => Ok(now - self.start_time >= PREDECESSOR_TIMEOUT),
         }
     }
 
@@ -211,12 +226,14 @@ impl<'a> ControlThread<'a> {
 
     /// Returns true when the process should exit.
     fn advance_stop(&mut self, now: Instant) -> bool {
-        if !self.is_stop_requested.load(Ordering::Relaxed) && !self.shared.is_replaced() {
+        let lifecycle = &self.shared.lifecycle;
+        if !lifecycle.is_stop_requested.load(Ordering::Relaxed) && !self.shared.is_replaced() {
             return false;
         }
         let stop = self.stop.get_or_insert_with(|| {
             tracing::info!("stopping: nodes will reply through other routers");
-            if !self.shared.is_replaced() {
+            // The old process may stay if the interim router stops.
+            if !self.shared.is_replaced() && lifecycle.predecessor_address.is_none() {
                 notify_supervisor("STOPPING=1");
             }
             self.membership.set_state(MemberState::Draining);

@@ -6,6 +6,7 @@ mod reply_queue;
 mod service_port;
 mod shared;
 mod takeover;
+mod upgrade_socket;
 mod worker;
 
 use std::sync::Arc;
@@ -25,16 +26,18 @@ use quic_handoff_types::Random;
 use control::ControlThread;
 use shared::{Monitor, Shared};
 use takeover::Lifecycle;
-pub use takeover::{RunningRouter, take_over_router};
+pub use takeover::take_over_router;
+pub use upgrade_socket::RunningRouter;
 use worker::WorkerThread;
 
 /// Runs a router until SIGTERM or SIGINT. SIGHUP reloads the keyring.
 pub fn run_router(config: &RouterConfig) -> anyhow::Result<()> {
     let lifecycle = Arc::new(Lifecycle {
         is_receiving: true.into(),
+        is_stop_requested: takeover::register_stop_signals()?,
         ..Lifecycle::default()
     });
-    takeover::start_listener(config, lifecycle.clone());
+    upgrade_socket::start_listeners(config, &lifecycle);
     run_instance(config, lifecycle)
 }
 

@@ -2,30 +2,30 @@
 //!
 //! The new process runs an interim router on `site.upgrade_port`, which shares the service address
 //! until the old process has left. It then starts the new router, and the interim one leaves too.
-//! The old process is found through an abstract Unix socket that is named after its site address.
+//! The old process is asked to leave only after every check that is possible while it runs.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::io::{self, Read, Write};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use quic_handoff_config::RouterConfig;
-use quic_handoff_io::{notify_supervisor, read_program_id};
-use rustix::net::sockopt::socket_peercred;
-use rustix::process::geteuid;
+use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener};
+use quic_handoff_routing::{Channel, MemberInfo};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::run_instance;
+use super::upgrade_socket::{RunningRouter, is_supervised, start_listeners};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
-const MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The time for which the old process may keep its ports before that is logged.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A supervisor can restart the router each time that it exits. The last such process stays.
+const MAX_RESTART_COUNT: u32 = 3;
 
 /// A router's part in a takeover.
 #[derive(Default)]
@@ -38,62 +38,126 @@ pub(super) struct Lifecycle {
     pub has_joined_ports: AtomicBool,
     /// Whether another router of this machine has taken its place.
     pub is_replaced: AtomicBool,
+    /// Whether the process has had SIGTERM or SIGINT. Its routers share the flag.
+    pub is_stop_requested: Arc<AtomicBool>,
+    /// For an interim router, the site address of the old one.
+    pub predecessor_address: Option<SocketAddr>,
 }
 
-/// The router that runs with a configuration file on this machine.
-pub struct RunningRouter {
-    /// Its process ID.
-    pub pid: u32,
-    /// Whether it runs the calling program, with the file as it is now.
-    pub is_current: bool,
-    stream: UnixStream,
+/// Returns the flag for [`Lifecycle::is_stop_requested`].
+pub(super) fn register_stop_signals() -> io::Result<Arc<AtomicBool>> {
+    let flag = Arc::<AtomicBool>::default();
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, flag.clone())?;
+    }
+    Ok(flag)
 }
 
-impl RunningRouter {
-    /// Fails if no router answers, or if it is another user's, whose port could not be shared.
-    pub fn find(config: &RouterConfig) -> Result<Self> {
-        let mut stream = UnixStream::connect_addr(&get_address(config)?).with_context(|| {
-            format!(
-                "no router that can hand over runs at {}",
-                config.site.address
-            )
-        })?;
-        let peer = socket_peercred(&stream)?;
-        ensure!(
-            peer.uid == geteuid(),
-            "the router runs as user {}, and only that user can replace it",
-            peer.uid
-        );
-        stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
-        let mut fingerprint = [0; 8];
-        (stream.read_exact(&mut fingerprint)).context("the running router does not answer")?;
-        Ok(Self {
-            pid: peer.pid.as_raw_pid() as u32,
-            is_current: fingerprint == compute_fingerprint(config),
-            stream,
-        })
+/// Checks that the router of `config` gets every client packet that `predecessor` gets.
+pub(super) fn check_service_addresses(
+    config: &RouterConfig,
+    predecessor: &MemberInfo,
+) -> io::Result<()> {
+    let addresses = &config.service.addresses;
+    let is_covered = |old: &SocketAddr| {
+        let is_wildcard = |new: &SocketAddr| {
+            new.ip().is_unspecified() && (new.port(), new.is_ipv4()) == (old.port(), old.is_ipv4())
+        };
+        addresses.iter().any(|new| new == old || is_wildcard(new))
+    };
+    match (predecessor.service_addresses.iter()).find(|old| !is_covered(old)) {
+        Some(old) => Err(io::Error::other(format!(
+            "service.addresses = {addresses:?} lacks {old}, whose clients the running router serves; restart the router to remove it"
+        ))),
+        None => Ok(()),
     }
 }
 
 /// Like [`run_router`](super::run_router), in place of the router that runs with the same site
 /// address. If that fails, the old one keeps running.
 pub fn take_over_router(config: &RouterConfig) -> Result<()> {
-    RunningRouter::find(config)?;
-    let interim = Instance::start(RouterConfig {
+    let stop_flag = register_stop_signals()?;
+    check_predecessor(config, RunningRouter::find(config)?)?;
+    let interim_config = RouterConfig {
         site: (config.site.create_interim(config.workers)).map_err(|error| anyhow!(error))?,
         metrics_address: None,
         ..config.clone()
-    })?;
-    // Any byte asks the old router to leave.
-    let request = RunningRouter::find(config).and_then(|mut old| Ok(old.stream.write_all(&[1])?));
-    if let Err(error) = request {
-        tracing::warn!(%error, "the old router has gone");
+    };
+    let predecessor_address = Some(config.site.reachable_address());
+    let interim = Instance::start(interim_config, &stop_flag, predecessor_address)?;
+    let router = replace_predecessor(config, &interim);
+    interim.stop()?;
+    let Some(router) = router? else {
+        return Ok(());
+    };
+    start_listeners(config, &router.lifecycle);
+    tracing::info!("the takeover is complete");
+    router.join()
+}
+
+/// Checks what the interim router does not show, because it has other ports.
+fn check_predecessor(config: &RouterConfig, predecessor: RunningRouter) -> Result<()> {
+    let details = predecessor.details.as_ref();
+    ensure!(
+        is_supervised() || details.is_none_or(|it| !it.is_supervised),
+        "systemd runs the router, and would not know the new process; use `systemctl reload`"
+    );
+    if let Some(address) = config.metrics_address {
+        let may_have_port = details.is_none_or(|it| it.metrics_port == address.port());
+        match bind_listener(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && may_have_port => {}
+            result => drop(result?),
+        }
     }
+    Ok(())
+}
+
+/// Checks that the router of `config` can bind the worker ports that `predecessor` does not release.
+pub(super) fn check_added_ports(config: &RouterConfig, predecessor: &MemberInfo) -> io::Result<()> {
+    // `config` is the interim router's, whose ports have a constant offset.
+    let offset = (config.site.address.port()).wrapping_sub(config.site.reachable_address().port());
+    let port = (predecessor.endpoint.site_address.port()).wrapping_add(offset);
+    let site_address = SocketAddr::new(config.site.address.ip(), port);
+    for worker_index in predecessor.endpoint.worker_count..config.workers as u8 {
+        for channel in [Channel::Handoff, Channel::Tunnel] {
+            let address = channel.get_address(site_address, worker_index);
+            UdpSocket::bind(address, &SocketOptions::default())?;
+        }
+    }
+    Ok(())
+}
+
+/// Asks each process with the router's site address to leave, until the new router has started.
+/// Returns `None` if this process has been told to stop, and the old one has been asked to leave.
+fn replace_predecessor(config: &RouterConfig, interim: &Instance) -> Result<Option<Instance>> {
+    let stop_flag = &interim.lifecycle.is_stop_requested;
+    let mut dismissed_pids = Vec::new();
     let mut log_time = Instant::now() + EXIT_TIMEOUT;
-    let router = loop {
-        match Instance::start(config.clone()) {
-            Ok(router) => break router,
-            Err(error) if interim.thread.is_finished() => return interim.join().and(Err(error)),
+    loop {
+        if interim.thread.is_finished() || stop_flag.load(Ordering::Relaxed) {
+            ensure!(
+                !dismissed_pids.is_empty() && stop_flag.load(Ordering::Relaxed),
+                "the interim router has stopped"
+            );
+            return Ok(None);
+        }
+        match RunningRouter::find_optional(config) {
+            Ok(Some(old)) if !dismissed_pids.contains(&old.pid) => {
+                ensure!(
+                    dismissed_pids.len() <= MAX_RESTART_COUNT as usize,
+                    "a supervisor restarts the router whenever it exits"
+                );
+                let pid = old.pid;
+                dismissed_pids.extend(old.request_exit().ok().map(|()| pid));
+            }
+            Err(error) if dismissed_pids.is_empty() && is_address_bound(config) => {
+                return Err(error);
+            }
+            // The old router is leaving or has gone, which the next attempt to bind shows.
+            _ => {}
+        }
+        match Instance::start(config.clone(), stop_flag, None) {
+            Ok(router) => return Ok(Some(router)),
             Err(error) if Instant::now() >= log_time => {
                 tracing::error!("the interim router stays for now: {error:#}");
                 log_time += EXIT_TIMEOUT;
@@ -101,12 +165,11 @@ pub fn take_over_router(config: &RouterConfig) -> Result<()> {
             Err(_) => {}
         }
         sleep(POLL_INTERVAL);
-    };
-    interim.lifecycle.is_replaced.store(true, Ordering::Relaxed);
-    interim.join()?;
-    start_listener(config, router.lifecycle.clone());
-    tracing::info!("the takeover is complete");
-    router.join()
+    }
+}
+
+fn is_address_bound(config: &RouterConfig) -> bool {
+    UdpSocket::bind(config.site.address, &SocketOptions::default()).is_err()
 }
 
 /// A router on its own thread.
@@ -117,19 +180,23 @@ struct Instance {
 
 impl Instance {
     /// Returns once the router receives on the service address.
-    fn start(config: RouterConfig) -> Result<Self> {
-        let (address, lifecycle) = (config.site.address, Arc::<Lifecycle>::default());
-        let thread_lifecycle = lifecycle.clone();
+    fn start(
+        config: RouterConfig,
+        stop_flag: &Arc<AtomicBool>,
+        predecessor_address: Option<SocketAddr>,
+    ) -> Result<Self> {
+        let lifecycle = Arc::new(Lifecycle {
+            is_stop_requested: stop_flag.clone(),
+            predecessor_address,
+            ..Lifecycle::default()
+        });
+        let (address, thread_lifecycle) = (config.site.address, lifecycle.clone());
         let thread =
             thread::Builder::new().spawn(move || run_instance(&config, thread_lifecycle))?;
         let (instance, deadline) = (Self { lifecycle, thread }, Instant::now() + JOIN_TIMEOUT);
         while !instance.lifecycle.has_joined_ports.load(Ordering::Relaxed) {
             if instance.thread.is_finished() || Instant::now() >= deadline {
-                instance
-                    .lifecycle
-                    .is_replaced
-                    .store(true, Ordering::Relaxed);
-                instance.join()?;
+                instance.stop()?;
                 return Err(anyhow!("no node has answered the router at {address}"));
             }
             sleep(POLL_INTERVAL);
@@ -137,54 +204,13 @@ impl Instance {
         Ok(instance)
     }
 
+    /// Makes the router leave the service address and stop.
+    fn stop(self) -> Result<()> {
+        self.lifecycle.is_replaced.store(true, Ordering::Relaxed);
+        self.join()
+    }
+
     fn join(self) -> Result<()> {
         (self.thread.join()).map_err(|_| anyhow!("the router's control thread panicked"))?
     }
-}
-
-/// Answers [`RunningRouter::find`] until the process ends. A router works without it.
-pub(super) fn start_listener(config: &RouterConfig, lifecycle: Arc<Lifecycle>) {
-    let fingerprint = compute_fingerprint(config);
-    let listener = get_address(config).and_then(|address| UnixListener::bind_addr(&address));
-    let result = listener.and_then(|listener| {
-        thread::Builder::new()
-            .name("takeover".into())
-            .spawn(move || {
-                for stream in listener.incoming() {
-                    match stream.and_then(|stream| receive_request(stream, fingerprint)) {
-                        Ok(pid) => {
-                            tracing::info!(pid, "another process takes over");
-                            notify_supervisor(&format!("MAINPID={pid}"));
-                            return lifecycle.is_replaced.store(true, Ordering::Relaxed);
-                        }
-                        Err(_) => sleep(POLL_INTERVAL),
-                    }
-                }
-            })
-    });
-    if let Err(error) = result {
-        tracing::warn!(%error, "this router cannot be upgraded in place");
-    }
-}
-
-/// Returns the ID of the process that asks the router to leave.
-fn receive_request(mut stream: UnixStream, fingerprint: [u8; 8]) -> io::Result<i32> {
-    let peer = socket_peercred(&stream)?;
-    if peer.uid != geteuid() {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
-    stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
-    stream.write_all(&fingerprint)?;
-    stream.read_exact(&mut [0])?;
-    Ok(peer.pid.as_raw_pid())
-}
-
-fn get_address(config: &RouterConfig) -> io::Result<SocketAddr> {
-    SocketAddr::from_abstract_name(format!("quic-handoff-router-{}", config.site.address))
-}
-
-/// It is compared only between runs of one program, so the hash need not be stable.
-fn compute_fingerprint(config: &RouterConfig) -> [u8; 8] {
-    let description = (read_program_id(), format!("{config:?}"));
-    (BuildHasherDefault::<DefaultHasher>::new().hash_one(description)).to_be_bytes()
 }

@@ -1,0 +1,122 @@
+//! Keeps systemd's idea of a unit's main process right during an upgrade in place.
+//!
+//! systemd waits for a main process at a stop, and learns of its crash, only if it is its child.
+//! So the new process starts as an orphan, which systemd adopts at once. And either process may die
+//! during the upgrade while the other serves on. So a third one, `watch-upgrade`, is the main
+//! process until only one of them is left.
+
+use std::ffi::OsString;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use quic_handoff_io::notify_supervisor;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use signal_hook::consts::SIGTERM;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The old process may have named the new one as the main process, and be exiting. systemd gets this
+/// long to see the new one's end as that of the main process, and restart the unit.
+const REAP_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    old_pid: u32,
+    new_pid: u32,
+}
+
+/// A process that need not be a child of this one.
+pub struct WatchedProcess {
+    pub pid: u32,
+    /// `None` if it had already ended.
+    descriptor: Option<OwnedFd>,
+}
+
+impl WatchedProcess {
+    fn open(pid: u32) -> Result<Self> {
+        let process = i32::try_from(pid).ok().and_then(Pid::from_raw);
+        let process = process.with_context(|| format!("{pid} is not a process ID"))?;
+        let descriptor = match pidfd_open(process, PidfdFlags::empty()) {
+            Err(Errno::SRCH) => None,
+            result => Some(result.with_context(|| format!("cannot watch process {pid}"))?),
+        };
+        Ok(Self { pid, descriptor })
+    }
+
+    /// Returns whether the process has ended, after waiting up to `timeout` for that.
+    pub fn wait_for_exit(&self, timeout: Duration) -> Result<bool> {
+        let Some(descriptor) = &self.descriptor else {
+            return Ok(true);
+        };
+        let timeout = Timespec::try_from(timeout)?;
+        match poll(
+            &mut [PollFd::new(descriptor, PollFlags::IN)],
+            Some(&timeout),
+        ) {
+            Err(Errno::INTR) => Ok(false),
+            result => Ok(result? > 0),
+        }
+    }
+}
+
+/// The unit's main process, which systemd passes to its `ExecReload` command.
+pub fn read_main_pid() -> Option<u32> {
+    std::env::var("MAINPID").ok()?.parse().ok()
+}
+
+/// Runs this program with `arguments` in a process whose parent has exited when this returns.
+pub fn spawn_orphan(arguments: &[OsString]) -> Result<WatchedProcess> {
+    let output = Command::new("/bin/sh")
+        .args(["-c", r#""$@" >/dev/null & echo $!"#, "sh"])
+        .arg(std::env::current_exe()?)
+        .args(arguments)
+        .stdin(Stdio::null())
+        .stderr(Stdio::inherit())
+        .process_group(0)
+        .output()
+        .context("cannot start /bin/sh")?;
+    ensure!(output.status.success(), "/bin/sh: {}", output.status);
+    WatchedProcess::open(String::from_utf8(output.stdout)?.trim().parse()?)
+}
+
+/// Starts `watch-upgrade`.
+pub fn spawn_watcher(old_pid: u32, new_pid: u32) -> Result<WatchedProcess> {
+    let (old_pid, new_pid) = (old_pid.to_string(), new_pid.to_string());
+    spawn_orphan(&["watch-upgrade", &old_pid, &new_pid].map(OsString::from))
+}
+
+pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {
+    let is_stopping = Arc::<AtomicBool>::default();
+    signal_hook::flag::register(SIGTERM, is_stopping.clone())?;
+    let old = WatchedProcess::open(arguments.old_pid)?;
+    let new = WatchedProcess::open(arguments.new_pid)?;
+    notify_supervisor(&format!("MAINPID={}", std::process::id()));
+    let survivor = loop {
+        if old.wait_for_exit(Duration::ZERO)? {
+            break new;
+        }
+        if new.wait_for_exit(POLL_INTERVAL)? {
+            old.wait_for_exit(REAP_DELAY)?;
+            break old;
+        }
+    };
+    // systemd accepts no new main process while it stops a unit, and kills what outlives this one.
+    if is_stopping.load(Ordering::Relaxed) {
+        while !survivor.wait_for_exit(POLL_INTERVAL)? {}
+        return Ok(ExitCode::SUCCESS);
+    }
+    notify_supervisor(&format!("MAINPID={}", survivor.pid));
+    // The status counts only if this is still the main process, because the survivor has died too.
+    Ok(ExitCode::FAILURE)
+}
+
+/// Whether systemd runs the process, or another supervisor that reads its notifications.
+pub fn is_supervised() -> bool {
+    std::env::var_os("NOTIFY_SOCKET").is_some()
+}

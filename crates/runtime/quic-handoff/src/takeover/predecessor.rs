@@ -1,0 +1,165 @@
+//! The admin connection to the process that has the node's site address.
+
+use std::io;
+use std::net::SocketAddr;
+
+use quic_handoff_admin::{self as admin, Client, NodeState, Request, Response, SiteTls};
+use quic_handoff_admin::{MemberStatus, NodeStatus};
+use quic_handoff_config::NodeConfig;
+use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener};
+use quic_handoff_routing::Channel;
+
+use super::{expect_members, expect_status, expect_success};
+use crate::Error;
+use crate::process::is_supervised;
+
+/// What a status request has shown. A request without an answer shows nothing.
+pub(super) enum Presence {
+    /// No process listens on the site address.
+    Absent,
+    /// The known process has answered.
+    Running,
+    /// Another process has the site address now, and has this status.
+    Replaced(Box<NodeStatus>),
+}
+
+/// The process that the takeover replaces.
+pub(super) struct Predecessor {
+    tls: SiteTls,
+    address: SocketAddr,
+    /// It is closed after a failure, because a late response would answer the wrong request.
+    client: Option<Client>,
+    /// While this connection is open, no other can drain, cordon or undrain the node.
+    /// Release `f22cd66` has no reservations.
+    reservation: Option<Client>,
+    /// The latest status.
+    pub(super) status: Box<NodeStatus>,
+}
+
+impl Predecessor {
+    /// Connects to the process that runs the node of `config`.
+    pub(super) fn connect(config: &NodeConfig) -> Result<Self, Error> {
+        let tls = SiteTls::new(&config.load_credentials()?).with_local_ip(config.site.address.ip());
+        let address = config.site.local_address();
+        let describe_error = |error: admin::Error| Error::Takeover(error.to_string());
+        let mut client = Client::connect(&tls, address).map_err(describe_error)?;
+        Ok(Self {
+            status: Box::new(client.get_status().map_err(describe_error)?),
+            client: Some(client),
+            reservation: None,
+            tls,
+            address,
+        })
+    }
+
+    /// Reserves the node, and checks that the node of `config` can take its place.
+    pub(super) fn reserve(&mut self, config: &NodeConfig) -> Result<(), String> {
+        self.reservation = None;
+        let Some(process) = self.status.process.clone() else {
+            return Err("its release cannot hand over in place; drain and restart it".into());
+        };
+        if process.accepts_reservations {
+            let mut client = Client::connect(&self.tls, self.address);
+            let response = (client.as_mut().map_err(|error| error.to_string())?)
+                .send_request(&Request::ReserveUpgrade);
+            self.status = expect_status(response.map_err(|error| error.to_string())?)?;
+            self.reservation = client.ok();
+        }
+        let status = &self.status;
+        if status.server_id != config.server_id {
+            Err(format!(
+                "server_id = {}, but the running node has {}",
+                config.server_id, status.server_id
+            ))
+        } else if !matches!(status.state, NodeState::Serving | NodeState::Cordoned) {
+            Err(format!("it is {}; restart it instead", status.state))
+        } else if self.is_draining() {
+            Err("a drain is in progress; wait for it, or cancel it with `undrain`".into())
+        } else if process.is_supervised && !is_supervised() {
+            Err(
+                "systemd runs it, and would not know the new process; use `systemctl reload`"
+                    .into(),
+            )
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks that the node of `config` can bind the ports that this process does not release.
+    pub(super) fn check_other_ports(&self, config: &NodeConfig) -> io::Result<()> {
+        for worker_index in self.status.worker_count..config.workers {
+            for channel in [Channel::Handoff, Channel::Tunnel] {
+                let address = channel.get_address(config.site.address, worker_index as u8);
+                UdpSocket::bind(address, &SocketOptions::default())?;
+            }
+        }
+        let Some(address) = config.metrics_address else {
+            return Ok(());
+        };
+        // Release `f22cd66` does not report its `metrics_address`.
+        let may_have_port = self.status.process.as_ref().is_some_and(|process| {
+            !process.accepts_reservations
+                || (process.metrics_address).is_some_and(|it| it.port() == address.port())
+        });
+        match bind_listener(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && may_have_port => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    pub(super) fn is_reserved(&self) -> bool {
+        self.reservation.is_some()
+    }
+
+    /// Whether the latest status has an unfinished drain.
+    pub(super) fn is_draining(&self) -> bool {
+        (self.status.drain.iter()).any(|drain| !drain.phase.is_finished())
+    }
+
+    /// Requests the status of whichever process has the site address.
+    pub(super) fn poll_presence(&mut self) -> Result<Presence, String> {
+        let status = match self.exchange_messages(&Request::GetStatus) {
+            Err(admin::Error::Connection { cause, .. })
+                if cause.kind() == io::ErrorKind::ConnectionRefused =>
+            {
+                return Ok(Presence::Absent);
+            }
+            response => expect_status(response.map_err(|error| error.to_string())?)?,
+        };
+        if status.incarnation != self.status.incarnation {
+            return Ok(Presence::Replaced(status));
+        }
+        self.status = status;
+        Ok(Presence::Running)
+    }
+
+    pub(super) fn list_members(&mut self) -> Result<Vec<MemberStatus>, String> {
+        expect_members(self.send_request(&Request::ListMembers)?)
+    }
+
+    /// A request that fails may have taken effect, which the next status shows.
+    pub(super) fn send_request(&mut self, request: &Request) -> Result<Response, String> {
+        expect_success((self.exchange_messages(request)).map_err(|error| error.to_string())?)
+    }
+
+    /// Sends `Undrain` or `Cordon`, which a reserved node accepts only on the reserving connection.
+    pub(super) fn change_state(&mut self, request: &Request) -> Result<Response, String> {
+        match (self.reservation.as_mut()).map(|client| client.send_request(request)) {
+            Some(Ok(response)) => expect_success(response),
+            _ => {
+                self.reservation = None;
+                self.send_request(request)
+            }
+        }
+    }
+
+    fn exchange_messages(&mut self, request: &Request) -> Result<Response, admin::Error> {
+        let mut client = match self.client.take() {
+            Some(client) => client,
+            None => Client::connect(&self.tls, self.address)?,
+        };
+        let response = client.send_request(request)?;
+        self.client = Some(client);
+        Ok(response)
+    }
+}

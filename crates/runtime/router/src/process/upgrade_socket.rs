@@ -1,0 +1,230 @@
+//! The abstract Unix sockets through which an upgrade finds a router and asks it to leave.
+//!
+//! Any local user can bind any abstract name. So a router's name is its site address with a random
+//! suffix, and a client reads the names from the kernel and checks each owner's user ID. A router
+//! also binds the name without a suffix, which is the only one that release `f22cd66` knows.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{self, Read, Write};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use quic_handoff_config::RouterConfig;
+use quic_handoff_io::{notify_supervisor, read_program_id};
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::geteuid;
+use socket2::{Domain, SockAddr, Socket, Type};
+
+use super::takeover::Lifecycle;
+
+const NAME_PREFIX: &str = "quic-handoff-router-";
+const SUFFIX_SEPARATOR: char = '/';
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a client retries a socket whose queue of connections is full.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a listener pauses after an error such as a lack of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The router that runs with a configuration file on this machine.
+pub struct RunningRouter {
+    /// Its process ID.
+    pub pid: u32,
+    /// Whether it runs the calling program, with the file as it is now.
+    pub is_current: bool,
+    /// Release `f22cd66` does not report them.
+    pub(super) details: Option<Details>,
+    stream: UnixStream,
+}
+
+/// The three bytes that follow a router's fingerprint.
+pub(super) struct Details {
+    pub is_supervised: bool,
+    /// The port of its `metrics_address`, or 0.
+    pub metrics_port: u16,
+}
+
+impl RunningRouter {
+    /// Fails if no router answers, or if it is another user's, whose port could not be shared.
+    pub fn find(config: &RouterConfig) -> Result<Self> {
+        Self::find_optional(config)?.with_context(|| {
+            format!(
+                "no router that can hand over runs at {}",
+                config.site.address
+            )
+        })
+    }
+
+    /// Like [`find`](Self::find), but returns `None` if nothing listens for the site address.
+    pub fn find_optional(config: &RouterConfig) -> Result<Option<Self>> {
+        let plain_name = get_plain_name(config);
+        let mut names = list_names(&format!("{plain_name}{SUFFIX_SEPARATOR}"))?;
+        names.push(plain_name);
+        let mut other_user = None;
+        for (stream, has_suffix) in connect_to_names(names) {
+            let peer = socket_peercred(&stream)?;
+            if peer.uid != geteuid() {
+                other_user = Some(peer.uid);
+                continue;
+            }
+            let pid = peer.pid.as_raw_pid() as u32;
+            let router = Self::read_greeting(config, pid, stream, has_suffix);
+            return router
+                .map(Some)
+                .context("the running router does not answer");
+        }
+        match other_user {
+            Some(user) => {
+                bail!("the router runs as user {user}, and only that user can replace it")
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Whether process `pid` is a router that can hand over, with any site address.
+    pub fn is_listening(pid: u32) -> Result<bool> {
+        let mut streams = connect_to_names(list_names(NAME_PREFIX)?);
+        Ok(streams.any(|(stream, _)| {
+            socket_peercred(&stream).is_ok_and(|peer| peer.pid.as_raw_pid() as u32 == pid)
+        }))
+    }
+
+    /// Asks the router to leave. Any byte does that.
+    pub(super) fn request_exit(mut self) -> io::Result<()> {
+        self.stream.write_all(&[1])
+    }
+
+    fn read_greeting(
+        config: &RouterConfig,
+        pid: u32,
+        mut stream: UnixStream,
+        has_details: bool,
+    ) -> io::Result<Self> {
+        stream.set_nonblocking(false)?;
+        stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
+        let (mut fingerprint, mut details) = ([0; 8], [0; 3]);
+        stream.read_exact(&mut fingerprint)?;
+        if has_details {
+            stream.read_exact(&mut details)?;
+        }
+        Ok(Self {
+            pid,
+            is_current: fingerprint == compute_fingerprint(config),
+            details: has_details.then(|| Details {
+                is_supervised: details[0] != 0,
+                metrics_port: u16::from_be_bytes([details[1], details[2]]),
+            }),
+            stream,
+        })
+    }
+}
+
+/// The abstract names in this network namespace that start with `prefix`.
+fn list_names(prefix: &str) -> Result<Vec<String>> {
+    let table = std::fs::read("/proc/net/unix").context("cannot read /proc/net/unix")?;
+    let mut names: Vec<_> = (String::from_utf8_lossy(&table).lines())
+        .filter_map(|line| line.split_whitespace().nth(7)?.strip_prefix('@'))
+        .filter(|name| name.starts_with(prefix))
+        .map(str::to_owned)
+        .collect();
+    names.sort();
+    names.dedup();
+    Ok(names)
+}
+
+/// Yields a connection to each name that has a listener, and whether that name has a suffix.
+/// A listener that accepts nothing delays no other.
+fn connect_to_names(names: Vec<String>) -> impl Iterator<Item = (UnixStream, bool)> {
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    let mut names = std::collections::VecDeque::from(names);
+    std::iter::from_fn(move || {
+        loop {
+            let name = names.pop_front()?;
+            match connect_without_blocking(&name) {
+                Ok(stream) => return Some((stream, name.contains(SUFFIX_SEPARATOR))),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    if Instant::now() < deadline {
+                        sleep(RETRY_INTERVAL);
+                        names.push_back(name);
+                    }
+                }
+                Err(_) => {}
+            }
+        }
+    })
+}
+
+fn connect_without_blocking(name: &str) -> io::Result<UnixStream> {
+    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.connect(&SockAddr::unix(format!("\0{name}"))?)?;
+    Ok(std::os::fd::OwnedFd::from(socket).into())
+}
+
+/// Answers [`RunningRouter::find`] until the process ends. A router works without it.
+pub(super) fn start_listeners(config: &RouterConfig, lifecycle: &Arc<Lifecycle>) {
+    let plain_name = get_plain_name(config);
+    let suffix = rand::random::<u64>();
+    let fingerprint = compute_fingerprint(config).to_vec();
+    let metrics_port = config.metrics_address.map_or(0, |address| address.port());
+    let details = [&[is_supervised().into()], &metrics_port.to_be_bytes()[..]].concat();
+    let name = format!("{plain_name}{SUFFIX_SEPARATOR}{suffix:016x}");
+    let greeting = [fingerprint.clone(), details].concat();
+    if let Err(error) = start_listener(&name, greeting, lifecycle.clone()) {
+        tracing::warn!(%error, "this router cannot be upgraded in place");
+    }
+    if let Err(error) = start_listener(&plain_name, fingerprint, lifecycle.clone()) {
+        tracing::warn!(%error, "this router cannot be rolled back in place to release f22cd66");
+    }
+}
+
+fn start_listener(name: &str, greeting: Vec<u8>, lifecycle: Arc<Lifecycle>) -> io::Result<()> {
+    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
+    let serve_clients = move || {
+        for stream in listener.incoming() {
+            let Ok(stream) = stream else {
+                sleep(ACCEPT_RETRY_DELAY);
+                continue;
+            };
+            if let Ok(pid) = receive_request(stream, &greeting) {
+                tracing::info!(pid, "another process takes over");
+                notify_supervisor(&format!("MAINPID={pid}"));
+                return lifecycle.is_replaced.store(true, Ordering::Relaxed);
+            }
+        }
+    };
+    let builder = thread::Builder::new().name("takeover".into());
+    builder.spawn(serve_clients).map(drop)
+}
+
+/// Returns the ID of the process that asks the router to leave.
+fn receive_request(mut stream: UnixStream, greeting: &[u8]) -> io::Result<i32> {
+    let peer = socket_peercred(&stream)?;
+    if peer.uid != geteuid() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
+    stream.write_all(greeting)?;
+    stream.read_exact(&mut [0])?;
+    Ok(peer.pid.as_raw_pid())
+}
+
+fn get_plain_name(config: &RouterConfig) -> String {
+    format!("{NAME_PREFIX}{}", config.site.address)
+}
+
+/// It is compared only between runs of one program, so the hash need not be stable.
+fn compute_fingerprint(config: &RouterConfig) -> [u8; 8] {
+    let description = (read_program_id(), format!("{config:?}"));
+    (BuildHasherDefault::<DefaultHasher>::new().hash_one(description)).to_be_bytes()
+}
+
+/// Whether systemd runs the process, or another supervisor that reads its notifications.
+pub(super) fn is_supervised() -> bool {
+    std::env::var_os("NOTIFY_SOCKET").is_some()
+}
