@@ -298,6 +298,7 @@ fn describe_group_site(local: NodeEntry, nodes: &[NodeEntry]) -> quic_handoff_di
         local_address: local.endpoint.site_address,
         nodes: nodes.iter().map(describe).collect(),
         has_all_nodes: true,
+        silent_nodes: Vec::new(),
         absent_seeds: Vec::new(),
     }
 }

@@ -4,12 +4,13 @@ use quic_handoff_load::{Generator, Workload};
 
 use crate::support::*;
 
+fn select_rooms(options: &mut quic_handoff_cluster::ClusterOptions) {
+    options.application = "rooms".to_owned();
+    options.workers = 2;
+}
+
 fn start_site(node_count: usize) -> TestSite {
-    let edit_options = |options: &mut quic_handoff_cluster::ClusterOptions| {
-        options.application = "rooms".to_owned();
-        options.workers = 2;
-    };
-    TestSite::start_with(node_count, edit_options, |_| {})
+    TestSite::start_with(node_count, select_rooms, |_| {})
 }
 
 pub fn connect_members(site: &TestSite, member_count: usize, is_webtransport: bool) -> Generator {
@@ -131,4 +132,25 @@ fn drain_to_a_node_that_cannot_enroll_is_refused_until_the_silent_node_is_declar
     });
     assert_eq!(site.drain(1).unwrap().moved, 40);
     verify_members(members);
+}
+
+#[test]
+fn restarted_node_whose_seed_is_a_router_takes_no_groups_beside_a_paused_node() {
+    let mut site = TestSite::start_with(2, select_rooms, |layout| {
+        let seeds = vec![layout.routers[0].site.address.into()];
+        (layout.nodes.iter_mut()).for_each(|node| node.site.seeds = seeds.clone());
+        layout.routers[0].site.seeds = seeds;
+    });
+    site.cordon(0).unwrap();
+    let _members = connect_fixed_members(&site);
+    site.nodes[1].pause().unwrap();
+    site.nodes[0].restart().unwrap();
+    wait_until("node 1 has refused to found a second site", || {
+        has_logged(&site.nodes[0], "silent_nodes=[2]")
+    });
+    // Node 1 has heard of that process only from the router.
+    site.nodes[1].kill().unwrap();
+    site.run_on_node(0, "declare-dead --node 2")
+        .expect_success();
+    verify_clients(connect_fixed_members(&site));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quic_handoff_ownership::Backoff;
 use quic_handoff_types::mutation::Mutation;
-use quic_handoff_types::{Instant, Random, WorkerId};
+use quic_handoff_types::{Instant, Random, ServerId, WorkerId};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -37,8 +37,11 @@ pub struct Site {
     pub local_address: SocketAddr,
     /// The live nodes that use groups, including the local one once it has joined.
     pub nodes: Vec<SiteNode>,
-    /// Whether every live node that uses groups is known to be in `nodes`.
+    /// Whether `nodes` is known to have every node that uses groups: each live one has said whether
+    /// it does, and no member remembers a silent one.
     pub has_all_nodes: bool,
+    /// The silent nodes that membership remembers, for the log.
+    pub silent_nodes: Vec<ServerId>,
     /// The configured seeds that are not live members.
     pub absent_seeds: Vec<SocketAddr>,
 }

@@ -1,5 +1,6 @@
 //! Runs a process's roster on its first worker, and tells the other workers when they may hold groups.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quic_handoff_ownership::Backoff;
@@ -122,9 +123,12 @@ impl Enrollment {
         if now >= self.warn_at && is_member && !self.roster.is_enrolled() {
             self.warn_at = Instant::NEVER;
             let members = self.roster.members().map(|(process, _)| process);
-            let silent_nodes: Vec<_> = (members.filter(|p| !self.roster.is_acknowledged_by(*p)))
-                .map(|process| process.server_id.0)
-                .collect();
+            let silent_nodes: BTreeSet<_> = (members
+                .filter(|p| !self.roster.is_acknowledged_by(*p)))
+            .map(|process| process.server_id.0)
+            .chain(site.silent_nodes.iter().map(|server_id| server_id.0))
+            .collect();
+            let silent_nodes = Vec::from_iter(silent_nodes);
             tracing::warn!(
                 ?silent_nodes,
                 absent_seeds = ?site.absent_seeds,

@@ -95,6 +95,7 @@ impl SiteState {
                 local_address: get_address(index),
                 nodes: self.nodes.iter().filter(is_visible).map(describe).collect(),
                 has_all_nodes: true,
+                silent_nodes: Vec::new(),
                 absent_seeds: (0..SEED_COUNT)
                     .filter(|seed| !is_visible(&&self.nodes[*seed]))
                     .map(get_address)

@@ -17,6 +17,8 @@ use crate::Command;
 const SECOND_DIAL_DELAY: Duration = Duration::from_millis(300);
 /// The time between checks for missing links, while membership does not change.
 const CHECK_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL;
+/// The time between requests for the silent nodes that only a router remembers.
+const ROSTER_CHECK_INTERVAL: Duration = CHECK_INTERVAL.saturating_mul(3);
 
 /// Two nodes that dial each other at once can each end up with the key that the other replaces. After
 /// two keys within this time, one node dials again when twice as much has passed, well before the
@@ -38,6 +40,7 @@ pub(super) struct GroupSite {
     /// Since when each live node has had no link.
     unlinked_times: BTreeMap<ServerId, Instant>,
     check_at: Instant,
+    roster_check_at: Instant,
     published: Option<Site>,
 }
 
@@ -49,6 +52,7 @@ impl GroupSite {
             peers: BTreeMap::new(),
             unlinked_times: BTreeMap::new(),
             check_at: Instant::default(),
+            roster_check_at: Instant::default(),
             published: None,
         })
     }
@@ -85,6 +89,10 @@ impl GroupSite {
         }
         self.check_at = now + CHECK_INTERVAL;
         self.dial_peers(now, view);
+        if now >= self.roster_check_at {
+            self.roster_check_at = now + ROSTER_CHECK_INTERVAL;
+            view.membership.request_silent_nodes();
+        }
         let mut commands = Vec::new();
         let site = self.describe_site(view);
         // A table can also differ by a proof of death.
@@ -126,7 +134,8 @@ impl GroupSite {
     fn describe_site(&self, view: &SiteView) -> Site {
         let local = view.membership.local();
         let members = || view.membership.members().chain([local]);
-        let (mut nodes, mut has_all_nodes) = (Vec::new(), true);
+        // A router has no roster of the directory, so as a seed it only passes on its memory.
+        let (mut nodes, mut has_all_nodes) = (Vec::new(), view.membership.are_known_nodes_live());
         for member in members() {
             let Some(server_id) = member.role.server_id() else {
                 continue;
@@ -157,6 +166,7 @@ impl GroupSite {
             local_address: local.endpoint.site_address,
             nodes,
             has_all_nodes,
+            silent_nodes: view.membership.list_silent_nodes(),
             absent_seeds: self
                 .seeds
                 .iter()

@@ -31,6 +31,7 @@ pub(super) struct Request {
     /// The suspects to name. A reply names none, or two members that each have a suspect which the
     /// other hears would confirm them to each other at the speed of the network.
     pub suspects: SuspectSelection,
+    pub requests_silent_nodes: bool,
     requests_members: bool,
     includes_members: bool,
     confirmed: Vec<Announcement>,
@@ -121,6 +122,9 @@ impl Membership {
     ) {
         let follows_local_pause = self.was_tick_late || self.is_tick_late(now);
         let address = info.endpoint.site_address;
+        if heartbeat.requests_silent_nodes {
+            self.send_silent_nodes(now, info.endpoint);
+        }
         self.unanswered_discoveries.remove(&address);
         let is_follower = self.local.is_follower();
         let Some(peer) = self.admit_peer(&info, true) else {
@@ -133,6 +137,7 @@ impl Membership {
             follows_local_pause,
         );
         peer.record_announcement(info, state_version);
+        peer.roster_digest = heartbeat.roster_digest;
         (peer.link_check).record_acknowledgment(heartbeat.acknowledged_mtu);
         peer.follower = heartbeat.feed_cursor.map(Follower::new);
         if peer.follower.is_some()
@@ -319,6 +324,7 @@ impl Membership {
             heartbeat.applied_version = peer.applied_version;
             heartbeat.requests_reply = request.requests_reply;
             heartbeat.requests_members = request.requests_members;
+            heartbeat.requests_silent_nodes = request.requests_silent_nodes;
             heartbeat.confirmed = request.confirmed;
             heartbeat.acknowledged_mtu = request.acknowledged_mtu;
             let subscription = (self.subscription).filter(|it| it.publisher == peer.info.endpoint);
@@ -356,6 +362,7 @@ impl Membership {
         Heartbeat {
             sender: Some(Announcement::new(&self.local, self.state_version)),
             member_digest: self.member_digest,
+            roster_digest: (self.local.role == Role::Router).then_some(self.roster_digest),
             ..Heartbeat::default()
         }
     }

@@ -50,6 +50,12 @@ pub(super) struct Heartbeat {
     /// If set, the message is only this page.
     #[prost(message, optional, tag = "33")]
     pub feed_page: Option<FeedPage>,
+    /// From a router, a digest of the nodes on its roster that are neither drained nor dead.
+    #[prost(fixed64, optional, tag = "70")]
+    pub roster_digest: Option<u64>,
+    /// Asks for those of them that the receiver does not hear.
+    #[prost(bool, tag = "71")]
+    pub requests_silent_nodes: bool,
 }
 
 /// The nodes whose latest change has a number above `start`, up to and including `end`.

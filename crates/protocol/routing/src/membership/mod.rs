@@ -117,6 +117,8 @@ pub struct Membership {
     tick_count: u64,
     next_member_request_tick: u64,
     member_digest: u64,
+    /// The digest of a router's roster at the latest tick.
+    roster_digest: u64,
     /// The suspects at the latest tick or table change. A flush must not visit every peer.
     suspects: Vec<SocketAddr>,
     /// The monitored peers that became suspect at the latest tick.
@@ -168,6 +170,7 @@ impl Membership {
             tick_count: 0,
             next_member_request_tick: 0,
             member_digest: 0,
+            roster_digest: 0,
             suspects: Vec::new(),
             new_suspects: Vec::new(),
             routers: Vec::new(),
@@ -353,6 +356,9 @@ impl Membership {
             return;
         }
         self.tick_count += 1;
+        if self.local.role == Role::Router {
+            self.roster_digest = self.compute_roster_digest();
+        }
         self.advance_peers();
         self.update_subscription();
         if self.local.is_follower() && !self.is_state_acknowledged(|peer| peer.info.is_publisher())

@@ -38,6 +38,8 @@ pub(super) struct Peer {
     pub applied_version: u32,
     /// The peer's state version in the roster of processes.
     pub roster_version: u32,
+    /// The digest of a router's own roster, from its latest heartbeat.
+    pub roster_digest: Option<u64>,
     /// The local state version in the peer's applied table.
     pub acknowledged_version: u32,
     /// Whether heartbeats to the peer are sent at every tick.
@@ -83,6 +85,7 @@ impl Peer {
             previous_incarnation: None,
             applied_version: 0,
             roster_version: 0,
+            roster_digest: None,
             acknowledged_version: 0,
             is_monitored: false,
             ticks_until_heartbeat: 0,

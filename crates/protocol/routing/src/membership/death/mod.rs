@@ -5,6 +5,7 @@
 //! delayed message proves nothing false. One node then coordinates a [`Census`], and sends every
 //! member the verdict. Its cost is a few messages for each member, whatever the number of connections.
 
+mod agreement;
 mod census;
 mod coordinator;
 mod drained;
