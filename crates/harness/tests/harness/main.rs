@@ -5,4 +5,5 @@ mod interrupted_moves;
 mod large_groups;
 mod lifecycle;
 mod match_server;
+mod messages;
 mod probe;

@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Application, Bytes, Connection, ConnectionKey, Descriptor, Event, Group, Members, Notice,
-    RestoreError,
+    Address, Application, Bytes, Connection, ConnectionKey, Delivery, Descriptor, Event, Group,
+    Members, MessageId, Notice, RestoreError,
 };
 use quic_handoff_harness::{Handoffs, Session};
 
@@ -22,6 +22,7 @@ pub struct MatchServer {
     pub save_count: Cell<usize>,
     pub copied_count: Cell<usize>,
     pub uncopied_count: Cell<usize>,
+    pub deliveries: Vec<Delivery>,
 }
 
 pub struct Player(Bytes);
@@ -69,6 +70,7 @@ impl Application for MatchServer {
         let line = str::from_utf8(line).unwrap();
         match line.split(' ').collect::<Vec<_>>()[..] {
             ["join", name] => connection.join_group(name).unwrap(),
+            ["post", name] => _ = connection.send_message(Address::Group(name), b"show match"),
             ["leave"] => connection.leave_group(),
             ["grow", length] => player.0 = create_state(length.parse().unwrap()),
             ["check"] => {
@@ -82,6 +84,10 @@ impl Application for MatchServer {
 
     fn handle_notice(&mut self, _: &mut Player, connection: &mut dyn Connection, notice: Notice) {
         reply(connection, &format!("{notice:?}"));
+    }
+
+    fn handle_delivery(&mut self, _: MessageId, delivery: Delivery) {
+        self.deliveries.push(delivery);
     }
 
     fn estimate_state_size(&self, player: &Player) -> usize {

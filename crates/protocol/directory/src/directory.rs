@@ -199,6 +199,15 @@ impl Directory {
         self.registry_outbox.append(&mut queries);
     }
 
+    /// Asks once whether no group has `name`. Unlike [`Resolution::Absent`], the answer
+    /// [`Resolution::AbsentSince`] names its query by `number`. A home of f22cd66 gives none.
+    pub fn confirm_absence(&mut self, name: NameHash, number: u64) {
+        if let Some(ballot) = self.registry.get_promised_ballot(name.get_shard()) {
+            let query = Message::AbsenceQuery(name, number);
+            self.outbox.push((ballot.home.get_first_worker(), query));
+        }
+    }
+
     /// Stops offering to create `name`.
     pub fn withdraw_claim(&mut self, name: NameHash) {
         self.registry.withdraw_claims(Some(name));
@@ -222,9 +231,18 @@ impl Directory {
             .then(|| self.dispatch_message(now, Holder { process, index }, envelope.message))
     }
 
-    /// When [`poll`](Self::poll) has work. It can be in the past.
+    /// When [`poll`](Self::poll) or [`poll_resolution`](Self::poll_resolution) has work. It can be
+    /// in the past.
     #[inline]
     pub fn next_timeout(&self) -> Instant {
+        match self.resolutions.is_empty() {
+            true => self.get_poll_time(),
+            false => Instant::default(),
+        }
+    }
+
+    #[inline]
+    fn get_poll_time(&self) -> Instant {
         if self.outbox.is_empty() && self.registry_outbox.is_empty() {
             self.enrollment_due_at.min(self.shards_due_at)
         } else {
@@ -240,7 +258,7 @@ impl Directory {
         is_proven_dead: impl Fn(Process) -> bool,
         mut send: impl FnMut(WorkerId, &[u8]),
     ) {
-        while self.next_timeout() <= now {
+        while self.get_poll_time() <= now {
             if self.enrollment_due_at <= now {
                 self.poll_enrollment(now, &is_proven_dead);
             }
@@ -277,6 +295,21 @@ impl Directory {
         let is_local = sender.process == self.local.process;
         match (message, &mut self.enrollment) {
             (Message::Registry(message), _) => return self.handle_registry(now, sender, &message),
+            (Message::AbsenceQuery(name, number), _) => {
+                if let Some((ballot, _, true)) = self.registry.get_census(name.get_shard())
+                    && self.registry.find_group(name).is_none()
+                {
+                    (self.outbox).push((sender, Message::Absence(name, number, ballot)));
+                }
+                return;
+            }
+            (Message::Absence(name, number, ballot), _) => {
+                // The home of a later ballot may have granted the name.
+                if self.registry.get_promised_ballot(name.get_shard()) == Some(ballot) {
+                    (self.resolutions).push_back((name, Resolution::AbsentSince(number)));
+                }
+                return;
+            }
             (Message::Permit(permit), _) if is_local && permit >= self.permit => {
                 self.permit = permit;
                 if !self.can_hold_groups() {

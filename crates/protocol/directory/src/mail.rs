@@ -36,7 +36,7 @@ pub enum Recipient {
 /// What the owner of a [`Mail`] must do.
 #[derive(Debug, PartialEq, Eq)]
 pub enum MailAction {
-    /// Look for the recipient, and pass the result to [`Mail::set_location`]. The flag says that
+    /// Look for the recipient, and pass its worker to [`Mail::set_location`]. The flag says that
     /// the last location was wrong.
     Locate(Recipient, bool),
     /// Pass these bytes to that worker's [`Mail::handle_message`].
@@ -95,6 +95,8 @@ pub struct Mail {
     schedule: BTreeSet<(Instant, Recipient)>,
     attempts: BTreeMap<u64, Recipient>,
     next_number: u64,
+    /// `next_number` at the time that the node became drained.
+    drained_number: Option<u64>,
     queued_bytes: usize,
     answers: BTreeMap<WorkerId, Answers>,
     actions: VecDeque<MailAction>,
@@ -109,15 +111,19 @@ impl Mail {
             schedule: BTreeSet::new(),
             attempts: BTreeMap::new(),
             next_number: 0,
+            drained_number: None,
             queued_bytes: 0,
             answers: BTreeMap::new(),
             actions: VecDeque::new(),
         }
     }
 
-    /// Whether every message has been reported.
+    /// Whether every message has been reported, except those that a drained node has sent since.
     pub fn is_idle(&self) -> bool {
-        self.queued_bytes == 0 && self.actions.is_empty()
+        let last_number = self.drained_number.unwrap_or(u64::MAX);
+        let mut oldest = self.queues.values().filter_map(|it| it.messages.front());
+        self.actions.is_empty()
+            && (self.queued_bytes == 0 || oldest.all(|message| message.number > last_number))
     }
 
     /// When [`poll_action`](Self::poll_action) has work. It can be in the past.
@@ -157,17 +163,32 @@ impl Mail {
         Some(number)
     }
 
-    /// Answers [`MailAction::Locate`]. `None` says that the recipient does not exist.
-    pub fn set_location(&mut self, now: Instant, recipient: Recipient, location: Option<Holder>) {
+    /// Answers [`MailAction::Locate`].
+    pub fn set_location(&mut self, now: Instant, recipient: Recipient, location: Holder) {
         let queue = self.queues.get_mut(&recipient);
         let Some(queue) = queue.filter(|queue| queue.location.is_none()) else {
             return;
         };
-        queue.location = location;
-        if location.is_none() {
-            (0..queue.messages.len()).for_each(|_| self.finish_message(recipient, Some(false)));
-        } else if !queue.was_location_wrong {
+        queue.location = Some(location);
+        if !queue.was_location_wrong {
             self.restart_queue(now, recipient);
+        }
+    }
+
+    /// The number of the latest message that waits for the location of `recipient`.
+    pub fn get_unlocated_number(&self, recipient: Recipient) -> Option<u64> {
+        let queue = (self.queues.get(&recipient)).filter(|queue| queue.location.is_none())?;
+        Some(queue.messages.back()?.number)
+    }
+
+    /// Fails the messages up to `last_number`, after which `recipient` did not exist. It may have
+    /// been created before the later ones.
+    pub fn fail_unlocated(&mut self, recipient: Recipient, last_number: u64) {
+        while let Some(queue) = self.queues.get(&recipient)
+            && queue.location.is_none()
+            && (queue.messages.front()).is_some_and(|it| it.number <= last_number)
+        {
+            self.finish_message(recipient, Some(false));
         }
     }
 
@@ -184,11 +205,15 @@ impl Mail {
         (recipients.into_iter()).for_each(|recipient| self.restart_queue(now, recipient));
     }
 
-    /// Shortens the timeout of the queued messages, because this node is drained.
-    pub fn shorten_timeouts(&mut self, now: Instant) {
-        for message in self.queues.values_mut().flat_map(|it| &mut it.messages) {
-            message.deadline = message.deadline.min(now + DRAINED_MESSAGE_TIMEOUT);
+    /// Sets whether this node is drained. It then waits only briefly for the queued messages, and not
+    /// for later ones, which its application may send for as long as it runs.
+    pub fn set_drained(&mut self, now: Instant, is_drained: bool) {
+        if is_drained && self.drained_number.is_none() {
+            for message in self.queues.values_mut().flat_map(|it| &mut it.messages) {
+                message.deadline = message.deadline.min(now + DRAINED_MESSAGE_TIMEOUT);
+            }
         }
+        self.drained_number = is_drained.then(|| self.drained_number.unwrap_or(self.next_number));
     }
 
     /// Handles the bytes of a [`MailAction::Send`] of `origin`, and returns an attempt that needs

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::machine::{Hello, RegistryMessage, Welcome};
+use crate::NameHash;
+use crate::machine::{Ballot, Hello, RegistryMessage, Welcome};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -24,4 +25,8 @@ pub(crate) enum Message {
     Permit(u32),
     /// Acknowledges a permit. For an even one it also says that the worker holds no group.
     PermitAck(u32),
+    /// Asks a home whether no group has the name. The number is the sender's, and orders its queries.
+    AbsenceQuery(NameHash, u64),
+    /// The home of this ballot had no such group when it got the query with this number.
+    Absence(NameHash, u64, Ballot),
 }

@@ -172,8 +172,9 @@ impl<P> Lookups<P> {
         self.pending.len()
     }
 
+    /// Whether no packet waits. The lookup of a message's recipient holds none.
     pub fn is_empty(&self) -> bool {
-        self.pending.is_empty()
+        self.pending.values().all(|it| it.packets.is_empty())
     }
 
     pub fn next_timeout(&self) -> Instant {

@@ -71,8 +71,11 @@ pub enum Resolution {
     Create(GroupId),
     /// The group was last reported on this worker.
     Found(Holder),
-    /// No group had the name.
+    /// No group had the name at the time of some earlier query.
     Absent,
+    /// No group had the name at a time after
+    /// [`Directory::confirm_absence`](crate::Directory::confirm_absence) got this number.
+    AbsentSince(u64),
 }
 
 /// The highest ballot that the worker has seen for a shard, and what that home has not acknowledged.
@@ -177,6 +180,11 @@ impl Registry {
     pub fn get_census(&self, shard: u8) -> Option<(Ballot, u32, bool)> {
         let census = self.censuses.get(&shard)?;
         Some((census.ballot, census.round, census.is_complete))
+    }
+
+    /// The highest ballot that the worker has seen for `shard`.
+    pub fn get_promised_ballot(&self, shard: u8) -> Option<Ballot> {
+        Some(self.promises.get(&shard)?.ballot)
     }
 
     /// Where this worker's census has `name`, and whether that holder is still on the roster.

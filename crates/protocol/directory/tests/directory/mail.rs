@@ -42,9 +42,7 @@ fn exchange_messages(seed: u64, loss_probability: f64) -> (Vec<u64>, BTreeMap<u6
         for (index, mail) in workers.iter_mut().enumerate() {
             while let Some(action) = mail.poll_action(now) {
                 match action {
-                    MailAction::Locate(..) => {
-                        mail.set_location(now, RECIPIENT, Some(get_holder(owner)))
-                    }
+                    MailAction::Locate(..) => mail.set_location(now, RECIPIENT, get_holder(owner)),
                     MailAction::Report(number, result) => {
                         assert_eq!(reports.insert(number, result), None)
                     }
@@ -91,4 +89,24 @@ fn reports_are_true_when_most_messages_time_out() {
             .iter()
             .all(|result| results.contains(result))
     );
+}
+
+#[test]
+fn drained_node_waits_only_for_the_messages_from_before_its_drain() {
+    let mut mail = Mail::new(1);
+    for millis in 0..2_000 {
+        let now = Instant::from_micros(1_000 * millis);
+        if millis % 250 == 0 {
+            mail.push_message(now, RECIPIENT, b"").unwrap();
+        }
+        mail.set_drained(now, (100..1_500).contains(&millis));
+        while mail.poll_action(now).is_some() {}
+        if !(600..800).contains(&millis) {
+            assert_eq!(
+                mail.is_idle(),
+                (800..1_500).contains(&millis),
+                "{millis} ms"
+            );
+        }
+    }
 }

@@ -255,3 +255,14 @@ fn key_that_fails_twice_is_not_looked_up_until_its_backoff_ends_or_a_node_return
     network.publish_members();
     assert!(start_lookup(&mut network));
 }
+
+#[test]
+fn lookup_without_a_packet_keeps_no_node_from_stopping() {
+    let mut network = Network::new(2, 1, 1);
+    let (now, key) = (network.now, quic_handoff_types::ConnectionKey::from_bits(7));
+    let endpoint = &mut network.get_process(0, 0).endpoint;
+    endpoint.start_lookup(now, key);
+    assert!(endpoint.is_idle());
+    endpoint.hold_for_lookup(now, key, 1, 100);
+    assert!(!endpoint.is_idle());
+}

@@ -80,10 +80,11 @@ impl<A: Application> Groups<A> {
     ) {
         let mail = &mut core.requests.mail;
         mail.retain_locations(now, |it| find_process(&members, it.server_id) == Some(it));
-        if (members.get_node(core.id.server_id)).is_some_and(|it| it.state == MemberState::Drained)
-        {
-            mail.shorten_timeouts(now);
-        }
+        let local = members.get_node(core.id.server_id);
+        mail.set_drained(
+            now,
+            local.is_some_and(|it| it.state == MemberState::Drained),
+        );
         self.members = members;
     }
 
@@ -120,7 +121,11 @@ impl<A: Application> Groups<A> {
                     Some(true)
                 }
                 Some(_) => None,
-                None => Some(false),
+                None => {
+                    // The home corrects a location only if its holder asks for the group.
+                    self.directory.send_query(name, false);
+                    Some(false)
+                }
             },
         };
         if let Some(is_handled) = is_handled {
@@ -137,7 +142,7 @@ impl<A: Application> Groups<A> {
     ) {
         if let Some(process) = find_process(&self.members, worker.server_id) {
             let index = worker.index;
-            (core.requests.mail).set_location(now, recipient, Some(Holder { process, index }));
+            (core.requests.mail).set_location(now, recipient, Holder { process, index });
         }
     }
 }

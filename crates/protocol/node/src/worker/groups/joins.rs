@@ -149,7 +149,15 @@ impl<A: Application> Groups<A> {
                         }
                     }
                 }
-                Resolution::Absent => core.requests.mail.set_location(now, recipient, None),
+                // It may answer a query from before the messages, and before the group's creation.
+                Resolution::Absent => {
+                    if let Some(number) = core.requests.mail.get_unlocated_number(recipient) {
+                        self.directory.confirm_absence(name, number);
+                    }
+                }
+                Resolution::AbsentSince(number) => {
+                    core.requests.mail.fail_unlocated(recipient, number)
+                }
             }
         }
     }
