@@ -17,7 +17,7 @@ use crate::support::*;
 /// Text that would change a JSON document or a header that was built by concatenation.
 const AWKWARD_TEXT: &str = "\",\"backend\":\"x\\ é";
 
-fn start_site(max_first_message_size: usize, timeout_seconds: u64) -> (Callback, GatewaySite) {
+pub fn start_site(max_first_message_size: usize, timeout_seconds: u64) -> (Callback, GatewaySite) {
     let callback = Callback::start();
     let site = GatewaySite::start_with_authorization(&AuthorizationSettings {
         url: format!("http://{}/authorize", callback.address()),

@@ -2,6 +2,7 @@
 
 mod authorization;
 mod callback;
+mod closed_clients;
 mod connectors;
 #[path = "../earlier_release/mod.rs"]
 mod earlier_release;

@@ -16,14 +16,14 @@ use crate::support::*;
 const UPLOAD_SIZE: usize = 500_000;
 
 /// Writes `size` bytes and the FIN, and waits until the node has acknowledged them.
-async fn upload_bytes(send: &mut SendStream, size: usize) {
+pub async fn upload_bytes(send: &mut SendStream, size: usize) {
     wait_for(send.write_all(&vec![1; size])).await.unwrap();
     send.finish().unwrap();
     assert_eq!(wait_for(send.stopped()).await, Ok(None));
 }
 
 /// Reads to the clean end, and answers each read. Returns the byte count.
-async fn answer_reads(socket: &mut TcpStream) -> usize {
+pub async fn answer_reads(socket: &mut TcpStream) -> usize {
     let (mut size, mut buffer) = (0, [0; 4096]);
     while let length @ 1.. = wait_for(socket.read(&mut buffer)).await.unwrap() {
         size += length;

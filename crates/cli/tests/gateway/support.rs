@@ -147,6 +147,17 @@ impl GatewaySite {
         call_connector(&self.load_connector_config(), ConnectorRequest::GetStatus).unwrap()
     }
 
+    /// The node's connections that have a route, including closed ones with pending input.
+    pub fn get_session_count(&self, index: usize) -> u64 {
+        let metrics = self.cluster.get_status(index).unwrap().application_metrics;
+        let is_session_count = |(name, _): &(String, u64)| name.starts_with("connector_sessions.");
+        metrics
+            .into_iter()
+            .filter(is_session_count)
+            .map(|(_, count)| count)
+            .sum()
+    }
+
     /// The node's value of a gateway metric, by its name in `status`.
     pub fn get_node_metric(&self, index: usize, name: &str) -> u64 {
         self.cluster.get_status(index).unwrap().application_metrics[name]

@@ -1,5 +1,7 @@
 //! Lets one type of worker run any built-in application.
 
+use std::time::Duration;
+
 use quic_handoff_application::{
     Application, Connection, ConnectionKey, Connections, Descriptor, Event, Group, Instant, Notice,
     Removal, RestoreError, Unavailable,
@@ -78,6 +80,22 @@ impl Application for NodeApplication {
 
     fn estimate_state_size(&self, state: &State) -> usize {
         dispatch!(self, application, state => application.estimate_state_size(state))
+    }
+
+    fn handle_close(&mut self, state: &mut State, connection: &mut dyn Connection) {
+        dispatch!(self, application, state => application.handle_close(state, connection));
+    }
+
+    fn count_pending_input(&self, state: &State) -> usize {
+        dispatch!(self, application, state => application.count_pending_input(state))
+    }
+
+    fn unread_input_timeout(&self) -> Duration {
+        match self {
+            Self::Probe(probe) => probe.unread_input_timeout(),
+            Self::Gateway(gateway) => gateway.unread_input_timeout(),
+            Self::Rooms(rooms) => rooms.unread_input_timeout(),
+        }
     }
 
     fn remove(&mut self, key: ConnectionKey, state: State, removal: Removal) {

@@ -21,6 +21,9 @@ impl Counters {
         if ErrorCode::describe(code).is_some() {
             *self.close_counts.entry(code).or_default() += 1;
         }
+        if connection.is_closed() && code != ErrorCode::Rejected.to_u64() {
+            tracing::warn!(connection = %connection.key(), reason, "cannot deliver the rest of a closed client's input");
+        }
         connection.close(code, reason);
     }
 

@@ -33,6 +33,7 @@ pub struct LinkAddress {
 struct Link {
     is_up: bool,
     has_echoed: bool,
+    supports_closing: bool,
     /// The pings sent since the latest echo.
     ping_count: u8,
     /// The pings sent since the latest frame. An echo can wait behind a lot of data.
@@ -59,6 +60,11 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
+    /// Whether it is known to ignore [`Frame::Closing`], which it would announce before any echo.
+    pub fn ignores_closing(&self) -> bool {
+        (self.links.iter()).all(|link| link.has_echoed && !link.supports_closing)
+    }
+
     /// Whether the links to all of its workers are up and answer pings.
     pub fn is_reachable(&self) -> bool {
         (self.links.iter()).all(|link| link.is_up && link.ping_count <= MAX_REACHABLE_PING_COUNT)
@@ -230,6 +236,12 @@ impl Links {
     pub fn record_frame(&mut self, link: LinkAddress) {
         if let Some(link) = self.get_mut(link) {
             link.silent_count = 0;
+        }
+    }
+
+    pub fn set_closing_supported(&mut self, link: LinkAddress) {
+        if let Some(link) = self.get_mut(link) {
+            link.supports_closing = true;
         }
     }
 

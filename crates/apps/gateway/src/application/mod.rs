@@ -34,7 +34,7 @@ use self::relay::Relay;
 use self::session::GatewaySession;
 use crate::GatewaySettings;
 use crate::pacer::{NODE_TICK, Pacer};
-use crate::protocol::{ConnectorId, Frame, NO_SESSION, Output};
+use crate::protocol::{ConnectorId, DELIVERY_TIMEOUT, Frame, NO_SESSION, Output};
 
 /// Each move also costs a connector an attachment and a barrier, and no node knows a connector's spare
 /// capacity. A drain so takes most of the 2 s within which it should end (`journal/gateway-speed.md`).
@@ -226,6 +226,20 @@ impl<N: Network> Application for Gateway<N> {
 
     fn estimate_state_size(&self, state: &GatewayState) -> usize {
         state.session.estimate_size()
+    }
+
+    fn handle_close(&mut self, state: &mut GatewayState, connection: &mut dyn Connection) {
+        self.relay.get_mut().handle_close(state, connection);
+        self.request_poll();
+    }
+
+    fn count_pending_input(&self, state: &GatewayState) -> usize {
+        self.relay.borrow().count_pending_input(state)
+    }
+
+    /// The waits for the callback and for a link have their own timers.
+    fn unread_input_timeout(&self) -> Duration {
+        DELIVERY_TIMEOUT.max(self.relay.borrow().settings.resume_timeout)
     }
 
     fn remove(&mut self, key: ConnectionKey, state: GatewayState, removal: Removal) {

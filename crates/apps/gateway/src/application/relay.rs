@@ -220,6 +220,24 @@ impl Relay {
         }
     }
 
+    /// Passes on the rest of a connection that has ended. One that is not open yet does so when it is.
+    pub fn handle_close(&mut self, state: &mut GatewayState, connection: &mut dyn Connection) {
+        if state.is_open() {
+            let sink = self.get_sink(state, connection.key());
+            state.session.serve_all_channels(connection, sink);
+        }
+    }
+
+    pub fn count_pending_input(&self, state: &GatewayState) -> usize {
+        match &state.admission {
+            Some(admission) => admission.early_datagrams.len(),
+            None => {
+                let endpoint = self.links.get_endpoint(state.connector);
+                (state.session).count_unconfirmed_input(!endpoint.ignores_closing())
+            }
+        }
+    }
+
     /// Forgets a connection, and tells its connector. The datagrams that wait for a moved
     /// connection go back to the connector, which passes them to the new owner.
     pub fn remove(&mut self, key: ConnectionKey, state: &GatewayState, removal: &Removal) {
@@ -389,6 +407,9 @@ impl Relay {
                 self.attach_all(connections, link);
             }
             NetworkEvent::Frame(link, _, Frame::Ping) => self.links.handle_ping(link),
+            NetworkEvent::Frame(link, _, Frame::SupportsClosing) => {
+                self.links.set_closing_supported(link);
+            }
             NetworkEvent::Frame(link, _, Frame::Cordoned(is_cordoned)) => {
                 self.links.use_endpoint(link.connector).is_cordoned = is_cordoned;
             }

@@ -24,7 +24,7 @@ struct Channel {
     number: u64,
     stream: u64,
     pipe: Pipe,
-    /// The client has sent STOP_SENDING.
+    /// The client has sent STOP_SENDING, or its connection has ended.
     is_stopped: bool,
 }
 
@@ -45,6 +45,18 @@ impl GatewaySession {
         self.channels
             .iter()
             .map(|channel| 16 + channel.pipe.count_unconfirmed_bytes())
+            .sum()
+    }
+
+    /// The client's bytes and stream ends that the connector has not confirmed. Unless it
+    /// `confirms_all`, the last bytes that were sent of an unfinished stream do not count.
+    pub fn count_unconfirmed_input(&self, confirms_all: bool) -> usize {
+        (self.channels.iter().map(|channel| &channel.pipe))
+            .filter(|pipe| confirms_all || !pipe.is_below_confirmation_threshold())
+            .map(|pipe| {
+                let has_unconfirmed_end = pipe.is_finished() && !pipe.is_finish_confirmed();
+                pipe.count_unconfirmed_bytes() + usize::from(has_unconfirmed_end)
+            })
             .sum()
     }
 
@@ -126,10 +138,20 @@ impl GatewaySession {
             channel.pipe.rewind();
             output.push(key, Frame::OpenChannel(channel.number, channel.stream));
         }
-        for index in (0..self.channels.len()).rev() {
-            self.transfer_channel(connection, index, Some(output));
+        self.serve_all_channels(connection, Some(output));
+    }
+
+    /// Also tells the connector if the connection has ended, so that it takes the rest at once.
+    pub fn serve_all_channels(&mut self, connection: &mut dyn Connection, mut sink: Sink<'_>) {
+        if let Some(output) = &mut sink
+            && connection.is_closed()
+        {
+            output.push(connection.key(), Frame::Closing);
         }
-        self.open_waiting_streams(connection, Some(output));
+        for index in (0..self.channels.len()).rev() {
+            self.transfer_channel(connection, index, sink.as_deref_mut());
+        }
+        self.open_waiting_streams(connection, sink);
     }
 
     pub fn handle_readable(
@@ -241,6 +263,7 @@ impl GatewaySession {
             return self.abort_channel(connection, index, code, sink);
         }
         let channel = &mut self.channels[index];
+        channel.is_stopped |= connection.is_closed();
         channel.write_stream(connection);
         if let Some(output) = &mut sink {
             output.push_channel(connection.key(), channel.number, &mut channel.pipe);
