@@ -73,6 +73,12 @@ impl Datagrams {
         !self.unsent.ring.is_empty()
     }
 
+    /// The length of the next datagram to send.
+    #[inline]
+    pub fn peek_unsent_length(&self) -> Option<usize> {
+        self.unsent.peek().map(<[u8]>::len)
+    }
+
     /// Writes queued datagrams while they fit, and returns whether it wrote any. It drops those
     /// above `max_payload`, which can happen after the path MTU has decreased.
     #[inline]

@@ -7,6 +7,9 @@ use crate::prefetch::prefetch_prefix;
 
 /// Storage of at most this size is never exchanged for a smaller block.
 const MIN_SHRINK_SIZE: usize = 4096;
+/// Larger storage is at most this many times as long as its contents. Flow control counts only the
+/// contents, so this bounds a connection's memory. At 2, each byte could cause a copy of all.
+const MAX_STORAGE_RATIO: usize = 3;
 
 /// A byte queue that can also be written beyond its end, which leaves a gap of arbitrary bytes.
 ///
@@ -101,8 +104,8 @@ impl Ring {
         self.length -= count as u32;
         if self.is_empty() {
             self.clear(pool);
-        } else if self.storage.len() > MIN_SHRINK_SIZE.max(self.len() * 16) {
-            self.replace_storage(self.len() * 2, pool);
+        } else if self.storage.len() > MIN_SHRINK_SIZE.max(self.len() * MAX_STORAGE_RATIO) {
+            self.replace_storage(self.len(), pool);
         }
     }
 
@@ -129,6 +132,16 @@ impl Ring {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn storage_stays_within_three_times_the_contents() {
+        let (mut ring, pool) = (Ring::default(), &mut BufferPool::default());
+        ring.append(&vec![0; 256 << 10], pool);
+        while ring.len() > MIN_SHRINK_SIZE {
+            ring.advance(1000, pool);
+            assert!(ring.storage.len() <= 3 * ring.len(), "{} bytes", ring.len());
+        }
+    }
 
     #[test]
     fn ring_holds_storage_only_in_proportion_to_its_contents() {

@@ -273,6 +273,6 @@ impl Connection {
                 self.finish_packet(context, space, &draft, datagram, Contents::default());
             }
         }
-        Some(self.prepare_transmit(length))
+        Some(self.prepare_transmit(length, false))
     }
 }

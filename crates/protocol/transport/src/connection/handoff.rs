@@ -62,6 +62,7 @@ impl Connection {
             + (self.handshake.as_ref()).map_or(0, |open| open.tls.estimate_snapshot_size())
             + self.streams.buffered_bytes()
             + self.streams.count_streams().saturating_sub(4) * STREAM_SNAPSHOT_SIZE
+            + (self.recovery.estimate_snapshot_size()).saturating_sub(BASE_SNAPSHOT_SIZE)
             + self.datagrams.buffered_bytes()
             + self.qlog.as_ref().map_or(0, |qlog| qlog.buffered_bytes())
     }

@@ -35,7 +35,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// retransmits it. Its probe timeout has no such risk.
 const FINAL_ACK_PERIOD: Duration = Duration::from_millis(2_500);
 
-/// Each Handshake packet restarts the handshake timeout, up to this many timeouts in all. After
+/// Each Handshake or 1-RTT packet restarts the handshake timeout, up to this many timeouts in all. After
 /// dropped Initial packets, a client's probe timeout can exceed one.
 const MAX_TIMEOUT_COUNT: u32 = 3;
 
@@ -221,9 +221,22 @@ impl Handshake {
         self.max_deadline.min(self.deadline_limit) <= now + FINAL_ACK_PERIOD
     }
 
-    /// [RFC 9001 §5.7](https://www.rfc-editor.org/rfc/rfc9001#section-5.7).
+    fn extend_deadline(&mut self, context: &Context) {
+        self.deadline = (self.max_deadline).min(context.now + context.config.handshake_timeout);
+    }
+
+    /// [RFC 9001 §5.7](https://www.rfc-editor.org/rfc/rfc9001#section-5.7). Such a packet shows that
+    /// the client has sent its Finished, and quinn repeats that only in every second probe.
     #[cold]
-    pub(super) fn buffer_early_packet(&mut self, arrival: &Arrival, packet: &[u8]) {
+    pub(super) fn buffer_early_packet(
+        &mut self,
+        context: &Context,
+        arrival: &Arrival,
+        packet: &[u8],
+    ) {
+        if self.handshake.is_some() {
+            self.extend_deadline(context);
+        }
         self.ack_policy.record_early_packet();
         if packet.len() <= MAX_EARLY_PACKET_SIZE {
             self.early_packet = Some((*arrival, packet.into()));
@@ -379,9 +392,7 @@ impl Connection {
             if (handshake.handshake.as_ref()).is_some_and(|level| level.input_end == 0) {
                 (handshake.ack_policy).handle_packet(packet_number, &mut self.recovery);
             }
-            handshake.deadline = handshake
-                .max_deadline
-                .min(context.now + context.config.handshake_timeout);
+            handshake.extend_deadline(context);
             return Ok(());
         }
 

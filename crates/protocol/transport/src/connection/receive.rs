@@ -152,7 +152,7 @@ impl Connection {
                 if self.keys.is_none()
                     && let Some(handshake) = &mut self.handshake
                 {
-                    handshake.buffer_early_packet(arrival, packets);
+                    handshake.buffer_early_packet(context, arrival, packets);
                     is_processed = true;
                 }
                 match self.handle_short_packet(context, arrival, packets, protected.start)? {

@@ -4,6 +4,7 @@ use quic_handoff_types::Instant;
 
 use super::Connection;
 use super::path::{AMPLE_ALLOWANCE, CHALLENGE_RESERVE};
+use super::transmit_handshake::MIN_LONG_PACKET_SPACE;
 use crate::packet::MIN_DATAGRAM_SIZE;
 use crate::recovery::{CONTROL_RESERVE, Space};
 
@@ -29,6 +30,8 @@ impl Connection {
         let required = match self.keys {
             Some(_) if self.is_established() => MIN_SHORT_PACKET_SPACE + CHALLENGE_RESERVE,
             Some(_) => MIN_SHORT_PACKET_SPACE,
+            // A datagram with CONNECTION_CLOSE, or with only a Handshake probe, needs no padding.
+            None if self.is_closed() || self.can_probe_handshake() => MIN_LONG_PACKET_SPACE,
             None => MIN_DATAGRAM_SIZE,
         };
         self.paths.active.send_allowance() < required

@@ -96,11 +96,7 @@ impl Connection {
         let datagram = &mut buffer[..size_limit];
         let mut draft = self.begin_short_packet(datagram)?;
         let mut contents = Contents::default();
-        let reserved_size = self
-            .ack_frequency
-            .as_ref()
-            .filter(|_| permission >= Permission::Control)
-            .map_or(0, AckFrequency::get_reserved_size);
+        let reserved_size = self.get_reserved_size(permission);
         draft.append(&mut datagram[..size_limit - reserved_size], |writer| {
             if self.has_control_work {
                 contents = self.write_control_frames(context, writer, permission, size_limit);
@@ -116,7 +112,8 @@ impl Connection {
             }
             contents.has_ack = self.recovery.write_ack(SPACE, now, writer);
             if permission >= Permission::Data {
-                contents.is_ack_eliciting |= self.write_application_frames(context, writer);
+                contents.is_ack_eliciting |=
+                    self.write_application_frames(context, writer, permission);
                 if !contents.is_ack_eliciting && must_elicit_ack {
                     contents.is_ack_eliciting = Frame::Ping.write(writer);
                 }
@@ -139,9 +136,22 @@ impl Connection {
                 0
             },
         );
-        let transmit = self.prepare_transmit(draft.end());
+        let transmit = self.prepare_transmit(draft.end(), contents.is_ack_eliciting);
         self.finish_packet(context, SPACE, &draft, datagram, contents);
         Some(transmit)
+    }
+
+    /// The bytes that the next packet keeps free for a request of ACKs. That request waits for a
+    /// later packet if the next datagram needs them.
+    #[inline]
+    fn get_reserved_size(&self, permission: Permission) -> usize {
+        let size = (self.ack_frequency.as_ref())
+            .filter(|_| permission >= Permission::Control)
+            .map_or(0, AckFrequency::get_reserved_size);
+        match self.datagrams.peek_unsent_length() {
+            Some(length) if Some(length + size) > self.max_datagram_size() => 0,
+            _ => size,
+        }
     }
 
     /// Starts a packet of at most `size_limit` bytes with its path validation and control frames.
@@ -172,13 +182,24 @@ impl Connection {
     }
 
     #[inline]
-    fn write_application_frames(&mut self, context: &mut Context, writer: &mut Writer) -> bool {
+    fn write_application_frames(
+        &mut self,
+        context: &mut Context,
+        writer: &mut Writer,
+        permission: Permission,
+    ) -> bool {
+        let is_window_limited = permission == Permission::Data && self.paths.active.is_validated();
         let mut is_written = false;
         if self.datagrams.has_pending_frames() {
             let max_size = self.max_datagram_size().unwrap_or(0);
             is_written = self
                 .datagrams
                 .write_frames(writer, max_size, context.buffers);
+            // Stream data would take each part of the congestion window that becomes free, and the
+            // datagram would wait for as long as a download lasts.
+            if !is_written && self.datagrams.has_pending_frames() && is_window_limited {
+                return false;
+            }
         }
         if self.streams.has_pending_frames() {
             let rtt = self.recovery.rtt();
@@ -257,7 +278,7 @@ impl Connection {
         };
         draft.append(datagram, |writer| frame.write(writer));
         draft.pad(datagram, datagram.len());
-        let transmit = self.prepare_transmit(draft.end());
+        let transmit = self.prepare_transmit(draft.end(), true);
         let contents = Contents {
             has_ack: false,
             is_ack_eliciting: true,
@@ -292,12 +313,12 @@ impl Connection {
     /// Accounts for a datagram on the active path. It precedes [`Self::finish_packet`], which can
     /// change the ECN codepoint.
     #[inline]
-    pub(super) fn prepare_transmit(&mut self, length: usize) -> Transmit {
+    pub(super) fn prepare_transmit(&mut self, length: usize, is_ack_eliciting: bool) -> Transmit {
         self.paths.active.record_sent(length);
         Transmit {
             destination: self.paths.active.address,
             length,
-            ecn: self.recovery.ecn_codepoint(),
+            ecn: self.recovery.ecn_codepoint(is_ack_eliciting),
         }
     }
 

@@ -8,9 +8,39 @@ use crate::packet::{MIN_DATAGRAM_SIZE, PacketDraft, PacketKind};
 use crate::recovery::Space;
 
 /// The smallest rest of a datagram that is worth another long header packet.
-const MIN_LONG_PACKET_SPACE: usize = PacketDraft::MAX_LONG_OVERHEAD + 64;
+pub(super) const MIN_LONG_PACKET_SPACE: usize = PacketDraft::MAX_LONG_OVERHEAD + 64;
+
+/// The part of the anti-amplification allowance that a late repetition of the flight leaves for
+/// small probes and for CONNECTION_CLOSE.
+const PROBE_RESERVE: usize = 2 * MIN_LONG_PACKET_SPACE;
 
 impl Connection {
+    /// Whether the flight is unanswered after a probe timeout, and the client may have its keys.
+    pub(super) fn can_probe_handshake(&self) -> bool {
+        self.recovery.pto_count() > 0
+            && (self.handshake.as_ref()).is_some_and(|handshake| handshake.handshake.is_some())
+    }
+
+    /// Sends a PING frame when the allowance has no room for the flight. If only the Finished was
+    /// lost, the client's ACK validates its address and extends the handshake's deadline.
+    fn write_small_probe(&mut self, context: &mut Context, buffer: &mut [u8]) -> Option<Transmit> {
+        const SPACE: Space = Space::Handshake;
+
+        if !self.recovery.has_probe(SPACE) {
+            return None;
+        }
+        let datagram = &mut buffer[..MIN_LONG_PACKET_SPACE];
+        let mut draft = self.begin_long_packet(SPACE, datagram, 0)?;
+        let mut contents = Contents::default();
+        draft.append(datagram, |writer| {
+            contents.is_ack_eliciting = Frame::Ping.write(writer)
+        });
+        draft.pad(datagram, 0);
+        let transmit = self.prepare_transmit(draft.end(), true);
+        self.finish_packet(context, SPACE, &draft, datagram, contents);
+        Some(transmit)
+    }
+
     /// Coalesces an Initial and a Handshake packet.
     #[cold]
     pub(super) fn write_handshake_datagram(
@@ -20,6 +50,11 @@ impl Connection {
     ) -> Option<Transmit> {
         if self.is_amplification_blocked() {
             return None;
+        }
+        let is_late = self.can_probe_handshake() && self.recovery.pto_count() >= 2;
+        let required = MIN_DATAGRAM_SIZE + PROBE_RESERVE * usize::from(is_late);
+        if self.paths.active.send_allowance() < required {
+            return self.write_small_probe(context, buffer);
         }
         self.recovery.cancel_late_initial_ack(context.now);
         let datagram = &mut buffer[..MIN_DATAGRAM_SIZE];
@@ -38,7 +73,7 @@ impl Connection {
             last.pad(datagram, MIN_DATAGRAM_SIZE);
             contents.is_padded = true;
         }
-        let transmit = self.prepare_transmit(last.end());
+        let transmit = self.prepare_transmit(last.end(), true);
         for (space, draft, contents) in packets.into_iter().flatten() {
             self.finish_packet(context, space, &draft, datagram, contents);
         }

@@ -61,6 +61,12 @@ impl EcnValidator {
         }
     }
 
+    /// Reacts to repeated probe timeouts, which are an outage or a path that drops marked packets.
+    /// The path is tested again, unless that test is what they interrupt.
+    pub fn on_repeated_timeout(&mut self) {
+        self.restart(self.state == EcnState::Capable);
+    }
+
     /// Checks the `counts` of an ACK frame that raised the largest acknowledged packet number and
     /// newly acknowledged `marked_count` marked packets. Returns whether they report congestion.
     #[inline]

@@ -8,8 +8,8 @@ use quic_handoff_types::Instant;
 use super::mtu::BASE_MTU;
 use super::sent_packets::{ACK_ELICITING, ECT0, IN_FLIGHT, MTU_PROBE, SentPacket};
 use super::{
-    Outcome, PacketSpace, REQUESTED_ACK_DELAY, Recovery, SentFrame, Space, measure_age,
-    select_space,
+    BLACK_HOLE_PTO_COUNT, Outcome, PacketSpace, REQUESTED_ACK_DELAY, Recovery, SentFrame, Space,
+    measure_age, select_space,
 };
 use crate::error::TransportError;
 use crate::frame::Ack;
@@ -151,7 +151,7 @@ impl Recovery {
         let mut latest_lost_sent_at = None;
         let mut run_start = None;
         let mut is_persistent = false;
-        let mut is_large_packet_lost = false;
+        let mut largest_lost_size = 0;
         while let Some((packet, is_next_acked)) = state.sent.pop_lost(now, loss_delay, sink) {
             if packet.has_any(ECT0) {
                 self.ecn.on_marked_packet_lost();
@@ -164,7 +164,7 @@ impl Recovery {
                 self.mtu.on_probe_lost(packet.size);
             } else if packet.has_any(IN_FLIGHT) {
                 latest_lost_sent_at = Some(packet.sent_at);
-                is_large_packet_lost |= packet.size > BASE_MTU;
+                largest_lost_size = packet.size.max(largest_lost_size);
                 if packet.has_any(ACK_ELICITING) && self.rtt.had_sample_at(packet.sent_at) {
                     let start = *run_start.get_or_insert(packet.sent_at);
                     is_persistent |= packet.sent_at - start > persistent_duration;
@@ -174,8 +174,8 @@ impl Recovery {
                 run_start = None;
             }
         }
-        if is_large_packet_lost {
-            self.mtu.on_large_packet_lost();
+        if largest_lost_size > BASE_MTU {
+            self.mtu.on_large_packet_lost(largest_lost_size);
         }
         if let Some(sent_at) = latest_lost_sent_at {
             self.congestion
@@ -215,13 +215,25 @@ impl Recovery {
                 LossTimer::TimeThreshold => self.detect_losses(space, now, &mut space_sink),
                 LossTimer::Probe => {
                     self.pto_count = MAX_PTO_COUNT.min(self.pto_count + 1);
-                    if self.is_backed_off() && self.get_window_space() < 2 * self.mtu() {
+                    if self.pto_count == BLACK_HOLE_PTO_COUNT && self.handshake.is_none() {
+                        self.ecn.on_repeated_timeout();
+                        self.application.sent.forget_ecn_marks();
+                    }
+                    // Probes ignore the congestion window, so the records need their own limit.
+                    if self.is_backed_off() && self.get_window_space() < 2 * self.mtu()
+                        || self.application.sent.is_probe_limit_reached()
+                    {
                         return self.declare_all_lost(now, &mut space_sink);
                     }
                     return self.request_probes(space, now, sink);
                 }
             }
         }
+    }
+
+    /// The probe timeouts since the latest new acknowledgment.
+    pub fn pto_count(&self) -> u8 {
+        self.pto_count
     }
 
     /// Lowers the probe timeout from which [`Self::is_backed_off`] holds.

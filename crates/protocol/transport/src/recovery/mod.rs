@@ -45,6 +45,9 @@ pub const INITIAL_NUMBER_RANGE: u64 = 1 << 30;
 /// The part of the congestion window that data leaves for a packet with two NEW_CONNECTION_ID frames.
 pub const CONTROL_RESERVE: usize = 160;
 
+/// From this many probe timeouts in a row, probes have the base size and no ECN mark.
+const BLACK_HOLE_PTO_COUNT: u8 = 2;
+
 /// A packet number space ([RFC 9000 §12.3](https://www.rfc-editor.org/rfc/rfc9000#section-12.3)).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Space {
@@ -289,6 +292,11 @@ impl Recovery {
         self.find_space(space)?.sent.largest_acked
     }
 
+    /// The approximate size in bytes that the sent packets and their frames have in a snapshot.
+    pub fn estimate_snapshot_size(&self) -> usize {
+        self.application.sent.estimate_snapshot_size()
+    }
+
     /// Whether the handshake is confirmed and a packet is in flight.
     #[inline]
     pub fn is_awaiting_ack(&self) -> bool {
@@ -328,7 +336,7 @@ impl Recovery {
         }
         if info.is_on_standby_path {
             self.rtt_sample_floor = self.application.sent.next_number + 1;
-        } else if self.ecn_codepoint() == Ecn::Ect0 {
+        } else if self.ecn_codepoint(info.is_ack_eliciting) == Ecn::Ect0 {
             flags |= ECT0;
             self.ecn.on_marked_packet_sent();
         }
@@ -345,10 +353,13 @@ impl Recovery {
         state.sent.push(now, size, flags, ack_end, random);
     }
 
-    /// The ECN codepoint for the next packet.
+    /// The ECN codepoint for the next packet. The path may have begun to drop marked packets, so a
+    /// packet has a mark only if a probe timeout would follow its loss, and a late probe has none.
     #[inline]
-    pub fn ecn_codepoint(&self) -> Ecn {
-        match self.handshake.is_none() && self.ecn.is_marking() {
+    pub fn ecn_codepoint(&self, is_ack_eliciting: bool) -> Ecn {
+        let may_mark =
+            (is_ack_eliciting || self.bytes_in_flight > 0) && self.pto_count < BLACK_HOLE_PTO_COUNT;
+        match may_mark && self.handshake.is_none() && self.ecn.is_marking() {
             true => Ecn::Ect0,
             false => Ecn::NotEct,
         }
@@ -358,7 +369,7 @@ impl Recovery {
     #[inline]
     pub fn mtu(&self) -> usize {
         // If the path has stopped carrying large packets, only a small probe gets an ACK.
-        match self.pto_count >= 2 && self.application.sent.probe_count > 0 {
+        match self.pto_count >= BLACK_HOLE_PTO_COUNT && self.application.sent.probe_count > 0 {
             true => BASE_MTU.into(),
             false => self.mtu.current().into(),
         }

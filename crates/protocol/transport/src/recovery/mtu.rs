@@ -10,7 +10,7 @@ use quic_handoff_types::Instant;
 pub(super) const BASE_MTU: u16 = 1200;
 /// MAX_PROBES ([RFC 8899 §5.1.2](https://www.rfc-editor.org/rfc/rfc8899#section-5.1.2)).
 const MAX_LOST_PROBES: u8 = 3;
-/// This many loss events of large packets, with none acknowledged in between, are a black hole.
+/// This many loss events of large packets, with none of their size acknowledged in between, are a black hole.
 const BLACK_HOLE_LOSS_COUNT: u8 = 3;
 /// The search ends when it can gain less than this.
 const MIN_SEARCH_STEP: u16 = 20;
@@ -27,6 +27,8 @@ pub(super) struct MtuDiscovery {
     peer_limit: u16,
     lost_probe_count: u8,
     suspicious_loss_count: u8,
+    /// The smallest of the sizes that those loss events suspect.
+    suspicious_size: u16,
     is_probe_in_flight: bool,
     next_search_at: Instant,
 }
@@ -41,6 +43,7 @@ impl MtuDiscovery {
             peer_limit,
             lost_probe_count: 0,
             suspicious_loss_count: 0,
+            suspicious_size: u16::MAX,
             is_probe_in_flight: false,
             next_search_at: now + SEARCH_INTERVAL,
         }
@@ -88,9 +91,14 @@ impl MtuDiscovery {
             self.lost_probe_count = 0;
             self.current = size.clamp(self.current, self.search_limit);
         }
-        if size > BASE_MTU {
-            self.suspicious_loss_count = 0;
+        if size >= self.suspicious_size.min(self.current) {
+            self.clear_suspicion();
         }
+    }
+
+    fn clear_suspicion(&mut self) {
+        self.suspicious_loss_count = 0;
+        self.suspicious_size = u16::MAX;
     }
 
     pub fn cancel_probe(&mut self) {
@@ -108,13 +116,14 @@ impl MtuDiscovery {
         }
     }
 
-    /// Counts a loss event that included a packet above the base size
+    /// Counts a loss event whose largest packet had a `size` above the base size
     /// ([RFC 8899 §4.3](https://www.rfc-editor.org/rfc/rfc8899#section-4.3)). After a black hole
     /// the search starts again, so a false alarm costs one probe.
-    pub fn on_large_packet_lost(&mut self) {
+    pub fn on_large_packet_lost(&mut self, size: u16) {
         self.suspicious_loss_count += 1;
+        self.suspicious_size = self.suspicious_size.min(size);
         if self.suspicious_loss_count == BLACK_HOLE_LOSS_COUNT {
-            self.suspicious_loss_count = 0;
+            self.clear_suspicion();
             self.current = BASE_MTU;
         }
     }
@@ -125,6 +134,7 @@ impl MtuDiscovery {
 
     pub fn to_snapshot(self) -> snapshot::PathMtu {
         // The target has its own limit and search timer, and finds a probe among the sent packets.
+        // Its next loss names the suspicious size again.
         let Self {
             current,
             search_limit,
@@ -132,6 +142,7 @@ impl MtuDiscovery {
             peer_limit,
             lost_probe_count,
             suspicious_loss_count,
+            suspicious_size: _,
             is_probe_in_flight: _,
             next_search_at: _,
         } = self;

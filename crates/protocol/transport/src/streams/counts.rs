@@ -51,13 +51,10 @@ impl StreamCounts {
         self.check_update();
     }
 
-    /// Schedules MAX_STREAMS if it would add an eighth of the concurrency, or at least double the
-    /// streams that the client can still open.
+    /// Schedules MAX_STREAMS if it would raise the limit. A client can open streams without telling
+    /// the server, and need not send STREAMS_BLOCKED, so no credit is withheld.
     pub fn check_update(&mut self) {
-        let threshold = u64::from(self.remote_concurrency / 8)
-            .min(self.remote_limit - self.remote_opened)
-            .max(1);
-        self.is_update_pending |= self.get_next_limit() - self.remote_limit >= threshold;
+        self.is_update_pending |= self.get_next_limit() > self.remote_limit;
     }
 
     #[inline]

@@ -266,3 +266,28 @@ fn finished_that_waited_for_seconds_does_not_become_the_round_trip_time() {
     pair.run_for(Duration::from_millis(100));
     assert!(pair.server.connection().round_trip_time() < Duration::from_millis(100));
 }
+
+/// A default client with a request, whose path is cut for `outage` from its Finished on.
+fn cut_path_at_finished(delay_ms: u64, outage: Duration) -> Pair {
+    let client_config = create_client_config(create_default_client_tls());
+    let mut pair = Pair::new(create_server_config(), client_config, 1);
+    pair.link.delay = Duration::from_millis(delay_ms);
+    pair.finished_drop_count = 1;
+    pair.run_until(|pair| !pair.client.is_handshaking());
+    let id = pair.client.streams().open(quinn_proto::Dir::Bi).unwrap();
+    pair.client.send_stream(id).write(&[0; 100]).unwrap();
+    pair.link.loss_probability = 1.0;
+    pair.run_for(outage);
+    pair.link.loss_probability = 0.0;
+    pair
+}
+
+#[test]
+fn handshake_survives_an_outage_of_five_seconds_at_the_finished() {
+    for (delay_ms, outage_ms) in iproduct!((5..=50).step_by(5), [3_500, 4_500, 5_500]) {
+        let mut pair = cut_path_at_finished(delay_ms, Duration::from_millis(outage_ms));
+        pair.run_for(Duration::from_secs(22));
+        let is_established = pair.server.connection().is_established();
+        assert!(is_established, "delay {delay_ms} ms, outage {outage_ms} ms");
+    }
+}

@@ -40,6 +40,8 @@ pub struct Link {
     pub mtu: usize,
     /// Replaces the ECN codepoint of each datagram from the server.
     pub remark_ecn: fn(Ecn) -> Ecn,
+    /// Whether the server's datagrams with an ECN mark are dropped.
+    pub drops_marked: bool,
 }
 
 struct Datagram {
@@ -136,6 +138,7 @@ impl Pair {
                 paused_until: Duration::ZERO,
                 mtu: 1472,
                 remark_ecn: |ecn| ecn,
+                drops_marked: false,
             },
             hands_off_after_each_datagram: false,
             moves_handshake: false,
@@ -369,6 +372,7 @@ impl Pair {
 
     fn send(&mut self, datagram: Datagram) {
         if datagram.bytes.len() <= self.link.mtu
+            && !(self.link.drops_marked && !datagram.is_to_server && datagram.ecn != Ecn::NotEct)
             && !self.random.random_bool(self.link.loss_probability)
         {
             let jitter = Duration::from_micros(

@@ -21,6 +21,10 @@ const ACK_ONLY_LIMIT: usize = 1024;
 /// At this many records, sending stops as it does at the congestion window. The window alone is no
 /// bound, because each migration resets it.
 const MAX_RECORD_COUNT: usize = 1 << 15;
+/// The same for the frames of those records, because a client can make each packet carry hundreds.
+const MAX_FRAME_COUNT: usize = 2 * MAX_RECORD_COUNT;
+/// The typical size of a record or of a frame in a snapshot.
+const ENTRY_SNAPSHOT_SIZE: usize = 12;
 
 pub(super) const ACK_ELICITING: u8 = 1;
 /// The packet counts towards the congestion window.
@@ -92,7 +96,21 @@ impl SentPackets {
 
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.packets.len() >= MAX_RECORD_COUNT
+        self.packets.len() >= MAX_RECORD_COUNT || self.count_frames() >= MAX_FRAME_COUNT
+    }
+
+    /// Whether not even a probe may add to the records.
+    pub fn is_probe_limit_reached(&self) -> bool {
+        self.packets.len().max(self.count_frames()) >= MAX_FRAME_COUNT
+    }
+
+    #[inline]
+    fn count_frames(&self) -> usize {
+        (self.frames.end_position()).wrapping_sub(self.frames.start_position()) as usize
+    }
+
+    pub fn estimate_snapshot_size(&self) -> usize {
+        (self.packets.len() + self.count_frames()) * ENTRY_SNAPSHOT_SIZE
     }
 
     /// Records the packet with the next number, and the frames pushed since the previous one.
@@ -269,6 +287,13 @@ impl SentPackets {
     pub fn detach_from_path(&mut self) {
         for packet in &mut self.packets {
             packet.flags &= !(IN_FLIGHT | ECT0 | MTU_PROBE);
+        }
+    }
+
+    /// Keeps the loss of the packets so far from counting against ECN.
+    pub fn forget_ecn_marks(&mut self) {
+        for packet in &mut self.packets {
+            packet.flags &= !ECT0;
         }
     }
 

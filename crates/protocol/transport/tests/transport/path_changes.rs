@@ -1,0 +1,80 @@
+//! A path that changes after its validation.
+
+use std::time::Duration;
+
+use quic_handoff_types::Ecn;
+
+use crate::pair::{Pair, create_test_data};
+
+#[test]
+fn marking_stops_when_the_path_begins_to_drop_marked_packets() {
+    for is_moving in [false, true] {
+        let mut pair = Pair::connect_default();
+        pair.check_echo(&create_test_data(50_000));
+        pair.hands_off_after_each_datagram = is_moving;
+        pair.link.drops_marked = true;
+        let start = pair.elapsed;
+        for _ in 0..10 {
+            pair.check_echo(&create_test_data(3000));
+        }
+        assert!(pair.elapsed - start < Duration::from_secs(2));
+        pair.server_datagrams.clear();
+        pair.check_echo(&create_test_data(50_000));
+        assert!(pair.server_datagrams.iter().all(|it| it.0 == Ecn::NotEct));
+    }
+}
+
+#[test]
+fn client_that_only_sends_gets_its_acks_on_a_path_that_drops_marked_packets() {
+    let mut pair = Pair::connect_default();
+    pair.check_echo(&create_test_data(50_000));
+    pair.run_for(Duration::from_secs(1));
+    pair.link.drops_marked = true;
+    let ack_count = pair.client.stats().frame_rx.acks;
+    pair.client.ping();
+    pair.run_for(Duration::from_secs(1));
+    assert!(pair.client.stats().frame_rx.acks > ack_count);
+}
+
+#[test]
+fn marking_continues_after_an_outage() {
+    let mut pair = Pair::connect_default();
+    pair.check_echo(&create_test_data(50_000));
+    let data = vec![0; 1000];
+    let (server, link) = (&mut pair.server, &mut pair.link);
+    for _ in 0..20 {
+        let connection = server.connection.as_mut().unwrap();
+        (connection.send_datagram(&[&data], &mut server.node.buffers)).unwrap();
+    }
+    link.loss_probability = 1.0;
+    pair.run_for(Duration::from_secs(1));
+    pair.link.loss_probability = 0.0;
+    pair.check_echo(&create_test_data(50_000));
+    pair.server_datagrams.clear();
+    pair.check_echo(&create_test_data(50_000));
+    assert!(pair.server_datagrams.iter().any(|it| it.0 == Ecn::Ect0));
+}
+
+#[test]
+fn datagrams_that_still_fit_do_not_hide_a_lower_path_mtu() {
+    let mut pair = Pair::connect_default();
+    pair.check_echo(&create_test_data(200_000));
+    assert_eq!(pair.server.connection().path_mtu(), 1452);
+    pair.link.mtu = 1392;
+    pair.link.delay = Duration::from_millis(20);
+    let id = pair.server.connection().open_stream(false).unwrap();
+    let server = &mut pair.server;
+    let connection = server.connection.as_mut().unwrap();
+    assert_eq!(
+        connection.write(id, &[0; 3000], &mut server.node.buffers),
+        Ok(3000)
+    );
+    for _ in 0..60 {
+        let server = &mut pair.server;
+        let connection = server.connection.as_mut().unwrap();
+        // It is too long while the path MTU is at its base.
+        let _ = connection.send_datagram(&[&[0; 1200]], &mut server.node.buffers);
+        pair.run_for(Duration::from_millis(16));
+    }
+    assert!(pair.server.connection().path_mtu() <= 1392);
+}
