@@ -79,6 +79,10 @@ pub struct Session<A: Application> {
     /// The index of the client that acts.
     selected: usize,
     handoffs: Handoffs,
+    /// Set during [`Self::run_in_one_step`].
+    is_step_deferred: bool,
+    /// The number of further steps in which the nodes' packets do not reach the clients.
+    outage_step_count: u128,
 }
 
 impl<A: Application> Session<A> {
@@ -105,6 +109,8 @@ impl<A: Application> Session<A> {
             clients: Vec::new(),
             selected: 0,
             handoffs,
+            is_step_deferred: false,
+            outage_step_count: 0,
         };
         session.add_client();
         session
@@ -137,17 +143,39 @@ impl<A: Application> Session<A> {
 
     /// Exchanges packets for [`STEP_DURATION`], and then hands the connections off.
     pub fn step(&mut self) {
+        if self.is_step_deferred {
+            return;
+        }
+        let is_path_open = self.outage_step_count == 0;
+        self.outage_step_count = self.outage_step_count.saturating_sub(1);
         for _ in 0..STEP_DURATION.as_millis() / EXCHANGE_INTERVAL.as_millis() {
             self.site.advance_clock(EXCHANGE_INTERVAL);
             for (index, client) in self.clients.iter_mut().enumerate() {
                 client.advance_clock(EXCHANGE_INTERVAL);
                 client.transmit(|datagram| self.site.receive(index, datagram));
             }
-            (self.site).run(|index, datagram| self.clients[index].receive(datagram));
+            (self.site).run(|index, datagram| {
+                if is_path_open {
+                    self.clients[index].receive(datagram);
+                }
+            });
         }
         if self.handoffs == Handoffs::EveryStep {
             self.site.hand_off();
         }
+    }
+
+    /// Takes one step for all of `actions`, so that their frames share a packet if they fit.
+    pub fn run_in_one_step(&mut self, actions: impl FnOnce(&mut Self)) {
+        self.is_step_deferred = true;
+        actions(self);
+        self.is_step_deferred = false;
+        self.step();
+    }
+
+    /// Drops the nodes' packets to all clients for `duration`, in whole steps.
+    pub fn drop_replies(&mut self, duration: Duration) {
+        self.outage_step_count = duration.as_micros().div_ceil(STEP_DURATION.as_micros());
     }
 
     /// Takes steps until `duration` has passed.

@@ -1,5 +1,9 @@
 //! A minimal HTTP/3 client against the probe application, with a handoff at every step.
 
+mod reader;
+mod session_end;
+mod unread_input;
+
 use std::time::Duration;
 
 use quic_handoff_application::{
