@@ -69,7 +69,8 @@ impl Coordinator {
                 return Some(Arc::new(findings));
             }
         }
-        if is_tick && self.round_ticks == WARNING_TICKS {
+        // A live node of f22cd66 ignores the census of a drained process.
+        if is_tick && self.round_ticks == WARNING_TICKS && self.subject.id_limit.is_none() {
             let silent = (roster.iter())
                 .filter(|node| node.is_active() && !self.census.has_reported(node.incarnation()));
             for node in silent {

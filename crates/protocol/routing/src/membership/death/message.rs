@@ -58,6 +58,9 @@ pub(super) struct Message {
     /// Each has a server ID, a worker index and a serial, from the high bits to the low.
     #[prost(fixed64, repeated, tag = "13")]
     pub unresolved_ids: Vec<u64>,
+    /// The subject of a census with an `id_limit`. In `processes`, f22cd66 would take it for crashed.
+    #[prost(message, optional, tag = "14")]
+    pub drained_subject: Option<ProcessEntry>,
 }
 
 /// The wire form of [`Process`].
@@ -148,7 +151,8 @@ impl Message {
                 drained_id_limit: entry.drained_id_limit,
             })
         };
-        self.processes.iter().map(decode).collect()
+        let entries = self.processes.iter().chain(&self.drained_subject);
+        entries.map(decode).collect()
     }
 
     pub(super) fn decode_findings(&self) -> Option<Findings> {

@@ -53,10 +53,11 @@ impl Subject {
     }
 
     pub(super) fn build_message(&self, kind: Kind, now: Instant) -> Message {
-        Message {
-            id_limit: self.id_limit,
-            ..Message::new(kind, self.id, &[self.process], now)
+        let mut message = Message::new(kind, self.id, &[self.process], now);
+        if self.id_limit.is_some() {
+            (message.id_limit, message.drained_subject) = (self.id_limit, message.processes.pop());
         }
+        message
     }
 }
 
@@ -136,4 +137,35 @@ pub(super) fn select_coordinator(
     let heard = (candidates.into_iter().map(|process| process.endpoint))
         .filter(|it| it.incarnation == local.incarnation || is_heard(peers, it));
     heard.take(rank as usize + 1).last()
+}
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_types::ServerId;
+
+    use super::*;
+
+    /// f22cd66 reads only `processes`, and records a crash of the one in a survey or a verdict.
+    #[test]
+    fn census_of_a_drained_process_names_it_only_to_members_that_read_its_limit() {
+        let now = Instant::default();
+        let process = Process {
+            server_id: ServerId(1),
+            endpoint: Endpoint {
+                site_address: ([192, 0, 2, 1], 7000).into(),
+                incarnation: Incarnation(5),
+                worker_count: 1,
+            },
+            uptime: (now, Default::default()),
+            state_version: 3,
+            is_drained: false,
+            drained_id_limit: 7,
+            is_dead: false,
+        };
+        for kind in [Kind::Notice, Kind::Survey, Kind::Verdict] {
+            let message = Subject::new_drained(process, Incarnation(9)).build_message(kind, now);
+            assert!(message.processes.is_empty());
+            assert_eq!(message.decode_processes(now), Some(vec![process]));
+        }
+    }
 }
