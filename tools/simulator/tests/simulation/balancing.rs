@@ -112,3 +112,18 @@ fn generated_faults_during_local_moves_keep_the_guarantees() {
         run_passing(&scenario);
     }
 }
+
+#[test]
+fn connections_with_large_buffers_stay_on_their_workers() {
+    let text = r#"
+        [[class]]
+        name = "download"
+        rtt_ms = 100
+        downlink_mbit_s = 8
+        transfer = { request_bytes = 16, response_bytes = 4_000_000 }
+    "#;
+    let mut scenario = create_large_node(1, Ingress::Relay);
+    (scenario.workload, scenario.client_count) = (Workload::parse(text).unwrap(), 8);
+    set_cost_at(&mut scenario, 2_500, COST);
+    assert_eq!(count_freezes(&run_lossless(&scenario)), 0);
+}

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use quic_handoff_application::Application;
-use quic_handoff_ownership::{LoadSample, SAMPLE_INTERVAL};
+use quic_handoff_ownership::{Candidate, Host, LoadSample, SAMPLE_INTERVAL};
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 
 use super::table::{ApplicationSession, Phase, Slot};
@@ -46,6 +46,8 @@ const SMOOTHING_TIME: Duration = SAMPLE_INTERVAL.saturating_mul(4);
 const BATCH_SIZE: usize = 16;
 /// The same for a worker above [`MAX_CORES`].
 const RELIEF_BATCH_SIZE: usize = 4 * BATCH_SIZE;
+/// A larger connection stays, because saving it delays every other connection of both workers.
+const MAX_SNAPSHOT_SIZE: usize = 32 << 10;
 /// A younger connection may end before it repays a move that only saves CPU time.
 const MIN_AGE: Duration = Duration::from_secs(1);
 /// The same for a connection from another node, whose drain may still recall it from this worker.
@@ -167,24 +169,33 @@ impl<A: Application> Worker<A> {
             moves.extend(balancer.shares.plan_move(now, index, max_connection_count));
         }
         for planned in moves {
-            let (keys, cores) = self.select_connections(balancer, now, planned);
-            (balancer.shares).record_move(index, planned.target_index, keys.len(), cores);
+            let mut selected = self.select_connections(balancer, now, planned);
             let target = WorkerId {
                 index: planned.target_index as u8,
                 ..self.core.id
             };
             let (handoff, host) = &mut self.borrow_handoff(now, output);
+            selected.retain(|&(key, _)| {
+                matches!(host.check_candidate(key), Candidate::Movable { snapshot_size } if snapshot_size <= MAX_SNAPSHOT_SIZE)
+            });
+            let (keys, loads): (Vec<_>, Vec<_>) = selected.into_iter().unzip();
+            (balancer.shares).record_move(
+                index,
+                planned.target_index,
+                keys.len(),
+                loads.iter().sum(),
+            );
             handoff.move_connections(now, target, &keys, host);
         }
     }
 
-    /// Returns connections that fit the limits of `planned`, and their load.
+    /// Returns connections that fit the limits of `planned`, each with its load.
     fn select_connections(
         &self,
         balancer: &mut Balancer,
         now: Instant,
         planned: Move,
-    ) -> (Vec<ConnectionKey>, f64) {
+    ) -> Vec<(ConnectionKey, f64)> {
         let (mut keys, mut total_cores) = (Vec::new(), 0.0);
         let (table, first_slot) = (&self.core.table, balancer.next_slot);
         let entries = (table.iter().skip_while(|it| it.0 < first_slot))
@@ -214,11 +225,11 @@ impl<A: Application> Worker<A> {
                 && (metadata.epoch == 0 || connection.get_client_response(now).is_confirmed)
                 && !connection.is_rotating_connection_ids()
             {
-                keys.push(metadata.key);
+                keys.push((metadata.key, cores));
                 total_cores += cores;
             }
         }
-        (keys, total_cores)
+        keys
     }
 }
 
