@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use quic_handoff_admin::Client;
+use quic_handoff_transport::format_qlog_header;
 use quic_handoff_types::{ConnectionKey, ServerId};
 use serde_json::json;
 
@@ -67,6 +68,11 @@ pub fn run_connection(command: Command) -> Result<()> {
 
 fn print_qlog(selection: &NodeSelection, key: ConnectionKey, duration: Duration) -> Result<()> {
     let (_, mut owner, mut records) = find_owner(selection, key, Client::collect_qlog)?;
+    // A node sends the header once for each trace, and a trace outlives the command that started it.
+    let header = format_qlog_header(key);
+    if !records.starts_with(&header) {
+        records.insert_str(0, &header);
+    }
     let start = Instant::now();
     loop {
         records.lines().try_for_each(print_result)?;

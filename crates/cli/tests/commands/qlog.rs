@@ -42,3 +42,20 @@ fn qlog_follows_a_connection_through_a_drain() {
     process.wait().unwrap();
     verify_clients(clients);
 }
+
+#[test]
+fn each_of_two_traces_in_a_row_has_one_header() {
+    let site = TestSite::start(1);
+    let clients = site.connect_clients(1);
+    let key = site
+        .run_on_node(0, "connection list")
+        .expect_success()
+        .stdout;
+    for _ in 0..2 {
+        let command = format!("connection qlog {key} --duration 100ms");
+        let trace = site.run_as_admin(&command).expect_success().stdout;
+        assert!(trace.lines().next().unwrap().contains("qlog_version"));
+        assert_eq!(trace.matches("qlog_version").count(), 1);
+    }
+    verify_clients(clients);
+}

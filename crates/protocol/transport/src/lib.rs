@@ -33,7 +33,9 @@ mod token;
 pub use accept::{Acceptance, Admission, accept_datagram, write_stateless_reset};
 pub use buffer::BufferPool;
 pub use config::{ConfigError, ServerConfig};
-pub use connection::{CloseReason, Connection, Event, Frozen, Prepared, Transmit};
+pub use connection::{
+    CloseReason, Connection, Event, Frozen, Prepared, Transmit, format_qlog_header,
+};
 pub use context::{ConnectionIdIssuer, Context};
 pub use crypto::{DerivedKeys, SiteKey};
 pub use error::{ErrorCode, TransportError};

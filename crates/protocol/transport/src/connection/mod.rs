@@ -41,6 +41,7 @@ use self::handshake::Handshake;
 use self::idle::IdleTimer;
 use self::paths::Paths;
 use self::qlog::Qlog;
+pub use self::qlog::format_qlog_header;
 pub(crate) use self::receive::{Arrival, DecryptedPacket};
 use self::session::TlsParameters;
 pub use self::transmit::Transmit;

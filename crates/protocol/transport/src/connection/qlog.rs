@@ -44,25 +44,31 @@ impl Connection {
     }
 }
 
+/// The record with which a trace of the connection `key` starts.
+pub fn format_qlog_header(key: ConnectionKey) -> String {
+    let mut qlog = Qlog::default();
+    qlog.append_record(&json!({
+        "qlog_version": "0.3",
+        "qlog_format": "JSON-SEQ",
+        "trace": {
+            "vantage_point": {"name": "quic-handoff", "type": "server"},
+            "common_fields": {
+                "group_id": key.to_string(),
+                "time_format": "relative",
+                "reference_time": 0,
+            },
+        },
+    }));
+    qlog.text
+}
+
 impl Qlog {
     fn new(key: ConnectionKey, now: Instant) -> Box<Self> {
-        let mut qlog = Box::new(Self {
+        Box::new(Self {
+            text: format_qlog_header(key),
             clock_base: now,
             ..Self::default()
-        });
-        qlog.append_record(&json!({
-            "qlog_version": "0.3",
-            "qlog_format": "JSON-SEQ",
-            "trace": {
-                "vantage_point": {"name": "quic-handoff", "type": "server"},
-                "common_fields": {
-                    "group_id": key.to_string(),
-                    "time_format": "relative",
-                    "reference_time": 0,
-                },
-            },
-        }));
-        qlog
+        })
     }
 
     pub(super) fn is_abandoned(&self, now: Instant) -> bool {
