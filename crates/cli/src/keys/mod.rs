@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use quic_handoff_config::{NodeKeyring, RotationStep, SiteFiles, SiteKeyring, StagedFile};
 use quic_handoff_types::KeyringFingerprints;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::init::ADMIN_FILE;
 use crate::lock::lock_path;
@@ -75,7 +76,11 @@ pub fn run_keys(arguments: &Arguments) -> Result<()> {
     let copy_paths = list_copies(&arguments.directory, file_name)?;
     check_copies(arguments.purpose, &path, &copy_paths)?;
     let (key_id, content) = apply_step(arguments, &path)?;
-    // The main file comes last, so a step that is interrupted can be run again.
+    // The rest takes milliseconds, and a signal would leave temporary files with keys.
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, std::sync::Arc::default())?;
+    }
+    // The main file comes last, so a step that is killed can be run again.
     let paths = copy_paths.iter().chain([&path]);
     let staged_files: Vec<_> = paths
         .map(|path| StagedFile::create_secret(path, content.as_bytes()))

@@ -1,10 +1,11 @@
 //! Rotation of keys and certificates under load.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use quic_handoff_cluster::PortRange;
-use quic_handoff_config::SiteKeyring;
+use quic_handoff_config::{Role, SiteKeyring};
+use quic_handoff_types::ServerId;
 
 use crate::support::*;
 
@@ -176,6 +177,10 @@ fn reload_refuses_a_keyring_from_before_a_rotation() {
     std::fs::write(site.directory().join("keyring.toml"), old_keyring).unwrap();
     site.run_on_node(0, "reload")
         .expect_failure(1, &["keyring.toml", "site_keys lacks the key"]);
+    site.routers[0].reload().unwrap();
+    wait_until("the router has refused the keyring", || {
+        has_logged(&site.routers[0], "site_keys lacks the key")
+    });
     verify_clients(clients);
 }
 
@@ -213,5 +218,24 @@ fn node_keeps_its_credentials_when_a_reload_fails() {
     site.run_as_admin("reload --node 1").expect_success();
     site.undrain(0).unwrap();
     assert_eq!(site.drain(1).unwrap().moved, 10);
+    verify_clients(clients);
+}
+
+#[test]
+fn expired_certificate_is_renewed_without_a_restart() {
+    let mut site = TestSite::start(2);
+    let clients = site.connect_clients_to_node(0, 10);
+    wait_until("node 1 has loaded a certificate that soon expires", || {
+        let files = &mut site.layout.files;
+        files.validity.not_after = SystemTime::now() + Duration::from_secs(2);
+        files.issue_credentials(Role::Node(ServerId(1))).unwrap();
+        site.run_as_admin("reload --node 1").exit_code == Some(0)
+    });
+    wait_until("the certificate has expired", || {
+        site.get_status(0).is_err()
+    });
+    run_in_directory(site.directory(), "certificate issue --dir . --role node-1").expect_success();
+    site.run_on_node(0, "reload").expect_success();
+    assert_eq!(site.drain(0).unwrap().moved, 10);
     verify_clients(clients);
 }

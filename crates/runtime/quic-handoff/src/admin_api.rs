@@ -119,10 +119,7 @@ fn describe_connection(inspection: Inspection) -> serde_json::Value {
 }
 
 fn serve_connection(shared: &Shared, socket: TcpStream, slot: &ConnectionSlot) -> io::Result<()> {
-    let channel = shared
-        .get_settings()
-        .site_tls
-        .accept(socket, HANDSHAKE_TIMEOUT)?;
+    let channel = shared.get_site_tls().accept(socket, HANDSHAKE_TIMEOUT)?;
     slot.mark_authenticated();
     match (channel.protocol(), channel.peer_role()) {
         (Some(Protocol::PeerLink), Role::Node(_)) => answer_peer(shared, channel),

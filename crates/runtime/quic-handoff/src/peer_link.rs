@@ -47,11 +47,9 @@ fn attempt_dial(
     peer: ServerId,
     address: SocketAddr,
 ) -> io::Result<Link> {
-    let mut channel =
-        shared
-            .get_settings()
-            .site_tls
-            .connect(address, Protocol::PeerLink, STEP_TIMEOUT)?;
+    let mut channel = shared
+        .get_site_tls()
+        .connect(address, Protocol::PeerLink, STEP_TIMEOUT)?;
     let is_for_peer =
         |role| matches!(role, Role::Node(id) if id == peer || id.to_interim() == Some(peer));
     if !is_for_peer(channel.peer_role()) {

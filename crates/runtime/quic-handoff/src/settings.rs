@@ -42,7 +42,7 @@ impl Settings {
         let public_credentials = config.tls.load()?;
         let keyrings = RoutingKeyrings::load(&config.keyring)?;
         Ok(Self {
-            site_tls: SiteTls::new(&site_credentials).with_local_ip(config.site.address.ip()),
+            site_tls: create_site_tls(&config, &site_credentials),
             site_certificate_expiry: site_credentials.expiry,
             public_certificate_expiry: public_credentials
                 .certificates
@@ -226,6 +226,13 @@ fn check_application_name(config: &NodeConfig, application: &Descriptor) -> Resu
             running: application.name.clone(),
         }),
     }
+}
+
+pub(crate) fn create_site_tls(
+    config: &NodeConfig,
+    credentials: &config::SiteCredentials,
+) -> SiteTls {
+    SiteTls::new(credentials).with_local_ip(config.site.address.ip())
 }
 
 fn create_transport_config(

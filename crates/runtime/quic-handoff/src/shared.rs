@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use quic_handoff_admin::ProcessStatus;
+use quic_handoff_admin::{ProcessStatus, SiteTls};
 use quic_handoff_application::Descriptor;
 use quic_handoff_config::NodeConfig;
 use quic_handoff_io::{Monitored, read_clock};
@@ -14,7 +14,7 @@ use quic_handoff_types::Instant;
 
 use crate::control::Event;
 use crate::mailbox::Mailbox;
-use crate::settings::Settings;
+use crate::settings::{Settings, create_site_tls};
 use crate::{Error, worker};
 
 /// How long a caller waits for a thread that should answer at once. `/live` fails after as long.
@@ -47,6 +47,23 @@ impl Shared {
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
             .clone()
+    }
+
+    /// The TLS settings for a new admin connection or peer link. Once the loaded certificate has
+    /// expired, they come from the files, because no command could reach the node to reload those.
+    pub(crate) fn get_site_tls(&self) -> SiteTls {
+        let settings = self.get_settings();
+        if SystemTime::now() >= settings.site_certificate_expiry
+            && let Ok(config) = NodeConfig::load(&self.config_path)
+            && let running_config = (NodeConfig {
+                credentials: config.credentials,
+                ..settings.config.clone()
+            })
+            && let Ok(credentials) = running_config.load_credentials()
+        {
+            return create_site_tls(&running_config, &credentials);
+        }
+        settings.site_tls.clone()
     }
 
     pub(crate) fn lock_process(&self) -> MutexGuard<'_, ProcessStatus> {

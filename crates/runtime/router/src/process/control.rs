@@ -206,7 +206,9 @@ impl<'a> ControlThread<'a> {
     }
 
     fn reload_keyrings(&mut self) {
-        match RoutingKeyrings::load(&self.config.keyring) {
+        let (path, current) = (&self.config.keyring, self.shared.get_keyrings());
+        let check_keyrings = |next| current.check_replacement(&next, path).map(|()| next);
+        match RoutingKeyrings::load(path).and_then(check_keyrings) {
             Ok(keyrings) => {
                 if let Some(fast_path) = &self.shared.fast_path {
                     fast_path.set_keyring(&keyrings.connection_ids);

@@ -133,6 +133,10 @@ impl Shared {
         self.lifecycle.is_replaced.load(Ordering::Relaxed)
     }
 
+    pub(super) fn get_keyrings(&self) -> RoutingKeyrings {
+        lock(&self.settings).keyrings.clone()
+    }
+
     pub(super) fn update_settings(&self, update: impl FnOnce(&mut Settings)) {
         update(&mut lock(&self.settings));
         self.settings_version.fetch_add(1, Ordering::Release);
