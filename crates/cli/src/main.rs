@@ -113,9 +113,9 @@ fn run_command(command: Command) -> Result<ExitCode> {
         #[cfg(feature = "tools")]
         Command::Tool(command) => return tools::run_tool(command),
         Command::Init(arguments) => init::run_init(arguments)?,
-        Command::Node(arguments) => return serve::run_node(&arguments),
-        Command::Router(arguments) => serve::run_router(&arguments)?,
-        Command::Connector(arguments) => serve::run_connector(&arguments)?,
+        Command::Node(arguments) => serve::exit_process(serve::run_node(&arguments)),
+        Command::Router(arguments) => serve::exit_process(serve::run_router(&arguments)),
+        Command::Connector(arguments) => serve::exit_process(serve::run_connector(&arguments)),
         Command::Upgrade(arguments) => return upgrade::run_upgrade(&arguments),
         Command::WatchUpgrade(arguments) => return supervision::run_watcher(&arguments),
         Command::Drain(arguments) => return drain::run_drain(&arguments),

@@ -1,7 +1,6 @@
 //! `node`, `router` and `connector`.
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 
 use anyhow::Result;
 use quic_handoff_config::{NodeConfig, RouterConfig};
@@ -35,23 +34,31 @@ pub struct ConnectorArguments {
     inherit_log: bool,
 }
 
-pub fn run_node(arguments: &Arguments) -> Result<ExitCode> {
+/// Ends the process with the status for `result`, and runs no exit handler. That of the TLS library
+/// frees state that a detached thread, such as one that dials a peer, may still use.
+pub fn exit_process(result: Result<()>) -> ! {
+    let status = result.map_or_else(
+        |error| {
+            print_progress(format_args!("error: {error:#}"));
+            match error.downcast_ref() {
+                Some(quic_handoff::Error::LossyTakeover(_)) => EXIT_LOST,
+                _ => 1,
+            }
+        },
+        |()| 0,
+    );
+    signal_hook::low_level::exit(status.into())
+}
+
+pub fn run_node(arguments: &Arguments) -> Result<()> {
     arguments.log_options.install_subscriber()?;
     start_purge_thread()?;
     let config = NodeConfig::load(&arguments.config)?;
-    let application = BuiltinApplication::parse(&config, &arguments.config)?;
-    match application.run_node(&config, &arguments.config, arguments.take_over) {
-        Err(error)
-            if matches!(
-                error.downcast_ref(),
-                Some(quic_handoff::Error::LossyTakeover(_))
-            ) =>
-        {
-            print_progress(format_args!("error: {error}"));
-            Ok(ExitCode::from(EXIT_LOST))
-        }
-        result => result.map(|()| ExitCode::SUCCESS),
-    }
+    BuiltinApplication::parse(&config, &arguments.config)?.run_node(
+        &config,
+        &arguments.config,
+        arguments.take_over,
+    )
 }
 
 pub fn run_connector(arguments: &ConnectorArguments) -> Result<()> {

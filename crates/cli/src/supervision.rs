@@ -115,8 +115,3 @@ pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {
     // The status counts only if this is still the main process, because the survivor has died too.
     Ok(ExitCode::FAILURE)
 }
-
-/// Whether systemd runs the process, or another supervisor that reads its notifications.
-pub fn is_supervised() -> bool {
-    std::env::var_os("NOTIFY_SOCKET").is_some()
-}

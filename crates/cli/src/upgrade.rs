@@ -11,6 +11,7 @@ use quic_handoff_admin::ProcessStatus;
 use quic_handoff_config::{AnyConfig, RouterConfig, RoutingKeyrings};
 use quic_handoff_gateway::ConnectorConfig;
 use quic_handoff_gateway::connector::{ConnectorRequest, call_connector};
+use quic_handoff_io::is_supervised;
 use quic_handoff_router::RunningRouter;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -18,9 +19,7 @@ use crate::drain::{EXIT_LOST, describe_drain};
 use crate::logging::read_log_options;
 use crate::output::{print_progress, print_result};
 use crate::site::NodeSelection;
-use crate::supervision::{
-    WatchedProcess, is_supervised, read_main_pid, spawn_orphan, spawn_watcher,
-};
+use crate::supervision::{WatchedProcess, read_main_pid, spawn_orphan, spawn_watcher};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

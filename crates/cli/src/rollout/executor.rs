@@ -11,14 +11,12 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use quic_handoff_admin::{
-    Client, DrainOptions, DrainProgress, NodeState, NodeStatus, ProcessStatus,
-};
+use quic_handoff_admin::{Client, DrainOptions, DrainProgress, NodeState, NodeStatus};
 use quic_handoff_types::ServerId;
 use serde::Serialize;
 
 use super::Arguments;
-use super::state::{RolloutState, Stage};
+use super::state::{NodeRecord, RolloutState, Stage};
 use crate::drain::describe_drain;
 use crate::output::print_progress;
 use crate::site::{NodeAddress, Site};
@@ -148,7 +146,10 @@ impl<'a> Executor<'a> {
         stage: Stage,
         preferred_targets: Vec<ServerId>,
     ) -> Result<()> {
-        let old_incarnation = match self.site.connect(node) {
+        if self.arguments.in_place && stage == Stage::Started {
+            self.wait_for_earlier_upgrade(node)?;
+        }
+        let mut old_incarnation = match self.site.connect(node) {
             Ok((mut client, status)) => {
                 self.check_patched_nodes(&mut client, &preferred_targets)?;
                 if status.state != NodeState::Drained && !self.arguments.in_place {
@@ -161,21 +162,34 @@ impl<'a> Executor<'a> {
             Err(_) if stage == Stage::Started && !self.site.list_nodes()?.contains(&node) => None,
             Err(error) => return Err(error),
         };
-        self.record_stage(node, Stage::Started)?;
+        let replaced_incarnation = old_incarnation;
+        let record = self.lock_progress().state.nodes[&node.server_id];
+        if self.arguments.in_place
+            && stage == Stage::Started
+            && record
+                .old_incarnation
+                .is_some_and(|it| Some(it) != old_incarnation)
+        {
+            // An earlier run has replaced the process, so the command may find nothing to do.
+            if !record.is_takeover_reported {
+                self.record_takeover(node, None, record.old_incarnation)?;
+            }
+            old_incarnation = None;
+        } else {
+            self.update_record(node, |record| {
+                record.stage = Stage::Started;
+                record.old_incarnation = old_incarnation.filter(|_| self.arguments.in_place);
+                record.is_takeover_reported = false;
+            })?;
+        }
         let result = (self.run_operator_command(node))
             .and_then(|()| self.wait_until_serving(node, old_incarnation));
         if self.arguments.in_place {
             // The command fails after a takeover that lost connections, which the report must count.
-            let status = (result.as_ref().ok().cloned())
-                .or_else(|| self.site.connect(node).ok().map(|(_, status)| status));
-            if let Some(status) =
-                status.filter(|it| old_incarnation.is_some_and(|old| old != it.incarnation))
-            {
-                self.record_takeover(node, &status.process.unwrap_or_default());
-            }
+            self.record_takeover(node, result.as_ref().ok().cloned(), replaced_incarnation)?;
         }
         let incarnation = result?.incarnation;
-        self.record_stage(node, Stage::Patched)?;
+        self.update_record(node, |record| record.stage = Stage::Patched)?;
 
         let mut progress = self.lock_progress();
         progress
@@ -249,20 +263,55 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    /// Records how `process` has replaced the node's previous one.
-    fn record_takeover(&self, node: NodeAddress, process: &ProcessStatus) {
+    /// Waits until an upgrade that an interrupted rollout has started has ended.
+    fn wait_for_earlier_upgrade(&self, node: NodeAddress) -> Result<()> {
+        let deadline = Instant::now() + self.arguments.restart_timeout;
+        let is_interim = |other: &NodeAddress| {
+            Some(other.server_id) == node.server_id.to_interim()
+                && (self.site.connect(*other)).is_ok_and(|(_, status)| is_taking_over(&status))
+        };
+        // The only node of a site does not answer between its two processes.
+        while (self.site.list_nodes()).map_or(true, |nodes| nodes.iter().any(is_interim))
+            || (self.site.connect(node)).is_ok_and(|(_, status)| is_taking_over(&status))
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "its earlier upgrade has not ended after {:?}",
+                self.arguments.restart_timeout
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Records how the node's process has replaced `old_incarnation`, if it has. Requests the node's
+    /// status unless `status` has it.
+    fn record_takeover(
+        &self,
+        node: NodeAddress,
+        status: Option<NodeStatus>,
+        old_incarnation: Option<u64>,
+    ) -> Result<()> {
+        let status = status.or_else(|| self.site.connect(node).ok().map(|(_, status)| status));
+        let Some(status) = status.filter(|status| {
+            old_incarnation.is_some_and(|it| it != status.incarnation) && !is_taking_over(status)
+        }) else {
+            return Ok(());
+        };
+        let process = status.process.unwrap_or_default();
         for drain in &process.takeover_drains {
             self.record_drain(node, drain);
         }
         let mut problems = process.takeover_losses.clone();
         problems.extend(process.takeover_failure.clone());
-        if process.takeover_drains.is_empty() && !process.is_taking_over {
+        if process.takeover_drains.is_empty() {
             problems.push("it was restarted, not upgraded in place, so an unknown number of connections may be lost".into());
         } else if (process.takeover_drains.iter()).any(|drain| drain.closed > 0) {
             problems.push("connections were closed in its upgrade".into());
         }
         let describe = |problem| format!("node {}: {problem}", node.server_id);
         (self.lock_progress().report.failures).extend(problems.into_iter().map(describe));
+        self.update_record(node, |record| record.is_takeover_reported = true)
     }
 
     fn record_drain(&self, node: NodeAddress, drain: &DrainProgress) {
@@ -335,7 +384,7 @@ impl<'a> Executor<'a> {
                     if is_old_process && !self.arguments.no_restart {
                         "its process has not restarted; pass --no-restart if that is intended"
                             .to_owned()
-                    } else if status.process.as_ref().is_some_and(|it| it.is_taking_over) {
+                    } else if is_taking_over(&status) {
                         "it is still taking over".to_owned()
                     } else if status.is_ready
                         || self.arguments.in_place && status.state == NodeState::Cordoned
@@ -363,12 +412,9 @@ impl<'a> Executor<'a> {
         }
     }
 
-    fn record_stage(&self, node: NodeAddress, stage: Stage) -> Result<()> {
+    fn update_record(&self, node: NodeAddress, update: impl FnOnce(&mut NodeRecord)) -> Result<()> {
         let state = &mut self.lock_progress().state;
-        state
-            .nodes
-            .entry(node.server_id)
-            .and_modify(|record| record.stage = stage);
+        state.nodes.entry(node.server_id).and_modify(update);
         state.save(self.state_path)
     }
 
@@ -377,4 +423,8 @@ impl<'a> Executor<'a> {
             .lock()
             .expect("no thread panics with the lock")
     }
+}
+
+pub fn is_taking_over(status: &NodeStatus) -> bool {
+    status.process.as_ref().is_some_and(|it| it.is_taking_over)
 }

@@ -16,7 +16,7 @@ use crate::drain::DeadlineOptions;
 use crate::lock::lock_path;
 use crate::output::{format_list, print_json, print_progress, print_result};
 use crate::site::{NodeAddress, Site, parse_server_id};
-use executor::{Executor, Report};
+use executor::{Executor, Report, is_taking_over};
 use state::{NodeRecord, RolloutState, Stage};
 
 #[derive(clap::Args)]
@@ -120,21 +120,33 @@ fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<Roll
         path.display(),
         state.command
     );
-    state.command = arguments.command.clone();
+    let is_same_command =
+        std::mem::replace(&mut state.command, arguments.command.clone()) == state.command;
     for record in state.nodes.values_mut() {
         if arguments.from_start && record.stage == Stage::Patched {
             record.stage = Stage::Pending;
         }
+        if arguments.from_start || !is_same_command {
+            record.old_incarnation = None;
+        }
     }
     let mut live_nodes = site.list_nodes()?;
     // The interim node of an upgrade stays in the member list for a moment after it has stopped.
-    let interim_nodes: Vec<_> = (live_nodes.iter())
-        .map(|node| (node.server_id.to_interim(), node.address.ip()))
+    let recorded_nodes = (state.nodes.iter()).map(|(&id, record)| (id, record.address));
+    let interim_nodes: Vec<_> = (live_nodes.iter().map(|node| (node.server_id, node.address)))
+        .chain(recorded_nodes)
+        .map(|(server_id, address)| (server_id.to_interim(), address.ip()))
         .collect();
-    live_nodes.retain(|node| {
-        !interim_nodes.contains(&(Some(node.server_id), node.address.ip()))
-            || site.connect(*node).is_ok()
-    });
+    let is_interim = |server_id: ServerId, address: SocketAddr| {
+        server_id.is_interim()
+            && match site.connect(NodeAddress { server_id, address }) {
+                Ok((_, status)) => is_taking_over(&status),
+                Err(_) => interim_nodes.contains(&(Some(server_id), address.ip())),
+            }
+    };
+    live_nodes.retain(|node| !is_interim(node.server_id, node.address));
+    // Release `f22cd66` records an interim node.
+    (state.nodes).retain(|&server_id, record| !is_interim(server_id, record.address));
     ensure!(
         arguments.in_place
             || usize::from(arguments.max_unavailable) < live_nodes.len().max(state.nodes.len()),
@@ -143,17 +155,8 @@ fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<Roll
         live_nodes.len()
     );
     for node in live_nodes {
-        let stage = state
-            .nodes
-            .get(&node.server_id)
-            .map_or(Stage::Pending, |record| record.stage);
-        state.nodes.insert(
-            node.server_id,
-            NodeRecord {
-                address: node.address,
-                stage,
-            },
-        );
+        let record = state.nodes.entry(node.server_id);
+        record.or_insert(NodeRecord::new(node.address)).address = node.address;
     }
     let patched: Vec<_> = state.list_nodes_at(Stage::Patched).collect();
     if !patched.is_empty() {
@@ -200,7 +203,7 @@ fn report_dead_patched_nodes(
     state: &RolloutState,
 ) -> Result<Option<Report>> {
     let (live_nodes, mut report) = (site.list_nodes()?, Report::default());
-    for (&server_id, &NodeRecord { address, stage }) in &state.nodes {
+    for (&server_id, &NodeRecord { address, stage, .. }) in &state.nodes {
         let node = NodeAddress { server_id, address };
         if arguments.skip.contains(&server_id) {
             continue;

@@ -20,6 +20,23 @@ pub struct RolloutState {
 pub struct NodeRecord {
     pub address: SocketAddr,
     pub stage: Stage,
+    /// The incarnation that the node had when the command was started in place.
+    #[serde(default)]
+    pub old_incarnation: Option<u64>,
+    /// Whether a report has counted the takeover from that incarnation.
+    #[serde(default)]
+    pub is_takeover_reported: bool,
+}
+
+impl NodeRecord {
+    pub fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            stage: Stage::Pending,
+            old_incarnation: None,
+            is_takeover_reported: false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

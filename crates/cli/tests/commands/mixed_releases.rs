@@ -7,7 +7,7 @@ use crate::crashes::{CLIENT_COUNT, count_resets, verify_resets};
 use crate::support::*;
 
 #[path = "../earlier_release/mod.rs"]
-mod earlier_release;
+pub mod earlier_release;
 
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]

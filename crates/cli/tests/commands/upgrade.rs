@@ -1,15 +1,22 @@
 //! In-place upgrades of nodes and routers.
 
+mod failures;
+mod previous_release;
+mod routers;
+mod site;
+mod units;
+
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use quic_handoff_cluster::{ClusterOptions, PortRange, SiteLayout};
+use quic_handoff_cluster::{ClusterOptions, SiteLayout};
 use quic_handoff_config::{NodeConfig, ReplyMode};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::json;
 
+use self::site::UpgradableSite;
 use crate::direct_mode::{
     SITE_SIZE, connect_both_families, get_ipv4_address, route_service_addresses,
     run_in_new_namespace, start_site_with,
@@ -17,79 +24,6 @@ use crate::direct_mode::{
 use crate::support::*;
 
 const CLIENT_COUNT: u64 = 100;
-
-/// A site whose members can be upgraded. Dropping it kills the processes that upgrades started.
-struct UpgradableSite {
-    site: TestSite,
-    pids: Vec<u32>,
-    _ports: PortRange,
-}
-
-impl UpgradableSite {
-    fn start(node_count: usize, edit_options: impl FnOnce(&mut ClusterOptions)) -> Self {
-        let mut ports = PortRange::reserve(64).unwrap();
-        let edit_layout = |layout: &mut SiteLayout| {
-            let nodes = layout.nodes.iter_mut().map(|node| &mut node.site);
-            for site in nodes.chain(layout.routers.iter_mut().map(|router| &mut router.site)) {
-                site.upgrade_port = Some(ports.take_address(16).port());
-            }
-        };
-        Self {
-            site: TestSite::start_with(node_count, edit_options, edit_layout),
-            pids: Vec::new(),
-            _ports: ports,
-        }
-    }
-
-    /// Runs `command`, whose new process keeps its standard error, and returns that so far.
-    fn run_upgrade(&mut self, mut command: Command) -> Outcome {
-        let path = self.site.directory().join("upgrade.log");
-        command.stderr(std::fs::File::create(&path).unwrap());
-        let output = command.stdout(Stdio::piped()).output().unwrap();
-        let stdout = String::from_utf8(output.stdout).unwrap();
-        let pid = stdout.split("process ").nth(1);
-        self.pids
-            .extend(pid.and_then(|pid| pid.trim().parse::<u32>().ok()));
-        self.pids.extend(
-            (0..self.site.nodes.len())
-                .filter_map(|index| Some(self.site.get_status(index).ok()?.process?.pid)),
-        );
-        Outcome {
-            exit_code: output.status.code(),
-            stdout,
-            stderr: std::fs::read_to_string(path).unwrap(),
-        }
-    }
-
-    fn upgrade_first_node(&mut self) -> Outcome {
-        let mut command = create_command(["upgrade", "--config"]);
-        command.arg(self.site.nodes[0].config_path());
-        self.run_upgrade(command)
-    }
-
-    fn get_first_pid(&self) -> u32 {
-        self.site.get_status(0).unwrap().process.unwrap().pid
-    }
-
-    fn edit_first_config(&self, edit: impl FnOnce(&mut NodeConfig)) {
-        let mut config = self.site.layout.nodes[0].clone();
-        edit(&mut config);
-        config.save(self.site.nodes[0].config_path()).unwrap();
-    }
-}
-
-impl Drop for UpgradableSite {
-    fn drop(&mut self) {
-        let directory = self.site.directory().to_string_lossy().into_owned();
-        for &pid in &self.pids {
-            // The ID of a process that has been replaced may be another's by now.
-            let arguments = std::fs::read_to_string(format!("/proc/{pid}/cmdline"));
-            if arguments.is_ok_and(|arguments| arguments.contains(&directory)) {
-                let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL);
-            }
-        }
-    }
-}
 
 fn check_upgrade_and_rollback(edit_options: impl FnOnce(&mut ClusterOptions)) {
     let mut site = UpgradableSite::start(1, edit_options);
@@ -163,6 +97,40 @@ fn drain_is_refused_in_both_steps_and_an_exit_report_covers_the_interim_node() {
 }
 
 #[test]
+fn drain_is_refused_while_an_interim_node_serves_without_a_handover() {
+    let site = UpgradableSite::start(2, |_| {});
+    let clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
+    // A node with the interim node's ID and ports, but no takeover and so no reservation.
+    let mut config = site.site.layout.nodes[0].clone();
+    config.site = config.site.create_interim(config.workers).unwrap();
+    config.site.upgrade_port = None;
+    (config.server_id, config.metrics_address) = (config.server_id.to_interim().unwrap(), None);
+    let words = "certificate issue --dir . --role node-32769";
+    run_in_directory(site.site.directory(), words).expect_success();
+    config
+        .credentials
+        .certificate
+        .set_file_name("node-32769.pem");
+    config
+        .credentials
+        .private_key
+        .set_file_name("node-32769.key");
+    let mut interim = site.prepare_node("interim", &config);
+    interim.start().unwrap();
+    wait_until("the node knows the interim node", || {
+        interim.check_running().unwrap();
+        site.site.get_status(0).unwrap().node_count == 3
+    });
+    (site.site.run_on_node(0, "drain")).expect_failure(1, &["upgrade in place is in progress"]);
+    interim.kill().unwrap();
+    wait_until("the interim node has gone", || {
+        site.site.get_status(0).unwrap().node_count == 2
+    });
+    site.site.run_on_node(0, "drain").expect_success();
+    verify_clients(clients);
+}
+
+#[test]
 fn failed_start_leaves_the_old_process_serving() {
     let mut site = UpgradableSite::start(1, |options| options.mode = ReplyMode::Direct);
     let clients = site.site.connect_clients(CLIENT_COUNT as usize);
@@ -195,12 +163,7 @@ fn rollout_upgrades_nodes_in_place_and_keeps_their_connections_and_states() {
     let mut site = UpgradableSite::start(2, |_| {});
     let clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
     site.site.cordon(0).unwrap();
-    let mut command =
-        create_command("rollout --config admin.toml --json --in-place --exec".split(' '));
-    command.current_dir(site.site.directory()).arg(format!(
-        "'{}' upgrade --config \"$PWD/node-$QUIC_HANDOFF_SERVER_ID.toml\"",
-        get_binary().display()
-    ));
+    let command = site.create_rollout_command(&get_binary(), "");
     let report = site.run_upgrade(command).expect_success().parse_json();
     assert_eq!(report["patched"], json!([1, 2]));
     assert_eq!(
@@ -247,15 +210,7 @@ fn unit_reloads_a_node_and_upgrades_it_once_the_program_has_changed() {
     site.site.restart_node(0).unwrap();
     let clients = site.site.connect_clients(CLIENT_COUNT as usize);
     let config = site.site.nodes[0].config_path().to_owned();
-    let (old_program, new_program) = (get_binary(), site.site.directory().join("quic-handoff"));
-    // A descriptor for writing must not be open in this process, whose other threads fork.
-    assert!(
-        Command::new("cp")
-            .args([&old_program, &new_program])
-            .status()
-            .unwrap()
-            .success()
-    );
+    let (old_program, new_program) = (get_binary(), site.copy_program());
 
     let first_pid = site.get_first_pid();
     let command = read_reload_command("node", &old_program, &config);

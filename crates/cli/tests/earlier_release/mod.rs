@@ -9,17 +9,20 @@ const OLDEST_SUPPORTED_REVISION: &str = "8a0f9d9";
 /// Builds `QUIC_HANDOFF_OLD_REVISION` or that release, unless `QUIC_HANDOFF_OLD_BINARY` names one.
 pub fn build_earlier_release() -> PathBuf {
     // Parallel tests would otherwise replace the sources during each other's builds.
-    static BINARY: LazyLock<PathBuf> = LazyLock::new(build_binary);
+    static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
+        let revision = std::env::var("QUIC_HANDOFF_OLD_REVISION");
+        let revision = revision.unwrap_or(OLDEST_SUPPORTED_REVISION.into());
+        build_revision(&revision, "QUIC_HANDOFF_OLD_BINARY", "earlier-release")
+    });
     BINARY.clone()
 }
 
-fn build_binary() -> PathBuf {
-    if let Some(path) = std::env::var_os("QUIC_HANDOFF_OLD_BINARY") {
+/// Builds `revision` in `directory_name`, unless the variable `binary_variable` names its program.
+pub fn build_revision(revision: &str, binary_variable: &str, directory_name: &str) -> PathBuf {
+    if let Some(path) = std::env::var_os(binary_variable) {
         return path.into();
     }
-    let revision =
-        std::env::var("QUIC_HANDOFF_OLD_REVISION").unwrap_or(OLDEST_SUPPORTED_REVISION.into());
-    let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("earlier-release");
+    let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join(directory_name);
     // `tar -m` sets new modification times, so that cargo notices a change of revision.
     let script = r#"
         mkdir -p "$DIRECTORY"
@@ -37,7 +40,7 @@ fn build_binary() -> PathBuf {
     let status = Command::new("sh")
         .args(["-ec", script])
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
-        .env("REVISION", &revision)
+        .env("REVISION", revision)
         .env("DIRECTORY", &directory)
         .status()
         .unwrap();

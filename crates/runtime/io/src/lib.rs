@@ -27,8 +27,8 @@ pub use moderation::Moderator;
 pub use monitoring::{Monitored, serve_monitoring, start_monitoring_server};
 pub use poller::{Poller, Waker};
 pub use process::{
-    SmallPageGuard, disable_core_dumps, disable_transparent_huge_pages, notify_supervisor,
-    read_program_id,
+    SmallPageGuard, disable_core_dumps, disable_transparent_huge_pages, is_supervised,
+    notify_supervisor, read_program_id,
 };
 pub use receive::{Datagram, ReceiveBatch};
 pub use routes::RouteTable;

@@ -58,6 +58,11 @@ impl Drop for SmallPageGuard {
     }
 }
 
+/// Whether systemd runs the process, or another supervisor that reads its notifications.
+pub fn is_supervised() -> bool {
+    std::env::var_os("NOTIFY_SOCKET").is_some()
+}
+
 /// Sends `state`, such as `READY=1`, to the socket that `NOTIFY_SOCKET` names, if it is set
 /// ([sd_notify](https://www.freedesktop.org/software/systemd/man/latest/sd_notify.html)).
 pub fn notify_supervisor(state: &str) {

@@ -19,11 +19,16 @@ const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
 const EVICTION_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// The connections that wait in the kernel meanwhile.
 const LISTEN_BACKLOG: i32 = 4096;
+/// How long a server that is dropped waits for the threads of its connections.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A listener that serves each connection on a thread of its own, for low-rate control traffic.
 ///
-/// It accepts connections even when the process is at its descriptor limit. Dropping it closes the listener, and ends the input of the open connections.
+/// It accepts connections even when the process is at its descriptor limit. Dropping it closes the
+/// listener, ends the input of the open connections, and waits for their threads: the TLS library
+/// aborts the process if a thread uses it after `main` has returned.
 #[derive(Debug)]
 pub struct TcpServer {
     shared: Arc<Shared>,
@@ -41,6 +46,7 @@ struct Shared {
 struct Connections {
     /// By serial number, so the oldest is first.
     entries: BTreeMap<u64, Entry>,
+    threads: Vec<JoinHandle<()>>,
     next_log_time: Option<Instant>,
 }
 
@@ -130,6 +136,17 @@ impl Drop for TcpServer {
         for entry in self.shared.lock_connections().entries.values() {
             let _ = entry.socket.shutdown(Shutdown::Read);
         }
+        let threads = std::mem::take(&mut self.shared.lock_connections().threads);
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for thread in threads {
+            while !thread.is_finished() && Instant::now() < deadline {
+                thread::sleep(STOP_POLL_INTERVAL);
+            }
+            if thread.is_finished() {
+                // A thread that panicked has already printed why.
+                let _ = thread.join();
+            }
+        }
     }
 }
 
@@ -157,9 +174,12 @@ impl Shared {
         };
         self.lock_connections().entries.insert(serial, entry);
         let slot = ConnectionSlot(self.clone(), serial);
-        thread::Builder::new()
+        let thread = thread::Builder::new()
             .name("tcp-connection".into())
             .spawn(move || serve(connection, &slot))?;
+        let threads = &mut self.lock_connections().threads;
+        threads.retain(|thread| !thread.is_finished());
+        threads.push(thread);
         Ok(())
     }
 

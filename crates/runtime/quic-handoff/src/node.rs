@@ -8,14 +8,13 @@ use std::time::Duration;
 use quic_handoff_admin::{DrainProgress, ProcessStatus, Request, Response};
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_config::NodeConfig;
-use quic_handoff_io::{Poller, read_clock, start_monitoring_server};
+use quic_handoff_io::{Poller, is_supervised, read_clock, start_monitoring_server};
 use quic_handoff_node::controller::Controller;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::Random;
 
 use crate::control::{ControlThread, Event, Requester};
 use crate::mailbox::create_mailbox;
-use crate::process::is_supervised;
 use crate::settings::Settings;
 use crate::shared::{Monitor, Shared};
 use crate::worker::WorkerThreads;
@@ -140,8 +139,14 @@ impl Node {
             failed_reload_count: 0.into(),
         });
 
-        let control_thread =
-            ControlThread::new(shared.clone(), controller, poller, events, supervision)?;
+        let control_thread = ControlThread::new(
+            shared.clone(),
+            workers.node.clone(),
+            controller,
+            poller,
+            events,
+            supervision,
+        )?;
         let listener = admin_api::start_listener(shared.clone())?;
         let monitoring_server = (settings.config.metrics_address)
             .map(|address| start_monitoring_server(address, Monitor(shared.clone())))

@@ -86,8 +86,3 @@ fn handle_signals(signals: &mut Signals, node: &NodeHandle) {
         }
     }
 }
-
-/// Whether systemd runs the process, or another supervisor that reads its notifications.
-pub(crate) fn is_supervised() -> bool {
-    std::env::var_os("NOTIFY_SOCKET").is_some()
-}

@@ -92,6 +92,20 @@ impl Controller {
             })
     }
 
+    /// The connections of that process, as of its latest heartbeat. Requests the next one.
+    pub fn poll_upgrade_peer_load(&mut self) -> usize {
+        let membership = &mut self.site.membership;
+        let peer = (membership.local().role.server_id())
+            .and_then(|server_id| membership.table().get_upgrade_peer(server_id))
+            .filter(|peer| peer.state != MemberState::Drained);
+        let Some(endpoint) = peer.map(|peer| peer.endpoint) else {
+            return 0;
+        };
+        membership.request_heartbeat(endpoint.site_address);
+        let peer = membership.members().find(|it| it.endpoint == endpoint);
+        peer.map_or(0, |peer| peer.load as usize)
+    }
+
     /// Whether that process should get all packets for the service address.
     pub fn has_left_service_address(&self) -> bool {
         self.is_in_standby()

@@ -93,7 +93,10 @@ impl Admission {
             || quotas.count_connections(client_address) >= limits.max_connections_per_address
         {
             Some(Verdict::Refuse)
-        } else if half_open_count >= limits.max_handshakes || utilization >= 1.0 {
+        } else if half_open_count >= limits.max_handshakes || utilization >= 1.0
+            // A connection that has just moved counts twice, so this is no reason for a refusal.
+            || free_count <= quotas.count_reserved()
+        {
             None
         } else if half_open_count + self.queue.len() >= limits.retry_threshold
             || half_open_count >= free_count

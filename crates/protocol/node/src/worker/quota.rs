@@ -22,11 +22,20 @@ const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) struct AddressCounts {
     /// All connections, including those that are charged to no address.
     total_count: AtomicUsize,
+    /// The connections of the other node of an upgrade in place, which share the limit.
+    reserved_count: AtomicUsize,
     hasher: RandomState,
     shards: [Mutex<HashMap<IpAddr, usize>>; 32],
 }
 
 impl AddressCounts {
+    pub(crate) fn set_reserved_count(&self, count: usize) {
+        // The workers read this cache line for each handshake.
+        if self.reserved_count.load(Ordering::Relaxed) != count {
+            self.reserved_count.store(count, Ordering::Relaxed);
+        }
+    }
+
     fn lock_shard(&self, prefix: IpAddr) -> MutexGuard<'_, HashMap<IpAddr, usize>> {
         let shard = &self.shards[self.hasher.hash_one(prefix) as usize % self.shards.len()];
         shard.lock().unwrap_or_else(PoisonError::into_inner)
@@ -111,6 +120,11 @@ impl Quotas {
         self.limits
             .max_connections
             .saturating_sub(self.addresses.total_count.load(Ordering::Relaxed))
+    }
+
+    /// How many of those the other node of an upgrade in place has.
+    pub(crate) fn count_reserved(&self) -> usize {
+        self.addresses.reserved_count.load(Ordering::Relaxed)
     }
 
     pub(crate) fn charge_slot(&mut self) {

@@ -24,6 +24,13 @@ pub struct NodeShared {
     address_counts: Arc<AddressCounts>,
 }
 
+impl NodeShared {
+    /// Keeps `count` connections of the node's limit free for the other node of an upgrade in place.
+    pub fn reserve_connections(&self, count: usize) {
+        self.address_counts.set_reserved_count(count);
+    }
+}
+
 impl<A: Application> Worker<A> {
     /// Makes a new worker share its limits and its load with the other workers of its node.
     pub fn with_node(mut self, node: &NodeShared) -> Self {

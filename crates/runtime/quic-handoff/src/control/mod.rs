@@ -16,8 +16,8 @@ use quic_handoff_admin::{DrainPhase, NodeState, Request, Response};
 use quic_handoff_io::{
     Poller, ReceiveBatch, SendQueue, SocketOptions, UdpSocket, notify_supervisor, read_clock,
 };
-use quic_handoff_node::Status;
 use quic_handoff_node::controller::{Action, Controller, Hello, Link};
+use quic_handoff_node::{NodeShared, Status};
 use quic_handoff_routing::{Endpoint, JoinStatus};
 use quic_handoff_types::{Ecn, Instant, ServerId};
 
@@ -71,6 +71,7 @@ pub(crate) struct WorkerReport {
 
 pub(crate) struct ControlThread {
     shared: Arc<Shared>,
+    node: NodeShared,
     controller: Controller,
     socket: UdpSocket,
     queue: SendQueue,
@@ -95,6 +96,7 @@ pub(crate) struct ControlThread {
 impl ControlThread {
     pub(crate) fn new(
         shared: Arc<Shared>,
+        node: NodeShared,
         mut controller: Controller,
         poller: Poller,
         events: Receiver<Event>,
@@ -115,6 +117,7 @@ impl ControlThread {
             socket_counters: vec![SocketCounters::default(); shared.workers.len()],
             application_metrics: vec![Default::default(); shared.workers.len()],
             shared,
+            node,
             controller,
             socket,
             queue: SendQueue::new(SOCKET_BUFFER_SIZE),
@@ -310,11 +313,12 @@ impl ControlThread {
         }
     }
 
-    /// Updates what the HTTP endpoints and the supervisor see.
+    /// Updates what the workers, the HTTP endpoints and the supervisor see.
     fn publish_state(&mut self) {
         // A balancer must keep sending to a machine whose other process takes the connections.
         let is_ready = self.controller.is_ready_for_balancer() || self.controller.is_handing_over();
         self.shared.is_accepting.store(is_ready, Ordering::Relaxed);
+        (self.node).reserve_connections(self.controller.poll_upgrade_peer_load());
         let has_left = self.controller.has_left_service_address();
         if std::mem::replace(&mut self.has_left_service_address, has_left) != has_left {
             self.shared.set_receiving(!has_left);

@@ -4,14 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 
 use quic_handoff_admin::{self as admin, Client, NodeState, Request, Response, SiteTls};
-use quic_handoff_admin::{MemberStatus, NodeStatus};
+use quic_handoff_admin::{DrainPhase, DrainProgress, MemberStatus, NodeStatus};
 use quic_handoff_config::NodeConfig;
-use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener};
+use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener, is_supervised};
 use quic_handoff_routing::Channel;
 
 use super::{expect_members, expect_status, expect_success};
 use crate::Error;
-use crate::process::is_supervised;
 
 /// What a status request has shown. A request without an answer shows nothing.
 pub(super) enum Presence {
@@ -114,6 +113,25 @@ impl Predecessor {
     /// Whether the latest status has an unfinished drain.
     pub(super) fn is_draining(&self) -> bool {
         (self.status.drain.iter()).any(|drain| !drain.phase.is_finished())
+    }
+
+    /// Updates the status from the response to a request about a drain, and returns its phase.
+    pub(super) fn record_progress(&mut self, response: Response) -> Option<DrainPhase> {
+        let Response::Progress(progress) = response else {
+            return None;
+        };
+        if progress.phase == DrainPhase::SafeToStop {
+            self.status.state = NodeState::Drained;
+        }
+        Some(self.status.drain.insert(progress).phase)
+    }
+
+    /// The drain that had emptied the node at the latest status, if any had.
+    pub(super) fn get_final_drain(&self) -> Option<&DrainProgress> {
+        self.status.drain.as_ref().filter(|drain| {
+            self.status.state == NodeState::Drained
+                || drain.phase == DrainPhase::WaitingForRouters && drain.remaining == 0
+        })
     }
 
     /// Requests the status of whichever process has the site address.

@@ -73,7 +73,7 @@ pub(crate) struct WorkerThreads {
     pub(crate) fast_path: Option<Arc<FastPath>>,
     /// Each thread waits for its configuration, which depends on what its application describes.
     config_senders: Vec<Sender<(WorkerConfig, NodeShared)>>,
-    node: NodeShared,
+    pub(crate) node: NodeShared,
     machine_monitor: Option<Sender<()>>,
 }
 

@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use quic_handoff_config::RouterConfig;
-use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener};
+use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener, is_supervised};
 use quic_handoff_routing::{Channel, MemberInfo};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::run_instance;
-use super::upgrade_socket::{RunningRouter, is_supervised, start_listeners};
+use super::upgrade_socket::{RunningRouter, start_listeners};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use quic_handoff_config::RouterConfig;
-use quic_handoff_io::{notify_supervisor, read_program_id};
+use quic_handoff_io::{is_supervised, notify_supervisor, read_program_id};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -222,9 +222,4 @@ fn get_plain_name(config: &RouterConfig) -> String {
 fn compute_fingerprint(config: &RouterConfig) -> [u8; 8] {
     let description = (read_program_id(), format!("{config:?}"));
     (BuildHasherDefault::<DefaultHasher>::new().hash_one(description)).to_be_bytes()
-}
-
-/// Whether systemd runs the process, or another supervisor that reads its notifications.
-pub(super) fn is_supervised() -> bool {
-    std::env::var_os("NOTIFY_SOCKET").is_some()
 }

@@ -1,0 +1,159 @@
+//! What the units' reload tells systemd. `tests/systemd/run` checks the effects under systemd itself.
+
+use std::os::unix::net::UnixDatagram;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+
+use quic_handoff_cluster::Member;
+use rustix::process::Signal;
+
+use super::failures::{INTERIM_START, start_slow_node};
+use super::read_reload_command;
+use super::site::{UpgradableSite, create_upgrade_command, send_signal};
+use crate::support::*;
+
+/// A process that was named as the main one, and its parent at that time.
+#[derive(Clone, Copy, Debug)]
+struct MainProcess {
+    pid: u32,
+    parent_pid: Option<u32>,
+}
+
+/// Records the `MAINPID=` notifications of one member.
+struct Supervisor {
+    socket_path: PathBuf,
+    role: &'static str,
+    config_path: PathBuf,
+    first_pid: u32,
+    main_processes: Arc<Mutex<Vec<MainProcess>>>,
+}
+
+impl Supervisor {
+    /// Restarts `member` with `NOTIFY_SOCKET`.
+    fn start(role: &'static str, member: &mut Member) -> Self {
+        let socket_path = member.config_path().with_extension("notify");
+        let socket = UnixDatagram::bind(&socket_path).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        (member.environment).push(("NOTIFY_SOCKET".into(), socket_path.clone().into()));
+        member.restart().unwrap();
+        let receive = move || {
+            let mut message = [0; 64];
+            let length = socket.recv(&mut message).ok()?;
+            String::from_utf8(message[..length].to_vec()).ok()
+        };
+        assert_eq!(receive().unwrap(), "READY=1");
+        let main_processes = Arc::<Mutex<Vec<_>>>::default();
+        let recorded = main_processes.clone();
+        std::thread::spawn(move || {
+            for message in std::iter::from_fn(receive) {
+                if let Some(pid) = message.strip_prefix("MAINPID=") {
+                    let pid = pid.parse().unwrap();
+                    let parent_pid = read_parent_pid(pid);
+                    recorded
+                        .lock()
+                        .unwrap()
+                        .push(MainProcess { pid, parent_pid });
+                }
+            }
+        });
+        Self {
+            socket_path,
+            role,
+            config_path: member.config_path().to_owned(),
+            first_pid: member.pid().unwrap(),
+            main_processes,
+        }
+    }
+
+    fn create_reload_command(&self, program: &Path) -> Command {
+        let mut command = read_reload_command(self.role, program, &self.config_path);
+        command.env("NOTIFY_SOCKET", &self.socket_path);
+        command.env("MAINPID", self.get_main_pid().to_string());
+        command
+    }
+
+    fn get_main_pid(&self) -> u32 {
+        let main_processes = self.main_processes.lock().unwrap();
+        main_processes.last().map_or(self.first_pid, |it| it.pid)
+    }
+
+    #[track_caller]
+    fn wait_for_main_pid(&self, expected_pid: u32) {
+        wait_until("the survivor is the main process", || {
+            self.get_main_pid() == expected_pid
+        });
+    }
+}
+
+fn read_parent_pid(pid: u32) -> Option<u32> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let value = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+    value.trim().parse().ok()
+}
+
+/// systemd kills a main process that is not its child at a stop, and misses its crash.
+#[test]
+fn main_process_is_never_a_child_of_the_reload_command() {
+    for role in ["node", "router"] {
+        let mut site = UpgradableSite::start(1, |_| {});
+        let member = match role {
+            "node" => &mut site.site.nodes[0],
+            _ => &mut site.site.routers[0],
+        };
+        let supervisor = Supervisor::start(role, member);
+        site.site.wait_until_serving().unwrap();
+        let clients = site.site.connect_clients(10);
+        let reload = site.start_upgrade(supervisor.create_reload_command(&site.copy_program()));
+        let reload_pid = reload.child.id();
+        reload.wait_for_outcome().expect_success();
+        supervisor.wait_for_main_pid(site.list_new_pids()[0]);
+        for process in supervisor.main_processes.lock().unwrap().iter() {
+            assert_ne!(process.parent_pid, Some(reload_pid), "{role}: {process:?}");
+        }
+        verify_clients(clients);
+    }
+}
+
+#[test]
+fn either_process_of_a_reload_can_die_without_ending_the_main_process() {
+    for kills_old_process in [true, false] {
+        let mut site = start_slow_node();
+        let supervisor = Supervisor::start("node", &mut site.site.nodes[0]);
+        site.site.wait_until_serving().unwrap();
+        let reload = site.start_upgrade(supervisor.create_reload_command(&site.copy_program()));
+        reload.wait_for_log(INTERIM_START);
+        let mut pids = [supervisor.first_pid, site.list_new_pids()[0]];
+        wait_until("neither process is the main one", || {
+            !pids.contains(&supervisor.get_main_pid())
+        });
+        pids.rotate_left(usize::from(!kills_old_process));
+        send_signal(pids[0], Signal::KILL);
+        assert_ne!(reload.wait_for_outcome().exit_code, Some(0));
+        supervisor.wait_for_main_pid(pids[1]);
+        assert_eq!(site.get_first_pid(), pids[1]);
+    }
+}
+
+#[test]
+fn upgrade_from_a_shell_does_not_take_a_member_out_of_its_unit() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    let supervisors = [
+        Supervisor::start("router", &mut site.site.routers[0]),
+        Supervisor::start("node", &mut site.site.nodes[0]),
+    ];
+    for supervisor in supervisors {
+        let command = create_upgrade_command(&supervisor.config_path);
+        (site.run_upgrade(command)).expect_failure(1, &["use `systemctl reload`"]);
+    }
+    (site.site.iter_members()).for_each(|member| member.check_running().unwrap());
+}
+
+#[test]
+fn reload_of_a_router_fails_if_its_site_address_has_changed() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    let supervisor = Supervisor::start("router", &mut site.site.routers[0]);
+    site.edit_router_config(|config| config.site.address.set_ip([127, 0, 0, 2].into()));
+    let command = supervisor.create_reload_command(&get_binary());
+    (site.run_upgrade(command)).expect_failure(1, &["site.address must stay"]);
+}
