@@ -83,7 +83,7 @@ impl BuiltinApplication {
                 Ok(WebTransport(Rooms { history }))
             })?,
             Self::Gateway => {
-                let factory = GatewayFactory::new(config)?;
+                let factory = GatewayFactory::new(config, config_path)?;
                 start_process(config_path, takes_over, move |context| {
                     Ok(WebTransport(factory.create_gateway(context)?))
                 })?;

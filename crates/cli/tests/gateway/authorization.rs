@@ -265,3 +265,19 @@ async fn no_page_is_admitted_without_allowed_origins() {
     let site = GatewaySite::start();
     expect_rejection(site.start_browser("/", "https://play.example")).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn slow_callbacks_do_not_delay_the_next_requests() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = GatewaySite::start_with_authorization(&AuthorizationSettings {
+        url: format!("http://{}/authorize", listener.local_addr().unwrap()),
+        ca_certificate: None,
+        timeout: Duration::from_secs(600),
+        max_first_message_size: 0,
+    });
+    let mut unanswered = Vec::new();
+    for _ in 0..100 {
+        let client = site.connect_client().await;
+        unanswered.push((client, wait_for(listener.accept()).await.unwrap()));
+    }
+}

@@ -4,12 +4,14 @@ use std::io::{Read, Write};
 use std::net::SocketAddr;
 
 use quic_handoff_cluster::Member;
-use quic_handoff_config::save_config;
+use quic_handoff_config::{Role, save_config};
+use quic_handoff_gateway::connector::{ConnectorRequest, ConnectorState, call_connector};
 use quic_handoff_gateway::protocol::ErrorCode;
 use quic_handoff_gateway::{AuthorizationSettings, ConnectorConfig};
 use serde_json::{Value, json};
 
 use crate::callback::Callback;
+use crate::links::{give_owner_a_private_path, rename_credentials};
 use crate::support::*;
 
 /// Starts another connector with its own backend, and returns its address too.
@@ -33,7 +35,7 @@ async fn start_second_connector(site: &mut GatewaySite) -> (Member, SocketAddr, 
     (member, address, Backend::bind(backend_address).await)
 }
 
-fn reload_nodes(site: &GatewaySite) {
+pub fn reload_nodes(site: &GatewaySite) {
     for node in &site.cluster.nodes {
         run_command("reload", node.config_path()).unwrap();
     }
@@ -169,11 +171,12 @@ async fn cordoned_connector_refuses_only_new_sessions_and_a_stopped_one_is_visib
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn dry_run_names_the_connector_that_a_target_cannot_reach() {
-    let site = GatewaySite::start_with(|index, settings| {
+    let mut site = GatewaySite::start_with(|index, settings| {
         if index == 1 {
             settings.connectors[0].address.set_ip([127, 0, 0, 2].into());
         }
     });
+    let address = give_owner_a_private_path(&mut site).await;
     let (backend, client) = (site.start_backend().await, site.connect_client().await);
     let _stream = backend.open_stream(&client).await;
     site.cluster.undrain(1).unwrap();
@@ -182,5 +185,49 @@ async fn dry_run_names_the_connector_that_a_target_cannot_reach() {
     let output = (command.arg(site.cluster.nodes[0].config_path()).output()).unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(!output.status.success(), "{text}");
-    assert!(text.contains("\"default\" at 127.0.0.2"), "{text}");
+    assert!(
+        text.contains(&format!("\"default\" at {address}")),
+        "{text}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn session_moves_while_the_connector_that_now_has_its_name_is_down() {
+    let mut site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, _receive, mut socket) = backend.open_stream(&client).await;
+    let address = site.ports.take_address(1);
+    site.edit_node_files(|settings| settings.connectors[0].address = address);
+    site.cluster.restart_node(1).unwrap();
+    site.move_connection();
+    transfer_bytes(&mut send, &mut socket).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn only_its_own_certificate_and_the_administrators_cordon_a_connector() {
+    let site = GatewaySite::start();
+    let own_config = site.load_connector_config();
+    wait_until(|| std::net::TcpStream::connect(own_config.address).is_ok()).await;
+    let layout = &site.cluster.layout;
+    let mut config = own_config.clone();
+    // New credentials replace the files of their role, so the connector keeps a copy of its own.
+    let own_files = [
+        &own_config.credentials.certificate,
+        &own_config.credentials.private_key,
+    ];
+    let own_contents = own_files.map(|path| std::fs::read(path).unwrap());
+    config.credentials = layout.files.issue_credentials(Role::Connector).unwrap();
+    rename_credentials(&mut config.credentials);
+    for (path, content) in own_files.into_iter().zip(own_contents) {
+        std::fs::write(path, content).unwrap();
+    }
+    let error = call_connector(&config, ConnectorRequest::Cordon).unwrap_err();
+    assert!(error.to_string().contains("may not change"), "{error}");
+    let status = call_connector(&config, ConnectorRequest::GetStatus).unwrap();
+    assert_eq!(status.state, ConnectorState::Serving);
+    config.credentials = layout.admin.credentials.clone();
+    let status = call_connector(&config, ConnectorRequest::Cordon).unwrap();
+    assert_eq!(status.state, ConnectorState::Cordoned);
+    let status = call_connector(&own_config, ConnectorRequest::Uncordon).unwrap();
+    assert_eq!(status.state, ConnectorState::Serving);
 }

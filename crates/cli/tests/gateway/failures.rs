@@ -12,6 +12,7 @@ use quic_handoff_gateway::protocol::{ErrorCode, LINK_PROTOCOL};
 use quic_handoff_types::ServerId;
 use tokio::io::AsyncWriteExt;
 
+use crate::links::give_owner_a_private_path;
 use crate::support::*;
 
 fn drain_briefly(site: &GatewaySite) -> DrainProgress {
@@ -118,11 +119,12 @@ async fn stream_resumes_on_a_new_link_after_the_connector_was_paused() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn target_that_cannot_reach_the_connector_refuses_the_connection() {
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let site = GatewaySite::start_with(|index, settings| {
+    let mut site = GatewaySite::start_with(|index, settings| {
         if index == 1 {
             settings.connectors[0].address = silent_listener.local_addr().unwrap();
         }
     });
+    give_owner_a_private_path(&mut site).await;
     let (backend, client) = (site.start_backend().await, site.connect_client().await);
     let (mut send, mut receive, mut socket) = backend.open_stream(&client).await;
     let progress = drain_briefly(&site);

@@ -3,6 +3,8 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use quic_handoff_gateway::connector::raise_open_file_limit;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 
@@ -68,4 +70,38 @@ async fn tunnel_explains_a_close_and_connects_again() {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     socket.send_to(b"voice", address).await.unwrap();
     assert_eq!(backend.receive_datagram().await.0, b"voice");
+}
+
+/// These fill 30 connections, each of which a new client must try without waiting.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn thousands_of_local_clients_connect_at_once() {
+    const CLIENT_COUNT: usize = 3_000;
+    raise_open_file_limit().unwrap();
+    let mut site = GatewaySite::start();
+    let backend = site.start_backend().await;
+    SockRef::from(&backend.listener)
+        .listen(CLIENT_COUNT as i32)
+        .unwrap();
+    let (_forwarder, address) = Program::start_forwarder(&mut site);
+    let accepting = tokio::spawn(async move {
+        let mut sockets = Vec::new();
+        for _ in 0..CLIENT_COUNT {
+            sockets.push(backend.accept_socket().await);
+            sockets
+                .last_mut()
+                .unwrap()
+                .write_all(b"ready")
+                .await
+                .unwrap();
+        }
+        sockets
+    });
+    let mut clients = Vec::new();
+    for _ in 0..CLIENT_COUNT {
+        clients.push(TcpStream::connect(address).await.unwrap());
+    }
+    for client in &mut clients {
+        expect_bytes(client, b"ready").await;
+    }
+    accepting.await.unwrap();
 }

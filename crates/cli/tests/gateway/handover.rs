@@ -4,6 +4,7 @@ use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 use std::time::Duration;
 
+use quic_handoff_cluster::Member;
 use quic_handoff_config::save_config;
 use quic_handoff_gateway::ConnectorConfig;
 use quic_handoff_gateway::protocol::ErrorCode;
@@ -216,4 +217,43 @@ async fn upgraded_connector_opens_no_socket_to_a_backend_that_it_no_longer_allow
     wait_until(|| site.get_connector_status().metrics["dropped_datagrams.backend_error"] == 1)
         .await;
     transfer_bytes(&mut send, &mut socket).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn process_with_too_few_descriptors_neither_starts_nor_takes_over() {
+    let mut site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let mut streams = Vec::new();
+    for _ in 0..100 {
+        streams.push(backend.open_stream(&client).await);
+    }
+    let old_process = &site.connector.member;
+    let descriptors = std::fs::read_dir(format!("/proc/{}/fd", old_process.pid().unwrap()));
+    // This limit has room for every socket, and not for the process's reserve.
+    let takeover_limit = descriptors.unwrap().count() - 20;
+    for (limit, arguments, expected) in [
+        (
+            takeover_limit,
+            &["--take-over"][..],
+            "its descriptor limit is",
+        ),
+        (64, &[], "leaves no room for backend sockets"),
+    ] {
+        let mut process = Member::new(
+            BINARY.as_ref(),
+            "connector",
+            old_process.config_path().to_owned(),
+        );
+        let script = format!("ulimit -n {limit} && exec \"$@\"");
+        process.command_prefix = ["sh", "-c", &script, "sh"].map(Into::into).into();
+        process.arguments.extend(arguments.iter().map(Into::into));
+        process.start().unwrap();
+        wait_until(|| !process.is_running()).await;
+        let log = process.read_log_tail();
+        assert!(log.contains(expected), "{log}");
+    }
+    site.connector.member.check_running().unwrap();
+    for (send, _, socket) in &mut streams {
+        transfer_bytes(send, socket).await;
+    }
 }

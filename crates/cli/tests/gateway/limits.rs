@@ -49,7 +49,7 @@ async fn start_narrow_path(address: SocketAddr, connector: SocketAddr, max_size:
     });
 }
 
-async fn relay_streams(listener: TcpListener, connector: SocketAddr) {
+pub async fn relay_streams(listener: TcpListener, connector: SocketAddr) {
     while let Ok((mut socket, _)) = listener.accept().await {
         tokio::spawn(async move {
             let mut upstream = TcpStream::connect(connector).await?;

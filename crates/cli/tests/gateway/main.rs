@@ -11,6 +11,7 @@ mod forward;
 mod handover;
 mod https_callback;
 mod limits;
+mod links;
 mod mixed_releases;
 mod monitoring;
 mod ports;

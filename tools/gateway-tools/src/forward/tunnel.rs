@@ -53,8 +53,11 @@ impl Tunnel {
         let open = async {
             let mut shared = self.shared.lock().await;
             for SharedConnection { connection, .. } in shared.iter() {
-                if let Ok(Ok(stream)) = timeout(Duration::ZERO, connection.open_bi()).await {
-                    return Ok(stream);
+                // A timeout of zero would wait for the timer's next tick, with the lock held.
+                tokio::select! {
+                    biased;
+                    Ok(stream) = connection.open_bi() => return Ok(stream),
+                    () = std::future::ready(()) => {}
                 }
             }
             let connection = self.add_shared_connection(&mut shared).await?;

@@ -24,8 +24,8 @@ impl Dependency {
         }
     }
 
-    /// The index of the connector, under any name and address. If the settings no longer lead to
-    /// it, it is dialed at the source's address.
+    /// The index of the connector, under any name and address. Unless the settings lead to
+    /// it now, it is dialed at the source's address.
     ///
     /// A released connection returns to its source and has nowhere else to go, so with
     /// `is_released` the connector need not be reachable.
@@ -43,13 +43,12 @@ impl Dependency {
                 named_index.ok_or_else(|| format!("connector {name:?} is not in connectors"))?
             }
             Some((address, id)) => {
-                let known_index = (links.iter().filter(|(_, endpoint)| endpoint.id == Some(id)))
-                    .min_by_key(|(_, endpoint)| !endpoint.is_reachable())
-                    .map(|(index, _)| index);
-                // Until the named connector answers, it may be the same one.
-                let unknown_index = named_index
-                    .filter(|index| !is_released && !links.get_endpoint(*index).is_reachable());
-                (known_index.or(unknown_index)).unwrap_or_else(|| links.find_or_add(name, address))
+                let known = links.iter().filter(|(_, it)| it.id == Some(id));
+                match known.min_by_key(|(_, endpoint)| !endpoint.is_reachable()) {
+                    Some((index, endpoint)) if is_released || endpoint.is_reachable() => index,
+                    // The named connector is dialed too, and is known once it answers with this ID.
+                    _ => links.find_or_add(name, address),
+                }
             }
         };
         let endpoint = links.use_endpoint(index);

@@ -1,7 +1,8 @@
-//! What the workers of a node share: its identity, and the settings with their changes.
+//! What the workers of a node share: its identity and its settings, with their changes.
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
@@ -25,7 +26,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct GatewayFactory(pub(super) Arc<Shared>);
 
 pub(super) struct Shared {
-    pub identity: Identity,
+    config_path: PathBuf,
     pub site_mtu: usize,
     current: Mutex<Revision>,
     /// The number of `current`, which workers check without the lock.
@@ -34,29 +35,31 @@ pub(super) struct Shared {
     change_lock: Mutex<()>,
 }
 
-/// The settings with their host names resolved.
+/// The credentials, and the settings with their host names resolved.
 #[derive(Clone)]
 pub(super) struct Revision {
     number: u64,
+    pub identity: Identity,
     pub settings: Arc<GatewaySettings>,
     pub callback: Option<Callback>,
 }
 
 impl GatewayFactory {
-    /// Reads the `[application.settings]` of `config`, and starts the threads of the callback and
-    /// of the host name lookups.
-    pub fn new(config: &NodeConfig) -> Result<Self> {
+    /// Reads the `[application.settings]` of `config`, and starts the thread of the host name
+    /// lookups. A reload takes the paths of the credentials from `config_path`.
+    pub fn new(config: &NodeConfig, config_path: &Path) -> Result<Self> {
         let mut settings = GatewaySettings::from_node_config(config)?;
         resolve_hosts(&mut settings, &[], true);
         let shared = Arc::new(Shared {
-            identity: Identity {
-                files: config.credentials.clone(),
-                site: config.site.name.clone(),
-                role: Role::Node(config.server_id),
-            },
+            config_path: config_path.to_owned(),
             site_mtu: config.site.mtu,
             current: Mutex::new(Revision {
                 number: 0,
+                identity: Identity {
+                    files: config.credentials.clone(),
+                    site: config.site.name.clone(),
+                    role: Role::Node(config.server_id),
+                },
                 callback: start_callback(&settings)?,
                 settings: Arc::new(settings),
             }),
@@ -95,22 +98,28 @@ impl Shared {
         // An error of a table quotes no line, which could hold the URL's password.
         let table: toml::Table = text.parse().ok().context("the settings are not TOML")?;
         let (mut settings, previous): (GatewaySettings, _) =
-            (table.try_into()?, self.get_revision().settings);
+            (table.try_into()?, self.get_revision());
         settings.validate()?;
         ensure!(
-            settings.protocols == previous.protocols,
+            settings.protocols == previous.settings.protocols,
             "`protocols` has changed, which needs a restart"
         );
+        let identity = Identity {
+            files: NodeConfig::load(&self.config_path)?.credentials,
+            ..previous.identity
+        };
+        identity.load_credentials()?;
         let callback = start_callback(&settings)?;
-        resolve_hosts(&mut settings, &previous.connectors, true);
-        self.publish(settings, callback);
+        resolve_hosts(&mut settings, &previous.settings.connectors, true);
+        self.publish(identity, settings, callback);
         Ok(())
     }
 
-    fn publish(&self, settings: GatewaySettings, callback: Option<Callback>) {
+    fn publish(&self, identity: Identity, settings: GatewaySettings, callback: Option<Callback>) {
         let mut current = lock_mutex(&self.current);
         *current = Revision {
             number: current.number + 1,
+            identity,
             settings: Arc::new(settings),
             callback,
         };
@@ -136,7 +145,7 @@ fn repeat_lookups(shared: &Weak<Shared>) {
         let revision = shared.get_revision();
         let mut settings = GatewaySettings::clone(&revision.settings);
         if resolve_hosts(&mut settings, &revision.settings.connectors, false) {
-            shared.publish(settings, revision.callback);
+            shared.publish(revision.identity, settings, revision.callback);
         }
     }
 }

@@ -54,6 +54,11 @@ pub trait Network: 'static {
         0
     }
 
+    /// How long a new link can take once the path to its connector works again.
+    fn get_redial_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Closes a link whose connector has stopped answering, and dials again. No event follows
     /// until the new link is up.
     fn close_link(&mut self, link: LinkAddress);
@@ -114,8 +119,8 @@ impl<N: Network> Gateway<N> {
     /// Creates one worker's gateway from validated `settings`. Nodes use [`GatewayFactory`].
     pub fn new(settings: Arc<GatewaySettings>, context: WorkerContext, network: N) -> Self {
         Self {
+            relay: RefCell::new(Relay::new(settings, network.get_redial_time())),
             network,
-            relay: RefCell::new(Relay::new(settings)),
             worker_id: context.worker_id,
             waker: context.waker,
             is_wake_pending: false,
@@ -239,7 +244,7 @@ impl<N: Network> Application for Gateway<N> {
 
     /// The waits for the callback and for a link have their own timers.
     fn unread_input_timeout(&self) -> Duration {
-        DELIVERY_TIMEOUT.max(self.relay.borrow().settings.resume_timeout)
+        DELIVERY_TIMEOUT.max(self.relay.borrow().get_link_timeout())
     }
 
     fn remove(&mut self, key: ConnectionKey, state: GatewayState, removal: Removal) {

@@ -67,10 +67,11 @@ pub(super) struct Relay {
     routed: BTreeMap<ConnectionKey, usize>,
     backlogs: Backlogs,
     counters: Counters,
+    redial_time: Duration,
 }
 
 impl Relay {
-    pub fn new(settings: Arc<GatewaySettings>) -> Self {
+    pub fn new(settings: Arc<GatewaySettings>, redial_time: Duration) -> Self {
         let mut links = Links::default();
         links.configure(&settings.connectors);
         Self {
@@ -80,7 +81,13 @@ impl Relay {
             routed: BTreeMap::new(),
             backlogs: Backlogs::default(),
             counters: Counters::default(),
+            redial_time,
         }
+    }
+
+    /// How long a session waits for a link. The path can return at the end of `resume_timeout`.
+    pub fn get_link_timeout(&self) -> Duration {
+        self.settings.resume_timeout + self.redial_time
     }
 
     pub fn report_metrics(&self, metrics: &mut Metrics) {
@@ -190,7 +197,7 @@ impl Relay {
     /// Starts the timer, unless it runs: refused handoffs must not extend the wait.
     fn await_link(&self, state: &mut GatewayState, connection: &mut dyn Connection) {
         if !std::mem::replace(&mut state.session.is_awaiting_link, true) {
-            connection.set_timer(Some(connection.age() + self.settings.resume_timeout));
+            connection.set_timer(Some(connection.age() + self.get_link_timeout()));
         }
     }
 
@@ -378,7 +385,7 @@ impl Relay {
                 let link = self.links.select(state.connector, connection.key());
                 if self.links.is_answering(link) {
                     // The request waits in an overloaded connector's backlog.
-                    connection.set_timer(Some(connection.age() + self.settings.resume_timeout));
+                    connection.set_timer(Some(connection.age() + self.get_link_timeout()));
                 } else {
                     self.close_unreachable(connection);
                 }

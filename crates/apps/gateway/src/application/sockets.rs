@@ -1,6 +1,6 @@
 //! The production [`Network`]: a link to each worker of each connector, and the HTTP callback.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -16,7 +16,7 @@ use super::factory::{Revision, Shared};
 use super::{AuthorizationRequest, LinkAddress, Network, NetworkEvent, Verdict};
 use crate::link::{
     DialedLink, Epoll, LinkCounters, LinkEnd, MIN_MTU, Mailbox, PathProber, READ_BUFFER_SIZE,
-    dial_link,
+    REDIAL_TIME, dial_link,
 };
 use crate::protocol::{Frame, NO_SESSION, Output, read_frames};
 
@@ -25,6 +25,7 @@ const MAILBOX_TOKEN: u64 = u64::MAX;
 const DATAGRAM_TOKEN_BIT: u64 = 1 << 62;
 /// The most UDP packets read from a link before other sockets get their turn.
 const MAX_PACKETS_PER_EVENT: usize = 64;
+const MAX_REPORTED_CAUSE_COUNT: usize = 8;
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 
 struct Link {
@@ -43,8 +44,8 @@ struct Peer {
     link: Option<Link>,
     /// When to dial, unless there is a link or an attempt under way.
     dial_at: Option<Instant>,
-    /// Its failure has been logged since it was last up.
-    is_reported: bool,
+    /// The causes of failure that have been logged since it was last up.
+    reported_causes: BTreeSet<String>,
     /// Its last failure was a timeout, as on a path that drops large TCP segments.
     has_timed_out: bool,
 }
@@ -75,7 +76,7 @@ impl Peer {
             link: None,
             // An unspecified address stands for a host name that has not resolved.
             dial_at: (!base_address.ip().is_unspecified()).then(Instant::default),
-            is_reported: false,
+            reported_causes: BTreeSet::new(),
             has_timed_out: false,
         }
     }
@@ -131,14 +132,15 @@ impl SocketNetwork {
                 }
                 link.update_packet_size(&self.epoll);
             } else if peer.dial_at.take_if(|time| *time <= now).is_some() {
-                let (shared, sender) = (self.shared.clone(), self.mailbox.create_sender());
+                let (identity, sender) =
+                    (self.revision.identity.clone(), self.mailbox.create_sender());
                 let mtu = if peer.has_timed_out {
                     MIN_MTU
                 } else {
                     site_mtu
                 };
                 let dial = move || {
-                    let result = dial_link(&shared.identity, base_address, address, mtu);
+                    let result = dial_link(&identity, base_address, address, mtu);
                     sender.send(Message::Dialed(link_address, base_address, result.into()));
                 };
                 let result = std::thread::Builder::new().name("dial".into()).spawn(dial);
@@ -163,7 +165,7 @@ impl SocketNetwork {
         (self.epoll).add(&dialed.datagram_socket, token | DATAGRAM_TOKEN_BIT, flags)?;
         let peer = self.peers.get_mut(&address).expect("the caller found it");
         let base_address = peer.base_address;
-        if std::mem::take(&mut peer.is_reported) {
+        if !std::mem::take(&mut peer.reported_causes).is_empty() {
             tracing::info!(address = %peer.get_address(address), "the link to a connector is up");
         }
         peer.link = Some(Link {
@@ -192,11 +194,14 @@ impl SocketNetwork {
         peer.dial_at = Some(read_clock() + REDIAL_DELAY);
         let kind = error.downcast_ref().map(io::Error::kind);
         peer.has_timed_out = matches!(kind, Some(ErrorKind::TimedOut | ErrorKind::WouldBlock));
-        if !std::mem::replace(&mut peer.is_reported, true) {
+        let cause = format!("{error:#}");
+        if peer.reported_causes.len() < MAX_REPORTED_CAUSE_COUNT
+            && peer.reported_causes.insert(cause.clone())
+        {
             let mut entries = self.revision.settings.connectors.iter();
             let entry = entries.find(|entry| entry.address == peer.base_address);
             let (connector, address) = (entry.map(|entry| &entry.name), peer.get_address(link));
-            tracing::warn!(connector, %address, cause = format!("{error:#}"), "no link to the connector; retrying");
+            tracing::warn!(connector, %address, cause, "no link to the connector; retrying");
         }
     }
 
@@ -301,6 +306,10 @@ impl Network for SocketNetwork {
     fn count_unsent_bytes(&self, address: LinkAddress) -> usize {
         let link = (self.peers.get(&address)).and_then(|peer| peer.link.as_ref());
         link.map_or(0, |link| link.end.stream.count_unsent_bytes())
+    }
+
+    fn get_redial_time(&self) -> Duration {
+        REDIAL_TIME
     }
 
     fn close_link(&mut self, address: LinkAddress) {

@@ -31,6 +31,8 @@ const MAX_HANDSHAKE_COUNT: usize = 256;
 const MAX_PREALLOCATED_DESCRIPTORS: u64 = 1 << 18;
 /// The pause after an error such as a lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How often a process that has taken over tries to start its servers.
+const MAX_START_ATTEMPT_COUNT: u32 = 100;
 
 /// Runs a connector until a new process has taken over, or until SIGTERM or SIGINT, which reset its
 /// backend connections. SIGHUP has no effect, because the credentials are read again for each link.
@@ -105,7 +107,7 @@ impl RunningConnector {
     fn launch(
         config: &ConnectorConfig,
         start: Start,
-        on_handover: impl FnOnce() + Send + 'static,
+        on_handover: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self> {
         config.check_values()?;
         let identity = Identity {
@@ -124,13 +126,14 @@ impl RunningConnector {
             last_descriptor as i32,
         ));
 
+        let budget = Arc::new(DescriptorBudget::new(config.workers));
+        budget.check_start()?;
         let (mut takeover, ports) = match start {
             Start::Takeover { inherits_log } => Takeover::request(config, inherits_log)
                 .map(|(takeover, ports)| (Some(takeover), ports))?,
             Start::Fresh => (None, Ports::bind(config)?),
         };
         let mut channels = (takeover.iter_mut()).flat_map(|it| std::mem::take(&mut it.channels));
-        let budget = Arc::new(DescriptorBudget::new(config.workers));
         let quarantine = Arc::new(PortQuarantine::default());
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
             .map(|ports| {
@@ -156,24 +159,48 @@ impl RunningConnector {
             has_ended: false.into(),
             failed_handover_count: 0.into(),
         });
-        let threads = activate_workers(workers, takeover)?;
+        let has_predecessor = takeover.is_some();
+        let threads = activate_workers(workers, takeover, &shared.budget)?;
         let mut connector = Self {
             shared,
             servers: Vec::new(),
             handover_listener: Arc::new(handover_listener),
             threads,
         };
-        connector.start_servers(on_handover)?;
+        let on_handover = Arc::new(on_handover);
+        // Only this process has the sessions now, so it serves them even without its listeners. The
+        // old one frees its threads as it exits.
+        for attempt in 1.. {
+            match connector.start_servers(on_handover.clone()) {
+                Ok(()) => break,
+                Err(error) if !has_predecessor => return Err(error),
+                Err(_) if attempt < MAX_START_ATTEMPT_COUNT => {
+                    std::thread::sleep(ACCEPT_RETRY_DELAY)
+                }
+                Err(error) => {
+                    let cause = format!("{error:#}");
+                    tracing::error!(
+                        cause,
+                        "cannot serve the connector's ports; its sessions go on, but it needs a restart"
+                    );
+                    break;
+                }
+            }
+        }
         Ok(connector)
     }
 
-    fn start_servers(&mut self, on_handover: impl FnOnce() + Send + 'static) -> Result<()> {
-        for (index, ports) in self.shared.ports.workers.iter().enumerate() {
+    /// Starts the servers that do not run yet.
+    fn start_servers(&mut self, on_handover: Arc<impl Fn() + Send + Sync + 'static>) -> Result<()> {
+        let worker_ports = &self.shared.ports.workers;
+        for (index, ports) in worker_ports.iter().enumerate().skip(self.servers.len()) {
             let (shared, listener) = (self.shared.clone(), ports.listener.try_clone()?);
             let serve = move |socket, _: &_| shared.serve_connection(index, socket);
             (self.servers).push(TcpServer::serve(listener, MAX_HANDSHAKE_COUNT, serve)?);
         }
-        if let Some(listener) = &self.shared.ports.metrics_listener {
+        if let Some(listener) = &self.shared.ports.metrics_listener
+            && self.servers.len() == worker_ports.len()
+        {
             let monitor = Monitor(self.shared.clone());
             (self.servers).push(serve_monitoring(listener.try_clone()?, monitor)?);
         }
@@ -261,6 +288,7 @@ fn start_worker(
 fn activate_workers(
     workers: Vec<StartingWorker>,
     takeover: Option<Takeover>,
+    budget: &DescriptorBudget,
 ) -> Result<Vec<JoinHandle<()>>> {
     let wait_for_workers = || {
         (workers.iter())
@@ -272,7 +300,10 @@ fn activate_workers(
     }
     let freeze_time = Instant::now();
     wait_for_workers()?;
-    takeover.iter().try_for_each(Takeover::claim_token)?;
+    if let Some(takeover) = &takeover {
+        budget.check_takeover()?;
+        takeover.claim_token()?;
+    }
     for worker in &workers {
         worker.activation.send(())?;
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use quic_handoff::{encode_metrics, list_application_metrics};
 use quic_handoff_application::Metrics;
-use quic_handoff_config::Role;
+use quic_handoff_config::{Role, read_certificates};
 use quic_handoff_io::{Monitored, bind_listener};
 
 use super::admin::serve_request;
@@ -98,15 +98,28 @@ impl Shared {
     fn admit_peer(&self, worker: usize, socket: TcpStream) -> Result<()> {
         let (stream, peer) = accept_tls(&self.identity, socket)?;
         if stream.conn.alpn_protocol() == Some(ADMIN_PROTOCOL) {
-            return serve_request(stream, |request| self.handle_request(peer, request));
+            let may_cordon = match peer {
+                Role::Admin | Role::Node(_) => true,
+                // All connectors have one name, so only the certificate tells this one's file.
+                _ => {
+                    let own_chain = read_certificates(&self.identity.files.certificate)?;
+                    stream.conn.peer_certificates().and_then(<[_]>::first) == own_chain.first()
+                }
+            };
+            return serve_request(stream, |request| {
+                ensure!(
+                    may_cordon || matches!(request, ConnectorRequest::GetStatus),
+                    "this certificate ({peer}) may not change the connector's cordon; use the connector's own or the administrator's"
+                );
+                self.handle_request(peer, request)
+            });
         }
         ensure!(
             matches!(peer, Role::Node(_)),
             "the peer is {peer}, not a node"
         );
         let (end, socket) = accept_link(stream, self.id, self.config.workers)?;
-        let peer = peer.to_string();
-        self.workers[worker].send(Message::Link(Box::new(Link { end, socket, peer })));
+        self.workers[worker].send(Message::Link(Link::new(end, socket, peer.to_string())));
         Ok(())
     }
 

@@ -14,9 +14,10 @@ use quic_handoff_admin::DeadlineSocket;
 use quic_handoff_config::{Role, SiteCredentialFiles, SiteCredentials, SiteIdentity};
 use rustc_hash::FxBuildHasher;
 use rustls::{ClientConnection, ServerConnection, Side, StreamOwned};
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{SockRef, TcpKeepalive};
 
 use super::cipher::RecordCipher;
+use super::connect::connect_socket;
 use super::stream::Protection;
 use super::{LinkEnd, LinkStream, PacketCipher, bind_datagram_socket};
 use crate::protocol::{ConnectorId, LINK_PROTOCOL, MOVABLE_LINK_PROTOCOL};
@@ -24,7 +25,10 @@ use crate::protocol::{ConnectorId, LINK_PROTOCOL, MOVABLE_LINK_PROTOCOL};
 /// The ALPN protocol of a connector's admin API, which shares the port of its links.
 pub const ADMIN_PROTOCOL: &[u8] = b"quic-handoff-connector-admin/1";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A link whose peer acknowledges or reads nothing for this long has failed.
+/// How long a node can take to have a link again once its path works. Sessions wait this much longer
+/// than `resume_timeout`, at both ends.
+pub(crate) const REDIAL_TIME: Duration = Duration::from_millis(500);
+/// A link on which nothing arrives for this long has failed.
 pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel would queue megabytes, and every later frame would wait behind them.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 << 10;
@@ -66,11 +70,9 @@ pub fn connect_tls(
     (address, mtu): (SocketAddr, usize),
     protocols: &[&[u8]],
 ) -> Result<StreamOwned<ClientConnection, TcpStream>> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     let header_size = if address.is_ipv4() { 40 } else { 60 };
-    socket.set_tcp_mss((mtu - header_size).min(MAX_SEGMENT_SIZE) as u32)?;
-    socket.connect_timeout(&address.into(), HANDSHAKE_TIMEOUT)?;
-    let mut socket = TcpStream::from(socket);
+    let segment_size = (mtu - header_size).min(MAX_SEGMENT_SIZE) as u32;
+    let mut socket = connect_socket(address, segment_size, HANDSHAKE_TIMEOUT)?;
     configure_socket(&socket)?;
     let mut config = load_credentials()?.build_client_config();
     config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();

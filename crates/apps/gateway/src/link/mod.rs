@@ -5,6 +5,7 @@
 //! retransmission. A datagram that UDP cannot carry takes the TCP connection.
 
 mod cipher;
+mod connect;
 mod epoll;
 mod handshake;
 mod path;
@@ -28,7 +29,7 @@ pub use self::handshake::{
 pub use self::path::{MIN_MTU, PathProber};
 use self::stream::LinkStream;
 use crate::protocol::{DropCounts, DropReason, Frame, NO_SESSION, Output};
-pub(crate) use handshake::LINK_TIMEOUT;
+pub(crate) use handshake::{LINK_TIMEOUT, REDIAL_TIME};
 
 /// The size of a buffer that holds any UDP packet.
 pub const READ_BUFFER_SIZE: usize = 64 << 10;

@@ -1,5 +1,6 @@
 //! The event loop of one connector thread.
 
+mod liveness;
 mod migration;
 mod transfer;
 
@@ -8,7 +9,6 @@ use std::net::{Shutdown, TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use quic_handoff_application::{Instant, Metrics};
@@ -16,13 +16,16 @@ use quic_handoff_io::{read_clock, read_thread_cpu_time};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{Event, EventFlags};
 
+use self::liveness::Liveness;
 use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
 use super::descriptors::DescriptorBudget;
 use super::ports::PortQuarantine;
 use super::{Connector, LinkId, Readiness};
 use crate::ConnectorConfig;
-use crate::link::{Epoll, LinkCounters, LinkEnd, Mailbox, READ_BUFFER_SIZE, get_link_id};
+use crate::link::{
+    Epoll, LinkCounters, LinkEnd, Mailbox, READ_BUFFER_SIZE, REDIAL_TIME, get_link_id,
+};
 use crate::pacer::{CONNECTOR_TICK, Pacer};
 use crate::protocol::{Frame, read_frames};
 
@@ -34,7 +37,6 @@ const DATAGRAM_TOKEN: u64 = MAILBOX_TOKEN + 1;
 const MAX_EVENT_COUNT: usize = 32 << 10;
 /// The most reads of the UDP socket before the backend's sockets get their turn.
 const MAX_PACKETS_PER_EVENT: usize = 1024;
-const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// A node of link version 1 tells no packet size. This one fits every IPv6 path.
 const FALLBACK_PACKET_SIZE: usize = 1232;
@@ -58,6 +60,18 @@ pub(super) struct Link {
     pub socket: TcpStream,
     /// The node's role, for the log.
     pub peer: String,
+    liveness: Liveness,
+}
+
+impl Link {
+    pub fn new(end: LinkEnd, socket: TcpStream, peer: String) -> Box<Self> {
+        Box::new(Self {
+            end,
+            socket,
+            peer,
+            liveness: Liveness::default(),
+        })
+    }
 }
 
 pub(super) struct Worker {
@@ -87,7 +101,7 @@ impl Worker {
             connector: Connector::new(
                 backend,
                 config.allowed_backends.clone(),
-                config.resume_timeout,
+                config.resume_timeout + REDIAL_TIME,
             ),
             registry,
             mailbox,
@@ -105,6 +119,7 @@ impl Worker {
         let mut backend_events = Vec::new();
         let mut pacer = Pacer::default();
         let (mut now, mut core_share) = (read_clock(), CoreShare::default());
+        let mut link_check_time = now;
         loop {
             let batch_time = pacer.next_batch_time().min(self.connector.next_timeout());
             let end_time = read_clock();
@@ -116,7 +131,7 @@ impl Worker {
                 let _ = move_to_another_core();
             }
             std::thread::sleep(batch_time - end_time);
-            let timeout = (self.connector.next_timeout() - read_clock()).min(MAX_WAIT);
+            let timeout = self.connector.next_timeout().min(link_check_time) - read_clock();
             self.registry.epoll.wait(&mut events, timeout);
             now = read_clock();
             let socket_ids = self.registry.socket_ids.borrow();
@@ -148,6 +163,9 @@ impl Worker {
                     LINK_TOKEN_BIT.. => self.read_link(now, token),
                     _ => {}
                 }
+            }
+            if now >= link_check_time {
+                link_check_time = self.check_links();
             }
             self.connector.handle_timeout(now);
             self.flush(now);

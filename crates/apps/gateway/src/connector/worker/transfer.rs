@@ -97,7 +97,7 @@ impl Worker {
         let mut take_descriptor = || descriptors.next().context("a socket is missing");
         for (end, peer) in links {
             let socket = take_descriptor()?.into();
-            self.register_link(Box::new(Link { end, socket, peer }))?;
+            self.register_link(Link::new(end, socket, peer))?;
         }
         for id in (link_ids.into_iter()).filter(|id| !self.links.contains_key(id)) {
             self.connector.remove_link(read_clock(), id);
