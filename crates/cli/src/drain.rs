@@ -162,12 +162,16 @@ pub fn describe_drain(progress: &DrainProgress) -> String {
         (progress.returned, "moved back"),
         (progress.unrecovered, "left on a failed target"),
         (progress.lost, "lost"),
+        (progress.lost_groups, "groups lost"),
         (progress.closed, "closed"),
         (progress.aborted, "attempts aborted"),
     ] {
         if count > 0 {
             line += &format!(", {count} {name}");
         }
+    }
+    if progress.has_unknown_losses {
+        line += "; the number of lost connections is unknown";
     }
     if progress.phase.is_finished() && progress.moved > 0 {
         line += &format!(
@@ -193,10 +197,14 @@ pub fn describe_drain(progress: &DrainProgress) -> String {
 }
 
 fn describe_plan(plan: &DrainPlan) -> String {
-    let mut text = if plan.reasons.is_empty() {
-        format!("a drain would move {} connections", plan.connections)
-    } else {
+    let unplaced_count = plan.count_unplaced();
+    let moved_count = plan.connections - unplaced_count;
+    let mut text = if !plan.reasons.is_empty() {
         format!("a drain would be refused: {}", plan.reasons.join("; "))
+    } else if unplaced_count > 0 {
+        format!("a drain would close {unplaced_count} connections, and move {moved_count}")
+    } else {
+        format!("a drain would move {moved_count} connections")
     };
     for target in &plan.targets {
         text += &format!(

@@ -106,6 +106,19 @@ impl Simulation<'_> {
                     DRAIN_TIMEOUT,
                 );
             }
+            Action::BlockTunnel {
+                sender,
+                node,
+                first_worker,
+            } => {
+                (simulation.blocked_tunnels).push((sender, node, first_worker));
+                // Like dropped replies, it explains a stall but no loss.
+                (simulation.recorder).record_fault(
+                    FaultKind::Degradation(node),
+                    now,
+                    DRAIN_TIMEOUT,
+                );
+            }
             Action::ActivateNewIdConfig(node) => {
                 simulation
                     .id_rotation

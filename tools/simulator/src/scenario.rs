@@ -28,6 +28,8 @@ pub struct Scenario {
     pub site_mtu: usize,
     /// The connection limit of every node but node 1, which has room for all clients.
     pub peer_capacity: u32,
+    /// Replaces node 1's connection limit.
+    pub source_capacity: Option<u32>,
     /// A node whose configuration differs, and whose replies reach no initial client. It needs
     /// direct replies, and [`Self::is_concentrated`].
     pub unfit_node: Option<(u16, TargetDefect)>,
@@ -71,6 +73,7 @@ impl Scenario {
             routing_lag: Duration::ZERO,
             site_mtu: 1500,
             peer_capacity: 100_000,
+            source_capacity: None,
             unfit_node: None,
             max_unreached_count: usize::MAX,
             min_dropped_length: 0,
@@ -271,6 +274,13 @@ pub enum Action {
     },
     /// From now on, a firewall drops the node's direct replies to the initial clients.
     DropReplies(u16),
+    /// From now on, a firewall drops what `sender` sends to the tunnel ports of the node's workers
+    /// from `first_worker` on. Heartbeats and handoff messages pass.
+    BlockTunnel {
+        sender: Member,
+        node: u16,
+        first_worker: u8,
+    },
     /// The node reloads its keyring, and issues connection IDs under a new QUIC-LB config.
     ActivateNewIdConfig(u16),
     /// Every member reloads its keyring, and accepts only the new QUIC-LB config.

@@ -319,8 +319,16 @@ impl Simulation<'_> {
                     .collect()
             }
             Socket::Member {
-                member, channel, ..
+                member,
+                channel,
+                worker_index,
             } => {
+                let is_blocked = |&(from, node, first_worker): &(Member, u16, u8)| {
+                    (from, Member::Node(node)) == (sender, member) && worker_index >= first_worker
+                };
+                if channel == Channel::Tunnel && simulation.blocked_tunnels.iter().any(is_blocked) {
+                    return;
+                }
                 let recorded_path = match (sender, member) {
                     (Member::Node(server_id), _) => Some((server_id, Direction::ToClient)),
                     // The checker needs these packets to know which connections the cut affects.

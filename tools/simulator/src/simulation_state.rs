@@ -31,6 +31,8 @@ pub(crate) struct SimulationState<'a> {
     pub first_server_key_update_time: Option<Instant>,
     /// The nodes whose direct replies reach no initial client.
     pub muted_nodes: Vec<u16>,
+    /// The sender, the node and the first worker of each [`Action::BlockTunnel`].
+    pub blocked_tunnels: Vec<(Member, u16, u8)>,
     pub id_rotation: IdRotation,
     pub generation_stores: BTreeMap<u16, Arc<MemoryStore>>,
     /// When the last scheduled action runs, or the last fault ends.
@@ -50,6 +52,7 @@ impl<'a> SimulationState<'a> {
             fired_actions: Vec::new(),
             first_server_key_update_time: None,
             muted_nodes: scenario.unfit_node.iter().map(|unfit| unfit.0).collect(),
+            blocked_tunnels: Vec::new(),
             id_rotation: IdRotation::default(),
             generation_stores: BTreeMap::new(),
             activity_end_time: Instant::default(),

@@ -103,6 +103,11 @@ pub struct DrainProgress {
     pub remaining: u64,
     /// Connections committed to a target that then died or became unreachable.
     pub lost: u64,
+    /// Groups, with or without members, that were committed to such a target or had moved to it.
+    pub lost_groups: u64,
+    /// Whether the counts may be wrong, because a node died that was passing connections of this
+    /// drain on, or that may have got some from a target.
+    pub has_unknown_losses: bool,
     /// Connections closed by [`TimeoutAction::Close`].
     pub closed: u64,
     /// Freezes that ended with the connection running here again.
@@ -134,7 +139,7 @@ pub struct DrainProgress {
 impl DrainProgress {
     /// Whether a target failed while it had connections of this drain, which may then have ended.
     pub fn has_losses(&self) -> bool {
-        self.lost > 0 || self.unrecovered > 0
+        self.lost + self.unrecovered + self.lost_groups > 0 || self.has_unknown_losses
     }
 }
 
@@ -154,6 +159,14 @@ pub struct DrainPlan {
     pub rejected_targets: Vec<RejectedTarget>,
     /// Why the drain would be refused. Empty if it would start.
     pub reasons: Vec<String>,
+}
+
+impl DrainPlan {
+    /// The connections for which no target has room. [`TimeoutAction::Close`] would close them.
+    pub fn count_unplaced(&self) -> u64 {
+        let placed_count = self.targets.iter().map(|target| target.connections).sum();
+        self.connections.saturating_sub(placed_count)
+    }
 }
 
 /// A node that a drain would use.

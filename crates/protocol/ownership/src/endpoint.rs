@@ -98,6 +98,11 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
+    /// Names the process behind the link to `peer`, for [`ConfirmationStatus::processes`].
+    pub fn set_peer_process(&mut self, peer: ServerId, process_id: u64) {
+        self.shared.confirmations.set_process(peer, process_id);
+    }
+
     /// Starts no more handoffs to a node. Those in flight continue until the key expires.
     pub fn remove_link(&mut self, now: Instant, peer: ServerId) {
         self.shared.links.remove(now, peer);
@@ -179,6 +184,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
     pub fn trust_target(&mut self, target: ServerId) {
         self.shared.confirmations.trust_target(target);
         self.request_poll();
+    }
+
+    /// Lists the targets that client packets are known to reach. A connection that any other returns
+    /// for a test gets [`Host::force_id_rotation`].
+    pub fn set_reached_targets(&mut self, targets: Vec<ServerId>) {
+        self.shared.confirmations.reached_targets = targets;
     }
 
     /// Asks for the moved connections back whose confirmation is overdue. This and the next two

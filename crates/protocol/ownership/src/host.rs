@@ -187,6 +187,10 @@ pub trait Host {
     /// size or more, until the connection's next handoff.
     fn require_full_size_confirmation(&mut self, key: ConnectionKey);
 
+    /// Gives a connection that has just been activated this worker's IDs, even if its client has not
+    /// acknowledged the previous owner's.
+    fn force_id_rotation(&mut self, _key: ConnectionKey) {}
+
     /// The epoch of the connection if it is running, frozen or prepared on this worker.
     fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64>;
 

@@ -78,6 +78,8 @@ pub struct Statistics {
     pub directed_count: u64,
     /// Connections that were committed to a target that never answered.
     pub lost_count: u64,
+    /// Groups that were, with or without members.
+    pub lost_group_count: u64,
     /// Freezes that ended with the connection running on the source again.
     pub aborted_count: u64,
     /// Moved connections that their target handed back on request.

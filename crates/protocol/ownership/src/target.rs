@@ -7,6 +7,7 @@ use quic_handoff_types::{Cost, Instant, SecretBytes, ServerId, timing};
 use rand::RngExt;
 
 use crate::backoff::{Backoff, MIN_REDUNDANCY_RTT, MIN_REPEAT_INTERVAL};
+use crate::confirmation::observe_connection;
 use crate::context::Context;
 use crate::link::Peer;
 use crate::machine::{CommitAction, HandoffId, Nonce, Preparation, TargetMachine, TimeoutAction};
@@ -35,6 +36,8 @@ const MIN_RELEASE_DURATION: Duration = Duration::from_secs(1);
 struct Reservation {
     source: Peer,
     connection_count: u16,
+    /// How many of them fit the worker's limit, which applies to all but recalled connections.
+    free_count: usize,
     byte_count: usize,
     cost: Cost,
     expires_at: Instant,
@@ -144,10 +147,14 @@ impl<R> Target<R> {
         request: Request,
     ) {
         let (handoff_id, byte_count) = (request.handoff_id, request.byte_count as usize);
+        // A recalled connection was this worker's, and may work nowhere else, so no limit applies.
+        let confirmations = &context.shared.confirmations;
+        let is_return = confirmations.is_recalling_from(source.worker.server_id);
         // A join has no cost and no other target, so a worker that is behind takes it too.
         let is_join = request.is_directed && request.cost.is_some_and(|cost| cost.cpu == 0);
-        let is_overloaded = context.shared.capacity.is_behind(context.now) && !is_join
-            || self.is_restoring_parts(context.now);
+        let is_overloaded =
+            context.shared.capacity.is_behind(context.now) && !is_join && !is_return
+                || self.is_restoring_parts(context.now);
         // The source repeats an unanswered request, and then prefers other targets.
         if is_overloaded || self.machine.is_known(handoff_id) {
             return;
@@ -161,8 +168,6 @@ impl<R> Target<R> {
             .host
             .get_free_capacity()
             .saturating_sub(reserved_count);
-        let confirmations = &context.shared.confirmations;
-        let is_return = confirmations.is_recalling_from(source.worker.server_id);
         let capacity = &mut context.shared.capacity;
         capacity.publish_credit(self.sum_credit(), free_capacity == 0);
         let cost = (request.cost).unwrap_or_else(|| capacity.guess_cost(request.connection_count));
@@ -171,7 +176,8 @@ impl<R> Target<R> {
         let added_cost = if is_upgrade { Cost::default() } else { cost };
         let carried_count = match is_return {
             true => request.connection_count,
-            false => capacity.count_grantable(context.now, request.connection_count, added_cost),
+            false => (capacity.count_grantable(context.now, request.connection_count, added_cost))
+                .min(free_capacity.try_into().unwrap_or(u16::MAX)),
         };
         let grant = if self.is_refusing && !is_return {
             Err(Refusal::TargetDraining)
@@ -179,7 +185,7 @@ impl<R> Target<R> {
             Err(Refusal::NotEnrolled)
         } else if let Some(reservation) = self.reservations.get(&handoff_id) {
             Ok(reservation.connection_count)
-        } else if free_capacity == 0
+        } else if free_capacity == 0 && !is_return
             || carried_count == 0 && request.connection_count > 0
             || byte_count > self.get_free_bytes(context)
             || self.reservations.len() == MAX_RESERVATION_COUNT
@@ -188,10 +194,11 @@ impl<R> Target<R> {
         } else if byte_count == 0 {
             Ok(0)
         } else {
-            let connection_count = carried_count.min(free_capacity.min(MAX_OFFER_COUNT) as u16);
+            let connection_count = carried_count.min(MAX_OFFER_COUNT as u16);
             let reservation = Reservation {
                 source,
                 connection_count,
+                free_count: free_capacity,
                 byte_count,
                 cost: cost.scale(
                     f64::from(connection_count) / f64::from(request.connection_count.max(1)),
@@ -395,16 +402,27 @@ impl<R> Target<R> {
                 let arrivals = &mut context.shared.arrivals;
                 arrivals.record_activation(context.now, key, epoch.saturating_add(1));
             }
+            let source_id = batch.source.worker.server_id;
+            let mut needs_new_ids = false;
             if batch.is_return {
                 context.shared.statistics.returned_count += entry.count_connections();
-                for (key, _) in entry.list_connections() {
-                    (context.shared.confirmations).record_return(context.now, key);
-                }
+                needs_new_ids =
+                    (context.shared.confirmations).record_return(context.now, source_id, &entry);
             }
             let epoch = entry.epoch.saturating_add(1);
             context
                 .host
                 .activate(entry.key, prepared, epoch, frozen_for);
+            if source_id == context.shared.local.server_id {
+                continue;
+            }
+            for (key, _) in entry.list_connections() {
+                if needs_new_ids {
+                    context.host.force_id_rotation(key);
+                }
+                // This pads the first packet, so the confirmation takes no further round trip.
+                observe_connection(context.host, key);
+            }
         }
         context.host.reach_step(Step::Activated);
         let frozen_for = frozen_until_ready + (context.refresh_clock() - batch.ready_sent_at);
@@ -576,7 +594,9 @@ impl<R> Target<R> {
             source.handle_offered_epoch(context, entry.key, entry.epoch);
             let verdict = if self.is_refusing && !is_return {
                 Err(Refusal::TargetDraining)
-            } else if verdicts.len() >= reservation.connection_count.into() {
+            } else if verdicts.len() >= reservation.connection_count.into()
+                || verdicts.len() >= reservation.free_count && !is_return
+            {
                 Err(Refusal::TargetFull)
             } else {
                 context

@@ -490,7 +490,7 @@ fn create_environment(
 
 fn get_capacity(scenario: &Scenario, server_id: u16) -> u32 {
     if server_id == 1 {
-        SOURCE_CAPACITY
+        scenario.source_capacity.unwrap_or(SOURCE_CAPACITY)
     } else {
         scenario.peer_capacity
     }

@@ -2,6 +2,7 @@
 
 mod balancing;
 mod chains;
+mod client_paths;
 mod clients;
 mod confirmation;
 mod connection_ids;
@@ -12,6 +13,7 @@ mod handshakes;
 mod large_drains;
 mod links;
 mod load;
+mod losses;
 #[cfg(debug_assertions)]
 mod mutations;
 mod precopy;

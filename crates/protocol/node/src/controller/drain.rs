@@ -33,6 +33,12 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// that are not preferred. It then still has time to end within the 10 s of P5.
 const SLOWEST_PACE_DURATION: Duration = Duration::from_secs(5);
 const MAX_PACE_LAG: Duration = Duration::from_secs(1);
+/// For this long before it would close connections, a drain uses targets that only some client
+/// packets reach.
+const PARTIAL_PATH_PERIOD: Duration = Duration::from_secs(5);
+/// How long after its last commit a drain waits for unconfirmed clients, if client packets may not
+/// reach some target. A client that has tried that target answers only at its next probe timeout.
+const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The extra time that a drain gets to become safe to stop, after it closed connections.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -51,7 +57,8 @@ pub(super) struct Drain {
     capacity_errors: Vec<String>,
     /// Since when the targets' load has left too little room, and the connections that then remained.
     shortage: Option<(Instant, u64)>,
-    closed_count: Option<u64>,
+    /// Whether the deadline has passed, so that the remaining connections are closed.
+    is_closing: bool,
     /// The consecutive rounds in which nothing fitted a worker's share of the limit.
     empty_round_count: usize,
     initial_totals: DrainTotals,
@@ -73,7 +80,7 @@ enum Stage {
     Moving {
         round_start: Instant,
     },
-    /// A shutdown that is back in its initial state, because no other node serves, or as the target
+    /// A shutdown that serves again, because no other node serves, or as the target
     /// of simultaneous shutdowns.
     Deferred,
     /// Has announced `Drained`.
@@ -91,7 +98,7 @@ impl Drain {
         workers: &mut Workers,
     ) -> Self {
         tracing::info!(?options, "starting a drain");
-        site.links.forget_dials();
+        site.forget_target_checks();
         workers.require_statuses(now);
         Self {
             stage: Stage::Connecting,
@@ -103,7 +110,7 @@ impl Drain {
             next_selection: now,
             capacity_errors: Vec::new(),
             shortage: None,
-            closed_count: None,
+            is_closing: false,
             empty_round_count: 0,
             initial_totals: workers.sum_drains(),
             stop_conditions: StopConditions::new(now),
@@ -161,10 +168,7 @@ impl Drain {
         let get_freeze_ms =
             |quantile| totals.freeze_times.0.value_at_quantile(quantile) as f64 / 1e3;
         let get_millis_until = |time: Instant| (time - self.start_time).as_micros() as f64 / 1e3;
-        let last_commit = workers
-            .statuses()
-            .filter_map(|status| status.last_commit)
-            .max();
+        let (last_commit, losses) = (workers.get_last_commit(), self.health.count_losses());
         let refusals = totals.refused_counts.iter();
         let moved = totals.moved_count.saturating_sub(totals.returned_count);
         let confirmed = self.health.count_confirmed().min(moved);
@@ -174,11 +178,14 @@ impl Drain {
             confirmed,
             unconfirmed: moved - confirmed,
             returned: totals.returned_count,
-            unrecovered: self.health.count_unrecovered(),
-            failed_targets: self.health.list_failures(totals.lost_count > 0),
+            unrecovered: losses.connection_count,
+            failed_targets: (self.health)
+                .list_failures(totals.lost_count + totals.lost_group_count > 0),
             remaining: workers.count_connections(),
             lost: totals.lost_count,
-            closed: self.closed_count.unwrap_or(0),
+            lost_groups: totals.lost_group_count + losses.group_count,
+            has_unknown_losses: losses.is_uncertain,
+            closed: totals.closed_count,
             aborted: totals.aborted_count,
             refusals: refusals
                 .map(|(reason, &count)| (reason.name().to_owned(), count))
@@ -205,10 +212,12 @@ impl Drain {
         if self.phase().is_finished() {
             return;
         }
+        site.paths.allows_partial = self.options.on_timeout == TimeoutAction::Close
+            && now + PARTIAL_PATH_PERIOD >= self.deadline;
         if self.phase() != DrainPhase::Starting {
             self.health.update(now, &self.targets, site, workers);
             // A connection that came back to a node that closes the rest would end.
-            if self.closed_count.is_none() {
+            if !self.is_closing {
                 self.overload_recall
                     .recall_from_overloaded(now, site, workers);
                 if workers.have_started_drain()
@@ -223,16 +232,18 @@ impl Drain {
             site.set_state(MemberState::Draining);
             self.stage = Stage::Moving { round_start: now };
         }
-        let unmet_condition = (self
-            .stop_conditions
-            .poll_unmet_condition(now, site, workers))
-        .or((self.health.has_absent_target()).then_some("a target has stopped answering"));
+        let unmet_condition = (self.stop_conditions).poll_unmet_condition(now, site, workers);
+        let unmet_target_condition = self.poll_unmet_target_condition(now, site, workers);
+        let unmet_condition = unmet_condition.or(unmet_target_condition);
         match self.stage {
             Stage::Connecting => self.advance_connecting(now, site, workers),
             Stage::Confirming { announcement_time } => {
                 self.advance_confirming(now, announcement_time, site, workers)
             }
-            Stage::Moving { round_start } => self.advance_moving(now, round_start, site, workers),
+            Stage::Moving { round_start } => {
+                let are_targets_usable = unmet_target_condition.is_none();
+                self.advance_moving(now, round_start, are_targets_usable, site, workers)
+            }
             Stage::Emptied if self.is_last_node(site) => {
                 site.set_state(self.initial_state);
                 self.stage = Stage::LastNode;
@@ -259,6 +270,26 @@ impl Drain {
         }
         if now >= self.deadline && !self.phase().is_finished() {
             self.handle_deadline(now, unmet_condition, site, workers);
+        }
+    }
+
+    /// Why the targets are not yet known to serve the moved connections without this node.
+    fn poll_unmet_target_condition(
+        &mut self,
+        now: Instant,
+        site: &mut SiteView,
+        workers: &Workers,
+    ) -> Option<&'static str> {
+        let mut min_start_time = None;
+        if self.count_unmoved(workers) == 0 {
+            min_start_time =
+                (workers.get_last_commit()).max(self.stop_conditions.get_acknowledgement_time());
+        }
+        let are_reached = (self.health).poll_paths(now, min_start_time.unwrap_or_default(), site);
+        if self.health.has_absent_target() {
+            Some("a target has stopped answering")
+        } else {
+            (!are_reached).then_some("client packets may not reach a target")
         }
     }
 
@@ -331,6 +362,7 @@ impl Drain {
         &mut self,
         now: Instant,
         round_start: Instant,
+        are_targets_usable: bool,
         site: &mut SiteView,
         workers: &mut Workers,
     ) {
@@ -347,6 +379,13 @@ impl Drain {
         // Packets of ended connections start lookups until routers stop sending them here, so
         // the announcement must not wait for those.
         if self.is_full() && !workers.have_connections() && !workers.expect_returns() {
+            // An unconfirmed client still uses this node's IDs, which routers would hash to that target.
+            if !self.is_closing
+                && self.health.has_client_at_risk(site, workers)
+                && now < workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT
+            {
+                return site.membership.set_bypassed(false);
+            }
             // A drained node can take a group back only if no other node is silent.
             if !site.capabilities.uses_groups
                 || workers.are_settled()
@@ -359,7 +398,7 @@ impl Drain {
         } else if !self.is_full()
             && is_round_finished
             && !workers.expect_returns()
-            && !self.health.has_absent_target()
+            && are_targets_usable
             && (self.count_unmoved(workers) == 0 || is_round_empty)
         {
             if self.count_unmoved(workers) > 0
@@ -370,7 +409,7 @@ impl Drain {
             } else {
                 self.finish(now, DrainPhase::LimitReached, Vec::new(), workers);
             }
-        } else if self.closed_count.is_some() {
+        } else if self.is_closing {
             // A batch that was in flight at the deadline may have been aborted since.
             if workers.have_applied_commands() {
                 workers.broadcast(&Command::CloseAll);
@@ -380,7 +419,9 @@ impl Drain {
             if let Some(bypass) = &mut self.bypass {
                 bypass.update_request(now, workers.count_connections(), site);
             }
-            let is_last = !site.has_peer_in_state(MemberState::Serving)
+            // A cordoned node serves only for a peer's shutdown, which its state lets that peer see.
+            let is_last = self.initial_state == MemberState::Serving
+                && !site.has_peer_in_state(MemberState::Serving)
                 && !site.has_peer_in_state(MemberState::Draining);
             if self.is_forced && site.is_only_node() {
                 tracing::warn!("the site has no other node; `upgrade` would keep the connections");
@@ -392,7 +433,7 @@ impl Drain {
                     "too few nodes are serving, so this one serves until a peer returns"
                 );
                 workers.broadcast(&Command::CancelDrain);
-                site.set_state(self.initial_state);
+                site.set_state(MemberState::Serving);
                 self.stage = Stage::Deferred;
             } else if self.health.has_excluded_target() && !self.capacity_errors.is_empty() {
                 self.retry_failed_targets(now, site, workers);
@@ -458,9 +499,8 @@ impl Drain {
         site: &mut SiteView,
         workers: &mut Workers,
     ) {
-        let may_close = self.options.on_timeout == TimeoutAction::Close
-            && self.is_full()
-            && self.closed_count.is_none();
+        let may_close =
+            self.options.on_timeout == TimeoutAction::Close && self.is_full() && !self.is_closing;
         let has_started = matches!(self.stage, Stage::Moving { .. });
         if may_close && (has_started || self.is_forced && self.phase() == DrainPhase::Starting) {
             if !has_started {
@@ -472,7 +512,7 @@ impl Drain {
                 connection_count,
                 "closing the connections that no target took"
             );
-            self.closed_count = Some(connection_count);
+            self.is_closing = true;
             self.deadline = now + CLOSE_TIMEOUT + site.policy.balancer_quiet_period;
             workers.broadcast(&Command::CancelDrain);
             workers.broadcast(&Command::CloseAll);
@@ -558,13 +598,14 @@ impl Drain {
         {
             self.options.preferred_targets.clear();
         }
-        let mut selection = self.select_targets(now, site, workers);
-        (selection.ready_targets).retain(|id| !self.overload_recall.is_in_backoff(now, *id));
+        (self.health).set_backoffs(|id| self.overload_recall.is_in_backoff(now, id));
+        let selection = self.select_targets(now, site, workers);
         self.capacity_errors = selection.plan.reasons;
         let unmoved_count = selection.plan.connections;
         let shortage = self.shortage.filter(|it| 4 * unmoved_count > 3 * it.1);
-        self.shortage = (selection.plan.missing != Cost::default())
-            .then(|| shortage.unwrap_or((now, unmoved_count)));
+        let has_shortage = selection.plan.missing != Cost::default()
+            || !self.capacity_errors.is_empty() && self.overload_recall.has_overloaded_backoff(now);
+        self.shortage = has_shortage.then(|| shortage.unwrap_or((now, unmoved_count)));
         if !self.capacity_errors.is_empty() && self.health.readmit_unconfirmed_targets() {
             self.next_selection = now;
             return self.update_targets(now, site, workers);
@@ -633,6 +674,8 @@ impl Drain {
             failed_targets = ?progress.failed_targets,
             remaining = progress.remaining,
             lost = progress.lost,
+            lost_groups = progress.lost_groups,
+            has_unknown_losses = progress.has_unknown_losses,
             closed = progress.closed,
             elapsed_ms = progress.elapsed_ms,
             max_freeze_ms = progress.max_freeze_ms,

@@ -14,7 +14,9 @@ mod environment;
 mod groups;
 mod handover;
 mod links;
+mod losses;
 mod overload_recall;
+mod path_checks;
 mod plan;
 mod site_view;
 mod stop_conditions;
@@ -256,7 +258,7 @@ impl Controller {
     /// Makes [`plan_drain`](Self::plan_drain) check its targets again, as a drain would.
     pub fn refresh_targets(&mut self) {
         if !self.is_drain_active() {
-            self.site.links.forget_dials();
+            self.site.forget_target_checks();
         }
     }
 
@@ -269,6 +271,7 @@ impl Controller {
         let selection =
             self.site
                 .select_targets(now, connection_count, options, &[], &Default::default());
+        self.site.start_path_checks(now, &mut self.workers);
         selection.is_complete().then(|| {
             let mut plan = selection.plan;
             self.site.apply_policy(options, &mut plan);
@@ -335,6 +338,7 @@ impl Controller {
             self.site.demand = Demand::measure(self.site.membership.local());
         }
         self.site.membership.handle_timeout(now);
+        (self.site.paths).read_results(now, self.site.membership.table(), &self.workers);
         if let Some(usage) = self.workers.poll_survey() {
             self.site.links.finish_survey(now, &usage);
         }
@@ -351,7 +355,7 @@ impl Controller {
             && self.workers.expect_returns()
             && self.site.membership.is_state_delivered_to_nodes()
         {
-            self.workers.request_returns();
+            (self.workers).request_returns(self.site.paths.list_reached(now));
         }
         census::report_unresolved_ids(now, &mut self.site.membership, &self.workers);
         census::answer_surveys(now, &mut self.site.membership, &self.workers);
@@ -362,6 +366,7 @@ impl Controller {
             self.workers.broadcast(&Command::SetMembers(table));
         }
         census::dispatch_surveys(now, &mut self.site.membership, &mut self.workers);
+        self.site.start_path_checks(now, &mut self.workers);
         self.link_local_workers();
         if let Some(groups) = &mut self.groups {
             for command in groups.poll(now, &mut self.site, has_new_table) {

@@ -40,6 +40,11 @@ impl OverloadRecall {
         (self.targets.get(&target)).is_some_and(|recalls| now < recalls.backoff_end)
     }
 
+    /// Whether a target is in a backoff, and still overloaded.
+    pub(super) fn has_overloaded_backoff(&self, now: Instant) -> bool {
+        (self.targets.values()).any(|recalls| recalls.is_recovering && now < recalls.backoff_end)
+    }
+
     /// Recalls connections from each overloaded node that has some of this drain.
     pub(super) fn recall_from_overloaded(
         &mut self,

@@ -9,14 +9,17 @@ use quic_handoff_types::{Cost, Instant, Random, ServerId};
 use super::bypass::RoutingLag;
 use super::demand::{Demand, get_spare};
 use super::links::{DialState, Links};
+use super::path_checks::PathChecks;
 use super::plan::{Candidate, choose_targets};
 use super::target_health::TargetHealth;
+use super::workers::Workers;
 use super::{Capabilities, ControllerConfig, DrainPolicy, Environment};
 use crate::ReplyMode;
 
 pub(super) struct SiteView {
     pub(super) membership: Membership,
     pub(super) links: Links,
+    pub(super) paths: PathChecks,
     pub(super) capabilities: Capabilities,
     pub(super) environment: Option<Environment>,
     pub(super) demand: Demand,
@@ -27,13 +30,13 @@ pub(super) struct SiteView {
     has_had_peer: bool,
     /// Whether another process has announced that it starts an interim node.
     pub(super) is_upgrade_reserved: bool,
-    server_id: ServerId,
+    pub(super) server_id: ServerId,
 }
 
 /// A plan, and how far its links are.
 pub(super) struct Selection {
     pub(super) plan: DrainPlan,
-    /// The planned targets that have a link.
+    /// The planned targets that have a link, and that client packets reach.
     pub(super) ready_targets: Vec<ServerId>,
 }
 
@@ -69,6 +72,7 @@ impl SiteView {
                 .expect("a controller belongs to a node"),
             membership: Membership::new(membership, now, random),
             links: Links::default(),
+            paths: PathChecks::default(),
             capabilities,
             environment: None,
             has_had_peer: false,
@@ -210,7 +214,18 @@ impl SiteView {
         self.iter_peers_in_state(state).next().is_some()
     }
 
-    /// Chooses targets, and dials those that have no link yet.
+    /// Makes the next selection dial its targets and check their paths again.
+    pub(super) fn forget_target_checks(&mut self) {
+        self.links.forget_dials();
+        self.paths.forget_results();
+    }
+
+    pub(super) fn start_path_checks(&mut self, now: Instant, workers: &mut Workers) {
+        let local = (self.server_id, self.reply_mode);
+        (self.paths).start_checks(now, local, self.membership.table(), workers);
+    }
+
+    /// Chooses targets, dials those that have no link yet, and checks their paths.
     pub(super) fn select_targets(
         &mut self,
         now: Instant,
@@ -224,7 +239,7 @@ impl SiteView {
                 server_id,
                 free_count: self.count_free_slots(server_id, node).into(),
                 load: (node.measured_load).filter(|_| !self.is_replacement(server_id)),
-                rejection_reason: (health.get_exclusion_reason(server_id))
+                rejection_reason: (health.get_exclusion_reason(node.endpoint.incarnation))
                     .or_else(|| self.find_rejection_reason(now, server_id, node, allows_partial)),
                 is_current_target: current_targets.contains(&server_id),
             });
@@ -243,17 +258,26 @@ impl SiteView {
                 ..create_plan(true)
             };
         }
+        let unreached: Vec<_> = self.paths.list_failures().collect();
+        for target in unreached {
+            if let Some(node) = self.membership.table().get_node(target.server_id) {
+                self.paths.request_check(now, node, Instant::default());
+            }
+        }
         let mut ready_targets = Vec::new();
         for target in &plan.targets {
             let Some(&node) = self.membership.table().get_node(target.server_id) else {
                 continue;
             };
             (self.membership).request_heartbeat(node.endpoint.site_address);
+            self.paths.request_check(now, &node, Instant::default());
             match self
                 .links
                 .get_dial_state(now, node.server_id, &node.endpoint)
             {
-                Some(DialState::Ready | DialState::Unusable { .. }) => {
+                Some(DialState::Ready | DialState::Unusable { .. })
+                    if self.paths.is_reached(node.server_id, Instant::default()) =>
+                {
                     ready_targets.push(node.server_id)
                 }
                 Some(_) => {}
@@ -298,7 +322,7 @@ impl SiteView {
         {
             Some(reason.clone())
         } else {
-            None
+            self.paths.describe_failure(server_id)
         }
     }
 

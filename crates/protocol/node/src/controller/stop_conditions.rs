@@ -69,10 +69,7 @@ impl StopConditions {
             .statuses()
             .filter_map(|status| status.last_tunnel_packet)
             .max();
-        let last_service_packet = workers
-            .statuses()
-            .filter_map(|status| status.last_service_packet)
-            .max();
+        let last_service_packet = workers.get_last_service_packet();
         let has_balancer = site.reply_mode == ReplyMode::Direct
             && (last_service_packet.is_some() || !site.has_router());
         if site.state() == MemberState::Serving || site.is_only_route(workers.have_connections()) {
@@ -115,6 +112,11 @@ impl StopConditions {
         } else {
             None
         }
+    }
+
+    /// Since when every member has acknowledged the `Drained` state.
+    pub(super) fn get_acknowledgement_time(&self) -> Option<Instant> {
+        self.acknowledgement_time
     }
 
     fn record_members(&mut self, now: Instant, site: &SiteView) {

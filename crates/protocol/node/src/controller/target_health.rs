@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
 use quic_handoff_ownership::TargetReport;
-use quic_handoff_routing::{Incarnation, MemberState, MemberTable};
+use quic_handoff_routing::Incarnation;
 use quic_handoff_types::{Instant, ServerId};
 
+use super::losses::{Holders, Losses, Presence};
 use super::site_view::SiteView;
 use super::workers::Workers;
 use crate::Command;
@@ -26,11 +27,11 @@ const MIN_PARTIAL_FAILURE_COUNT: u64 = 16;
 const FAILED_SHARE_DIVISOR: u64 = 8;
 /// A confirmed target with this many times fewer failures shows that the clients had no common outage.
 const CONTROL_FAILURE_DIVISOR: u64 = 4;
-/// How long a target can be missing from the member table before its connections count as
-/// unrecovered. A pause, an overload or a lossy link removes a live node for seconds.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A target fails if it closes this many connections on arrival, and more than clients confirm.
 const MIN_CLOSED_COUNT: u64 = 2;
+/// Closes that follow a client's packet count only if the clients have this many addresses. One client
+/// can make any node close all of its connections.
+const MIN_CLOSING_ADDRESS_COUNT: u32 = 8;
 /// The attempts that a failed target gets if the other targets lack capacity.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 /// The delay before the second attempt. It doubles for each of the next three.
@@ -38,11 +39,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct TargetHealth {
-    records: BTreeMap<ServerId, Record>,
+    records: BTreeMap<Incarnation, Record>,
+    holders: Holders,
+    /// The nodes whose latest path check has failed.
+    unreached_targets: Vec<RejectedTarget>,
 }
 
+/// One process of a target.
 struct Record {
-    incarnation: Incarnation,
+    server_id: ServerId,
+    /// Whether another process has its server ID, by which commands name a target.
+    is_replaced: bool,
     report: TargetReport,
     /// The report at the start of the current attempt.
     baseline: TargetReport,
@@ -54,17 +61,8 @@ struct Record {
     /// Why the current attempt has failed, and when the next may start.
     failure: Option<(String, Instant)>,
     avoidance: Avoidance,
+    is_in_backoff: bool,
     presence: Presence,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Presence {
-    Live,
-    /// It was last seen drained, so it has passed its connections on.
-    Drained,
-    AbsentSince(Instant),
-    /// It is proven dead, or has been absent for [`ABSENCE_TIMEOUT`].
-    Gone,
 }
 
 /// A target that has only silent clients is excluded once, without counting as failed.
@@ -86,18 +84,20 @@ impl TargetHealth {
     ) {
         let table = site.membership.table();
         for node in targets.iter().filter_map(|&id| table.get_node(id)) {
-            let create_record = || Record::new(node.endpoint.incarnation);
-            (self.records.entry(node.server_id)).or_insert_with(create_record);
+            let create_record = || Record::new(node.server_id);
+            (self.records.entry(node.endpoint.incarnation)).or_insert_with(create_record);
+            self.holders.add_process(node);
         }
         if !workers.have_started_drain() {
             return;
         }
-        for (&server_id, record) in &mut self.records {
+        for (&incarnation, record) in &mut self.records {
+            let server_id = record.server_id;
             let previous = std::mem::take(&mut record.report);
             let reports = workers
                 .statuses()
-                .map(|status| &status.confirmations.targets);
-            for report in reports.filter_map(|reports| reports.get(&server_id)) {
+                .map(|status| &status.confirmations.processes);
+            for report in reports.filter_map(|reports| reports.get(&incarnation.0)) {
                 record.report.add(report);
             }
             if record.report.reproduced_failure_count > 0 && previous.reproduced_failure_count == 0
@@ -107,19 +107,29 @@ impl TargetHealth {
             if record.report.confirmed_count > previous.confirmed_count {
                 record.earlier_report = previous;
             }
-            record.update_presence(now, server_id, table);
+            record.is_replaced = (table.get_node(server_id)).map_or(record.is_replaced, |node| {
+                node.endpoint.incarnation != incarnation
+            });
+            self.holders.set_report(incarnation, record.report);
         }
+        self.holders.update(now, site.server_id, table);
         let trusted = self.records.iter().filter(|(_, record)| record.is_trusted);
         let control = (trusted.map(|(id, record)| (record.report.failed_count, *id))).min();
-        for (&server_id, record) in &mut self.records {
+        for (&incarnation, record) in &mut self.records {
+            let server_id = record.server_id;
+            record.presence = self.holders.get_presence(incarnation);
+            if record.is_replaced {
+                continue;
+            }
             let has_control = control.is_some_and(|(failed_count, id)| {
-                id != server_id
+                id != incarnation
                     && failed_count * CONTROL_FAILURE_DIVISOR <= record.report.failed_count
             });
             if record.failure.is_none()
-                && let Some(reason) = record.find_failure(has_control)
+                && let Some(reason) = (record.find_failure(has_control))
+                    .or_else(|| site.paths.describe_failure(server_id))
             {
-                record.reject(now, server_id, reason, workers);
+                record.reject(now, reason, workers);
             } else if record.failure.is_none()
                 && record.report.confirmed_count > record.baseline.confirmed_count
                 && !std::mem::replace(&mut record.is_trusted, true)
@@ -129,11 +139,19 @@ impl TargetHealth {
         }
     }
 
-    pub(super) fn get_exclusion_reason(&self, server_id: ServerId) -> Option<String> {
-        let record = self.records.get(&server_id)?;
+    pub(super) fn get_exclusion_reason(&self, incarnation: Incarnation) -> Option<String> {
+        let record = self.records.get(&incarnation)?;
         let failure = record.failure.as_ref().map(|failure| failure.0.clone());
         let is_avoided = record.avoidance == Avoidance::Active;
-        failure.or_else(|| is_avoided.then(|| "no client has confirmed it".to_owned()))
+        (failure.or_else(|| is_avoided.then(|| "no client has confirmed it".to_owned())))
+            .or_else(|| (record.is_in_backoff).then(|| "it was overloaded repeatedly".to_owned()))
+    }
+
+    /// Excludes the targets for which `is_in_backoff` is true, until the next call.
+    pub(super) fn set_backoffs(&mut self, is_in_backoff: impl Fn(ServerId) -> bool) {
+        for record in self.records.values_mut() {
+            record.is_in_backoff = is_in_backoff(record.server_id);
+        }
     }
 
     /// Recalls the connections of each target that no client has confirmed, if one of `targets` is
@@ -147,10 +165,10 @@ impl TargetHealth {
     ) {
         let is_usable =
             |record: &Record| record.failure.is_none() && record.presence == Presence::Live;
-        let mut candidates = targets.iter().filter_map(|id| self.records.get(id));
+        let mut candidates = (self.records.values()).filter(|it| targets.contains(&it.server_id));
         let has_confirmed = candidates.any(|record| is_usable(record) && record.is_trusted);
-        for (&server_id, record) in &mut self.records {
-            let report = record.report;
+        for record in self.records.values_mut() {
+            let (server_id, report) = (record.server_id, record.report);
             if !is_usable(record) || record.is_trusted || report.unconfirmed_count == 0 {
                 continue;
             }
@@ -160,7 +178,6 @@ impl TargetHealth {
             {
                 record.reject(
                     now,
-                    server_id,
                     describe_unreached_clients(report.failed_count),
                     workers,
                 );
@@ -184,10 +201,13 @@ impl TargetHealth {
         has_readmitted
     }
 
-    /// Whether a client has confirmed every target that has got a connection.
+    /// Whether a client has confirmed every target that has got a connection, and reports on it.
     pub(super) fn are_used_targets_confirmed(&self, workers: &Workers) -> bool {
-        let mut used = (workers.statuses()).flat_map(|it| it.confirmations.targets.keys());
-        used.all(|id| self.records.get(id).is_none_or(|record| record.is_trusted))
+        let reports = (workers.statuses()).flat_map(|it| &it.confirmations.processes);
+        let mut used = reports.filter(|(_, report)| report.unreported_count == 0);
+        used.all(|(&id, _)| {
+            (self.records.get(&Incarnation(id))).is_none_or(|it| it.is_trusted || it.is_replaced)
+        })
     }
 
     pub(super) fn may_target_return(&self) -> bool {
@@ -195,36 +215,69 @@ impl TargetHealth {
             .any(|it| matches!(it.presence, Presence::Live | Presence::AbsentSince(_)))
     }
 
-    /// Whether a target with connections of this drain is missing, and may still return.
+    /// Whether a node with connections of this drain is missing, and may still return.
     pub(super) fn has_absent_target(&self) -> bool {
-        self.records.values().any(|record| {
-            matches!(record.presence, Presence::AbsentSince(_)) && record.count_settled() > 0
-        })
+        self.holders.has_absent_process()
+    }
+
+    /// Keeps checking the paths to each live target. Returns whether all that hold connections of this
+    /// drain have passed a check that started at or after `min_start_time`.
+    pub(super) fn poll_paths(
+        &mut self,
+        now: Instant,
+        min_start_time: Instant,
+        site: &mut SiteView,
+    ) -> bool {
+        self.unreached_targets = site.paths.list_failures().collect();
+        let mut are_reached = true;
+        for record in self
+            .records
+            .values()
+            .filter(|it| it.presence == Presence::Live)
+        {
+            if let Some(node) = site.membership.table().get_node(record.server_id) {
+                site.paths.request_check(now, node, min_start_time);
+            }
+            let report = &record.report;
+            are_reached &= record.failure.is_some()
+                || report.confirmed_count + report.unconfirmed_count + report.unreported_count == 0
+                || site.paths.is_reached(record.server_id, min_start_time);
+        }
+        are_reached
+    }
+
+    /// Whether a client is unconfirmed, while client packets may not reach some target.
+    pub(super) fn has_client_at_risk(&self, site: &SiteView, workers: &Workers) -> bool {
+        let mut records = self.records.values();
+        (!workers.are_settled() || records.clone().any(|it| it.report.unconfirmed_count > 0))
+            && records.any(|it| site.paths.is_in_doubt(it.server_id))
     }
 
     /// Describes each target that has not failed, but has missed some client more than once.
     pub(super) fn describe_partial_failures(&self) -> impl Iterator<Item = String> {
-        let records = self.records.iter().filter(|(_, record)| {
-            record.failure.is_none() && record.report.reproduced_failure_count > 0
+        let records = self.records.values().filter(|record| {
+            !record.is_replaced
+                && record.failure.is_none()
+                && record.report.reproduced_failure_count > 0
         });
-        records.map(|(server_id, _)| {
+        records.map(|&Record { server_id, .. }| {
             format!("some clients repeatedly acknowledged no packet of node {server_id}")
         })
     }
 
     pub(super) fn has_excluded_target(&self) -> bool {
-        self.records.values().any(|record| record.failure.is_some())
+        self.records.values().any(Record::is_excluded)
     }
 
     pub(super) fn has_attempts_left(&self) -> bool {
-        let mut excluded = self.records.values().filter(|r| r.failure.is_some());
+        let mut excluded = self.records.values().filter(|r| r.is_excluded());
         excluded.any(|record| record.failure_count < MAX_ATTEMPT_COUNT)
     }
 
     /// Starts another attempt for each failed target whose delay is over. Returns whether any did.
     pub(super) fn readmit_targets(&mut self, now: Instant) -> bool {
         let mut has_readmitted = false;
-        for record in self.records.values_mut() {
+        for record in self.records.values_mut().filter(|it| !it.is_replaced) {
             if record.failure.take_if(|failure| failure.1 <= now).is_some() {
                 (record.baseline, record.is_trusted) = (record.report, false);
                 has_readmitted = true;
@@ -237,45 +290,39 @@ impl TargetHealth {
         (self.records.values().map(|r| r.report.confirmed_count)).sum()
     }
 
-    pub(super) fn count_unrecovered(&self) -> u64 {
-        let count = |record: &Record| {
-            let closed_count = record.report.closed_count * u64::from(record.failure_count > 0);
-            closed_count
-                + match record.presence {
-                    Presence::Drained => 0,
-                    Presence::Gone => record.report.unrecovered_count + record.count_settled(),
-                    Presence::Live | Presence::AbsentSince(_) => record.report.unrecovered_count,
-                }
-        };
-        self.records.values().map(count).sum()
+    pub(super) fn count_losses(&self) -> Losses {
+        let mut losses = self.holders.count_losses();
+        for record in self.records.values().filter(|it| it.failure_count > 0) {
+            losses.connection_count += record.report.closed_count;
+            if record.has_closed_many_clients() {
+                losses.connection_count += record.report.closed_after_input_count;
+            }
+        }
+        losses
     }
 
-    /// With `has_lost_batch`, a target that is absent counts as failed at once.
+    /// One entry for each node. With `has_lost_batch`, a target that is absent counts as failed at once.
     pub(super) fn list_failures(&self, has_lost_batch: bool) -> Vec<RejectedTarget> {
-        let describe = |(&server_id, record): (&ServerId, &Record)| {
-            let reason = match (&record.failure, record.presence) {
-                (Some((reason, _)), _) => reason.clone(),
-                (None, Presence::Drained) => return None,
-                (None, Presence::Gone) => "it stopped or restarted during the drain".to_owned(),
-                (None, Presence::AbsentSince(_)) if has_lost_batch => {
-                    "it stopped answering during the drain".to_owned()
-                }
-                (None, _) if record.report.unrecovered_count > 0 => format!(
-                    "it neither confirmed nor returned {} connections",
-                    record.report.unrecovered_count
-                ),
-                (None, _) => return None,
-            };
+        let rejected = self.records.values().filter_map(|record| {
+            let (server_id, reason) = (record.server_id, record.failure.clone()?.0);
             Some(RejectedTarget { server_id, reason })
-        };
-        self.records.iter().filter_map(describe).collect()
+        });
+        let is_target = |incarnation| self.records.contains_key(&incarnation);
+        let mut failures: Vec<_> = rejected
+            .chain(self.holders.list_failures(is_target, has_lost_batch))
+            .chain(self.unreached_targets.clone())
+            .collect();
+        failures.sort_by_key(|target| target.server_id);
+        failures.dedup_by_key(|target| target.server_id);
+        failures
     }
 }
 
 impl Record {
-    fn new(incarnation: Incarnation) -> Self {
+    fn new(server_id: ServerId) -> Self {
         Self {
-            incarnation,
+            server_id,
+            is_replaced: false,
             report: TargetReport::default(),
             baseline: TargetReport::default(),
             earlier_report: TargetReport::default(),
@@ -283,34 +330,26 @@ impl Record {
             failure_count: 0,
             failure: None,
             avoidance: Avoidance::NotStarted,
+            is_in_backoff: false,
             presence: Presence::Live,
         }
     }
 
-    fn reject(&mut self, now: Instant, server_id: ServerId, reason: String, workers: &mut Workers) {
+    fn is_excluded(&self) -> bool {
+        self.failure.is_some() && !self.is_replaced
+    }
+
+    fn has_closed_many_clients(&self) -> bool {
+        self.report.closing_client_mask.count_ones() >= MIN_CLOSING_ADDRESS_COUNT
+    }
+
+    fn reject(&mut self, now: Instant, reason: String, workers: &mut Workers) {
+        let server_id = self.server_id;
         tracing::warn!(target = %server_id, reason, "a target has failed");
         let delay = RETRY_DELAY * (1 << self.failure_count.min(3));
         self.failure_count += 1;
         self.failure = Some((reason, now + delay));
         workers.queue_recall(Command::RejectTarget(server_id));
-    }
-
-    fn count_settled(&self) -> u64 {
-        self.report.confirmed_count + self.report.unconfirmed_count
-    }
-
-    fn update_presence(&mut self, now: Instant, server_id: ServerId, table: &MemberTable) {
-        let node = table.get_node(server_id);
-        let node = node.filter(|node| node.endpoint.incarnation == self.incarnation);
-        self.presence = match (node, self.presence) {
-            (Some(node), _) if node.state == MemberState::Drained => Presence::Drained,
-            (Some(_), _) => Presence::Live,
-            (None, Presence::Drained) => Presence::Drained,
-            _ if table.is_proven_dead(self.incarnation) => Presence::Gone,
-            (None, Presence::Live) => Presence::AbsentSince(now),
-            (None, Presence::AbsentSince(time)) if now - time >= ABSENCE_TIMEOUT => Presence::Gone,
-            (None, presence) => presence,
-        };
     }
 
     /// One outage of many clients fails them all at once. So failures count only if a second trial
@@ -321,7 +360,10 @@ impl Record {
         };
         let confirmed_count = count(|report| report.confirmed_count);
         let failed_count = count(|report| report.failed_count);
-        let closed_count = count(|report| report.closed_count);
+        let mut closed_count = count(|report| report.closed_count);
+        if self.has_closed_many_clients() {
+            closed_count += count(|report| report.closed_after_input_count);
+        }
         let consecutive_count = count(|report| report.conclusive_failure_count).min(
             (self.report.conclusive_failure_count)
                 .saturating_sub(self.earlier_report.conclusive_failure_count),
@@ -367,7 +409,7 @@ mod tests {
     #[test]
     fn three_failures_fail_a_confirmed_target_only_in_a_family_that_it_has_never_reached() {
         for (ipv6_counts, expected) in [((0, 3), true), ((0, 2), false), ((1, 3), false)] {
-            let mut record = Record::new(Incarnation(1));
+            let mut record = Record::new(ServerId(1));
             record.report = TargetReport {
                 confirmed_count: 100 + ipv6_counts.0,
                 failed_count: ipv6_counts.1,

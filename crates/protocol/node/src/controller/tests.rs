@@ -210,7 +210,12 @@ impl TestNode {
                     status.statistics.moved_count += count as u64;
                 }
             }
-            Command::CloseAll => status.connection_count = 0,
+            Command::CheckPaths(check) => {
+                (status.path_checks).insert(check.target, (check.id, crate::PathResult::Passed));
+            }
+            Command::CloseAll => {
+                status.drain_close_count += std::mem::take(&mut status.connection_count) as u64
+            }
             _ => {}
         }
     }

@@ -13,6 +13,10 @@ pub struct DrainTotals {
     pub returned_count: u64,
     /// Connections that were committed to a target that never answered.
     pub lost_count: u64,
+    /// Groups that were, with or without members.
+    pub lost_group_count: u64,
+    /// Connections that were closed at a drain's deadline.
+    pub closed_count: u64,
     /// Freezes that ended with the connection running here again.
     pub aborted_count: u64,
     /// How often a worker gave up on a connection, by reason.
@@ -38,6 +42,8 @@ impl DrainTotals {
         self.moved_count -= earlier.moved_count;
         self.returned_count -= earlier.returned_count;
         self.lost_count -= earlier.lost_count;
+        self.lost_group_count -= earlier.lost_group_count;
+        self.closed_count -= earlier.closed_count;
         self.aborted_count -= earlier.aborted_count;
         self.refused_counts.retain(|reason, count| {
             *count = count.saturating_sub(earlier.refused_counts.get(reason).copied().unwrap_or(0));

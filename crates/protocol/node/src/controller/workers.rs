@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_types::{Instant, NodeLoad, timing};
+use quic_handoff_types::{Instant, NodeLoad, ServerId, timing};
 
 use super::{Action, DrainTotals};
 use crate::{Command, Status, Usage};
@@ -129,6 +129,20 @@ impl Workers {
         latest.status.node_load
     }
 
+    /// When a client packet last arrived at one of the node's own sockets on the service address.
+    pub(super) fn get_last_service_packet(&self) -> Option<Instant> {
+        self.statuses()
+            .filter_map(|status| status.last_service_packet)
+            .max()
+    }
+
+    /// When a worker last committed a batch.
+    pub(super) fn get_last_commit(&self) -> Option<Instant> {
+        self.statuses()
+            .filter_map(|status| status.last_commit)
+            .max()
+    }
+
     pub(super) fn oldest_sample_time(&self) -> Instant {
         self.records
             .iter()
@@ -157,6 +171,8 @@ impl Workers {
             totals.moved_count += status.statistics.moved_count - status.statistics.directed_count;
             totals.returned_count += status.statistics.returned_count;
             totals.lost_count += status.statistics.lost_count;
+            totals.lost_group_count += status.statistics.lost_group_count;
+            totals.closed_count += status.drain_close_count;
             totals.aborted_count += status.statistics.aborted_count;
         }
         totals
@@ -210,13 +226,16 @@ impl Workers {
     }
 
     /// Lets the workers take back their overdue connections, and sends the queued recalls.
-    pub(super) fn request_returns(&mut self) {
+    pub(super) fn request_returns(&mut self, reached_targets: Vec<ServerId>) {
         let recalls = std::mem::take(&mut self.recalls);
         for index in 0..self.records.len() {
             let record = &self.records[index];
             let has_overdue = record.status.confirmations.overdue_count > 0
                 && record.status.command_count >= record.return_command_count;
             let permission = has_overdue.then_some(Command::AllowReturns);
+            if has_overdue || !recalls.is_empty() {
+                self.send(index, Command::SetReachedTargets(reached_targets.clone()));
+            }
             for command in recalls.iter().cloned().chain(permission) {
                 self.send(index, command);
                 self.records[index].return_command_count = self.records[index].command_count;
@@ -277,6 +296,7 @@ impl Record {
         } else if is_draining
             || self.status.command_count < self.command_count
             || self.status.confirmations.unsettled_count > 0
+            || (self.status.path_checks.values()).any(|(_, result)| result.is_pending())
         {
             self.sample_time + DRAIN_STATUS_INTERVAL
         } else {

@@ -68,6 +68,7 @@ impl<A: Application> Worker<A> {
             } => {
                 self.transfers.add_link(peer, incarnation, features);
                 self.handoff.add_link(now, peer, worker_count, &key);
+                self.handoff.set_peer_process(peer, incarnation.0);
             }
             Command::RemoveLink(peer) => {
                 self.transfers.remove_link(peer);
@@ -82,6 +83,7 @@ impl<A: Application> Worker<A> {
                 self.admission.is_accepting = new_connections;
                 self.handoff.set_accepting(handoffs);
             }
+            Command::CheckPaths(check) => self.core.forwarder.prober.start_check(now, check),
             Command::SetDrainDuration(duration) => self.handoff.set_drain_duration(duration),
             Command::StartDrain { targets, limit } => {
                 if limit.is_none() {
@@ -93,6 +95,7 @@ impl<A: Application> Worker<A> {
             Command::SetTargets(targets) => self.handoff.set_targets(&targets),
             Command::CancelDrain => self.handoff.cancel_drain(),
             Command::TrustTarget(target) => self.handoff.trust_target(target),
+            Command::SetReachedTargets(targets) => self.handoff.set_reached_targets(targets),
             Command::AllowReturns => self.handoff.allow_returns(now),
             Command::RejectTarget(target) => self.handoff.reject_target(now, target),
             Command::Recall { target, count } => {
@@ -110,6 +113,12 @@ impl<A: Application> Worker<A> {
                 }
             }
             Command::CloseAll => {
+                // A group's end may close its members.
+                let is_open =
+                    |phase: &Phase<_>| matches!(phase, Phase::Running(it, _) if !it.is_closed());
+                let entries = self.core.table.iter();
+                self.drain_close_count +=
+                    entries.filter(|(_, it)| is_open(&it.phase)).count() as u64;
                 self.groups.end_groups(&mut self.core);
                 self.update_connections(|entry| {
                     if let Phase::Running(connection, session) = &mut entry.phase {
@@ -149,6 +158,7 @@ impl<A: Application> Worker<A> {
         let count = |category| self.core.table.count(category);
         Status {
             command_count: self.command_count,
+            drain_close_count: self.drain_close_count,
             connection_count: count(Category::Established) + count(Category::Frozen),
             group_count: self.groups.count_groups(),
             handshake_count: count(Category::Handshaking),
@@ -179,6 +189,7 @@ impl<A: Application> Worker<A> {
             statistics: *self.handoff.statistics(),
             drain: self.handoff.drain_status().clone(),
             confirmations: self.handoff.get_confirmation_status(),
+            path_checks: self.core.forwarder.prober.list_results(),
             usage: self.usage.clone(),
             dependencies: (self.core.application.list_dependencies().into_iter())
                 .chain((self.groups.count_groups() > 0).then(|| ENROLLMENT_DEPENDENCY.into()))

@@ -7,11 +7,14 @@ use quic_handoff_types::{Instant, WorkerId};
 use super::Counters;
 use super::egress::Egress;
 use super::packet::Packet;
+use super::path_probes::PathProber;
 use super::unacknowledged::UnacknowledgedPackets;
 
 pub(crate) struct Forwarder {
     local: WorkerId,
     unacknowledged: UnacknowledgedPackets,
+    /// Its probes use the same records.
+    pub(crate) prober: PathProber,
 }
 
 impl Forwarder {
@@ -19,6 +22,7 @@ impl Forwarder {
         Self {
             local,
             unacknowledged: UnacknowledgedPackets::default(),
+            prober: PathProber::new(local),
         }
     }
 
@@ -29,7 +33,7 @@ impl Forwarder {
 
     #[inline]
     pub(crate) fn next_timeout(&self) -> Instant {
-        self.unacknowledged.next_timeout()
+        (self.unacknowledged.next_timeout()).min(self.prober.next_timeout())
     }
 
     /// Sends a client datagram to `worker` until that acknowledges it, by `route` at first.
@@ -51,7 +55,10 @@ impl Forwarder {
     }
 
     /// Acknowledges a forwarded packet or a probe, by the route that it took.
-    pub(crate) fn send_ack(&self, tag: ForwardTag, egress: &mut Egress) {
+    pub(crate) fn send_ack(&mut self, tag: ForwardTag, egress: &mut Egress) {
+        if tag.origin == self.local && self.prober.handle_answer(tag.sequence) {
+            return;
+        }
         let route = Route::from_byte(tag.route);
         let ack = RecordKind::ForwardAck(create_tag(self.local, tag.sequence, route));
         egress.send_record(tag.origin, route, ack, &[]);
@@ -65,6 +72,9 @@ impl Forwarder {
         egress: &mut Egress,
         counters: &mut Counters,
     ) {
+        if self.prober.handle_answer(ack.sequence) {
+            return;
+        }
         let (worker, route) = (ack.origin, Route::from_byte(ack.route));
         (self.unacknowledged).handle_ack(now, worker, ack.sequence, |sequence, packet| {
             let tag = create_tag(self.local, sequence, route);
@@ -76,6 +86,7 @@ impl Forwarder {
     /// Probes the workers whose acknowledgments are late.
     #[inline]
     pub(crate) fn poll(&mut self, now: Instant, egress: &mut Egress, counters: &mut Counters) {
+        self.prober.poll(now, egress);
         counters.forward_timeouts += self.unacknowledged.poll(now, |worker, sequence, attempt| {
             for route in list_routes(attempt) {
                 let probe = RecordKind::ForwardProbe(create_tag(self.local, sequence, route));

@@ -495,28 +495,25 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn poll_client_response(&mut self, key: ConnectionKey) -> Option<ClientResponse> {
-        if self.groups.is_group(key) {
-            return self.poll_group_response(key);
+        match self.groups.is_group(key) {
+            true => self.poll_group_response(key),
+            false => self.poll_connection_response(key),
         }
-        let Some(group) = self.groups.find_group(key) else {
-            return self.poll_connection_response(key);
-        };
-        // One slow member says nothing about the target, so it gets no probe and recalls no group.
-        let (_, connection, _) = self
-            .core
-            .table
-            .get_running(self.core.table.find_by_key(key)?)?;
-        Some(connection.get_client_response(self.now))
-            .filter(|response| response.is_confirmed)
-            .or_else(|| self.poll_group_response(group))
     }
 
     fn require_full_size_confirmation(&mut self, key: ConnectionKey) {
-        self.require_full_size_group_confirmation(self.groups.find_group(key).unwrap_or(key));
         if let Some(slot) = self.core.table.find_by_key(key)
             && let Some((_, connection, _)) = self.core.table.get_running(slot)
         {
             connection.require_full_size_confirmation();
+        }
+    }
+
+    fn force_id_rotation(&mut self, key: ConnectionKey) {
+        if let Some(slot) = self.core.table.find_by_key(key)
+            && let Some((_, connection, _)) = self.core.table.get_running(slot)
+        {
+            connection.force_id_rotation();
         }
     }
 

@@ -157,6 +157,8 @@ pub enum Command {
         /// Whether it gives credit to draining nodes.
         handoffs: bool,
     },
+    /// Starts a check, whose result [`Status::path_checks`](crate::Status::path_checks) reports.
+    CheckPaths(super::PathCheck),
     /// Sets the least time over which the next drain spreads thousands of handoffs.
     SetDrainDuration(Duration),
     /// Starts to move connections.
@@ -172,6 +174,9 @@ pub enum Command {
     CancelDrain,
     /// Reports that a client has confirmed a target, which widens every worker's window.
     TrustTarget(ServerId),
+    /// Lists the targets that have just passed a [`PathCheck`](crate::PathCheck). A connection that any
+    /// other returns gets new IDs at once.
+    SetReachedTargets(Vec<ServerId>),
     /// Lets the worker ask for the moved connections back whose confirmation is overdue.
     AllowReturns,
     /// Asks a failed target for each connection back whose client does not acknowledge it.

@@ -23,6 +23,7 @@ mod lineage;
 mod meter;
 mod packet;
 mod parts;
+mod path_probes;
 mod precopy;
 mod predecessor;
 mod prefetch;
@@ -56,6 +57,7 @@ use smallvec::SmallVec;
 pub(crate) use balancing::MIN_BALANCED_WORKER_COUNT;
 pub use groups::GroupSummary;
 pub use interface::{Command, Output, WorkerConfig, WorkerLimits};
+pub use path_probes::{PathCheck, PathResult};
 pub use quic_handoff_types::ReplyMode;
 pub use shared::NodeShared;
 pub use status::{CloseCounts, ConnectionSummary, Counters, Status};
@@ -98,6 +100,7 @@ pub struct Worker<A: Application> {
     predecessor: PredecessorReceiver,
     expired_slots: Vec<Slot>,
     command_count: u64,
+    drain_close_count: u64,
     usage: Usage,
     balancer: Option<Balancer>,
     last_service_packet: Option<Instant>,
@@ -156,6 +159,7 @@ impl<A: Application> Worker<A> {
             },
             expired_slots: Vec::new(),
             command_count: 0,
+            drain_close_count: 0,
             usage: Usage::default(),
             balancer: None,
             last_service_packet: None,

@@ -1,17 +1,20 @@
 //! What a worker reports about itself.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_ownership::{ConfirmationStatus, DrainStatus, Statistics, TableSizes};
 use quic_handoff_routing::{Incarnation, Report};
-use quic_handoff_types::{ConnectionKey, Instant, NodeLoad, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, NodeLoad, ServerId, WorkerId};
 
 /// The state of one worker.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Status {
     /// How many commands the worker has applied.
     pub command_count: u64,
+    /// The connections and handshakes that [`Command::CloseAll`](crate::Command::CloseAll) has closed.
+    pub drain_close_count: u64,
     /// Established connections that the worker owns, frozen ones included.
     pub connection_count: usize,
     /// Groups, in any state.
@@ -51,6 +54,8 @@ pub struct Status {
     pub drain: DrainStatus,
     /// What the clients of that drain have confirmed.
     pub confirmations: ConfirmationStatus,
+    /// The ID and the state of the latest [`PathCheck`](crate::PathCheck) of each node.
+    pub path_checks: BTreeMap<ServerId, (u32, super::PathResult)>,
     /// The result of the latest [`Command::Survey`](crate::Command::Survey).
     pub usage: super::Usage,
     /// What the application's connections need outside the node.

@@ -80,8 +80,8 @@ impl Arrivals {
             }
             if arrival.failed_check_count >= MIN_FAILED_CHECK_COUNT {
                 // A client that acknowledges no node would otherwise move for ever.
-                let failed_before =
-                    response.was_silent && arrival.failed_check_count == arrival.check_count;
+                let failed_before = response.was_only_sending
+                    || response.was_silent && arrival.failed_check_count == arrival.check_count;
                 let is_reached = &mut self.reached_families[usize::from(response.is_ipv6)];
                 let is_reached =
                     *is_reached.get_or_insert_with(|| has_confirmed_client(host, response.is_ipv6));

@@ -41,8 +41,16 @@ pub struct TargetReport {
     pub confirmed_count: u64,
     /// Connections that were left there without a confirmation.
     pub unconfirmed_count: u64,
-    /// Connections that the target closed as soon as it ran them.
+    /// Connections that were left on a target whose release reports no confirmations.
+    pub unreported_count: u64,
+    /// Groups that moved there and stayed, with or without members.
+    pub group_count: u64,
+    /// Connections that the target closed before it had processed a packet of their clients.
     pub closed_count: u64,
+    /// Unconfirmed connections that it closed after that, possibly for the client's own error.
+    pub closed_after_input_count: u64,
+    /// One bit for each of their clients' addresses, chosen by a hash.
+    pub closing_client_mask: u64,
     /// Connections that came back, and whose clients then acknowledged the target after all.
     pub late_count: u64,
     /// The times that a connection came back, and its client acknowledged only the source.
@@ -68,7 +76,11 @@ impl TargetReport {
             *counts = (counts.0 + other.0, counts.1 + other.1);
         }
         self.conclusive_failure_count += other.conclusive_failure_count;
+        self.unreported_count += other.unreported_count;
+        self.group_count += other.group_count;
         self.closed_count += other.closed_count;
+        self.closed_after_input_count += other.closed_after_input_count;
+        self.closing_client_mask |= other.closing_client_mask;
         self.failed_count += other.failed_count;
         self.reproduced_failure_count += other.reproduced_failure_count;
         self.unrecovered_count += other.unrecovered_count;
@@ -139,6 +151,12 @@ impl Evidence {
     pub fn widen_window(&mut self) {
         self.is_confirmed = true;
         self.window_growth += CONFIRMATION_GROWTH;
+    }
+
+    /// Notes a close that the client with `client_hash` may have caused.
+    pub fn record_close_after_input(&mut self, client_hash: u8) {
+        self.report.closed_after_input_count += 1;
+        self.report.closing_client_mask |= 1 << (client_hash >> 2);
     }
 
     /// Notes a connection that says nothing about the target.

@@ -22,19 +22,20 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::arrivals::Arrivals;
 use self::evidence::Evidence;
 pub use self::evidence::TargetReport;
-pub(crate) use self::query::answer_confirmation_query;
-use self::query::{MAX_QUERY_COUNT, Observation, decode_report, observe_connection};
+use self::query::{MAX_QUERY_COUNT, Observation, decode_report, is_full_size_required};
+pub(crate) use self::query::{answer_confirmation_query, observe_connection};
 use self::watch::{Reason, State, Watch, change_state};
 use crate::Host;
 use crate::context::Context;
 use crate::link::Peer;
 use crate::machine::HandoffId;
 use crate::message::Exchange;
+use crate::offer::OfferEntry;
 
 /// The interval of queries while the window depends on them, and of tests on the source.
 const SHORT_INTERVAL: Duration = Duration::from_millis(4);
@@ -71,8 +72,11 @@ pub struct ConfirmationStatus {
     pub recalled_count: usize,
     /// Connections that have moved here, and whose clients send but acknowledge nothing.
     pub stranded_count: usize,
-    /// The results for each target whose release reports them.
+    /// The results for the latest process of each target.
     pub targets: BTreeMap<ServerId, TargetReport>,
+    /// The same for every process, by the ID that
+    /// [`set_peer_process`](crate::HandoffEndpoint::set_peer_process) has given it.
+    pub processes: BTreeMap<u64, TargetReport>,
 }
 
 /// A confirmed connection. It is kept until the drain ends, because its target can still fail.
@@ -89,14 +93,20 @@ struct Test {
     start_time: Instant,
     /// Whether the result counts for or against the target.
     is_evidence: bool,
-    /// As [`Watch::is_trial`]. The source must pass the same test as the target.
-    is_trial: bool,
+    /// As [`Watch::requires_full_size`].
+    requires_full_size: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Confirmations {
+    /// The targets that client packets are known to reach.
+    pub reached_targets: Vec<ServerId>,
     is_drain_active: bool,
+    /// The evidence is about the process in `process_ids`.
     evidence: BTreeMap<ServerId, Evidence>,
+    process_ids: BTreeMap<ServerId, u64>,
+    /// The final results of the processes that have been replaced during the drain.
+    replaced_processes: BTreeMap<u64, TargetReport>,
     watches: BTreeMap<HandoffId, Watch>,
     /// Numbers the watches. A link's key is for two processes, so the numbers need not be random.
     watch_count: u128,
@@ -108,6 +118,9 @@ pub(crate) struct Confirmations {
     /// The clients that did not answer the source either, and whether another test may follow. One
     /// that never acknowledges anything must not keep the drain from ending.
     silent_keys: FxHashMap<ConnectionKey, bool>,
+    /// Members that had confirmed a target when their group came back. They are not tested on it
+    /// again, or each move of a large group would find further members in an outage.
+    confirmed_members: FxHashSet<(ConnectionKey, ServerId)>,
     failure_counts: FxHashMap<(ConnectionKey, ServerId), u32>,
     /// When a connection may try a target again on which it has failed repeatedly.
     backoff_ends: FxHashMap<(ConnectionKey, ServerId), Instant>,
@@ -118,6 +131,7 @@ impl Confirmations {
     pub fn start_drain(&mut self) {
         if !std::mem::replace(&mut self.is_drain_active, true) {
             self.settled.clear();
+            self.replaced_processes.clear();
             for evidence in self.evidence.values_mut() {
                 let mut fresh = Evidence::default();
                 fresh.pending_count = evidence.pending_count;
@@ -139,8 +153,25 @@ impl Confirmations {
         }
         self.settled = FxHashMap::default();
         self.silent_keys = FxHashMap::default();
+        self.confirmed_members = FxHashSet::default();
         self.failure_counts = FxHashMap::default();
         self.backoff_ends = FxHashMap::default();
+    }
+
+    /// Notes which process of `target` gets connections from now on. What clients have shown about
+    /// an earlier one does not apply to it.
+    pub fn set_process(&mut self, target: ServerId, process_id: u64) {
+        let previous = self.process_ids.insert(target, process_id);
+        let Some(previous_id) = previous.filter(|id| *id != process_id) else {
+            return;
+        };
+        self.abandon_targets(|id| id == target);
+        (self.settled).retain(|_, settled| settled.target.worker.server_id != target);
+        self.tests.retain(|_, test| test.target != target);
+        self.confirmed_members.retain(|(_, id)| *id != target);
+        if let Some(evidence) = self.evidence.remove(&target) {
+            (self.replaced_processes.entry(previous_id).or_default()).add(&evidence.report);
+        }
     }
 
     /// Whether every connection has a result.
@@ -158,7 +189,14 @@ impl Confirmations {
         let evidence = self.evidence.iter();
         let suspect_count: usize = evidence.clone().map(|(_, e)| e.suspect_count).sum();
         let pending_count: usize = evidence.clone().map(|(_, e)| e.pending_count).sum();
+        let mut processes = self.replaced_processes.clone();
+        for (target, evidence) in evidence.clone() {
+            if let Some(&process_id) = self.process_ids.get(target) {
+                (processes.entry(process_id).or_default()).add(&evidence.report);
+            }
+        }
         ConfirmationStatus {
+            processes,
             unsettled_count: pending_count + suspect_count,
             overdue_count: suspect_count - self.recalled.len() - self.tests.len(),
             recalled_count: self.recalled.len(),
@@ -186,23 +224,32 @@ impl Confirmations {
         (self.recalled.values()).any(|id| self.watches[id].target.worker.server_id == target)
     }
 
-    /// Starts to follow connections that `target` has just activated.
-    pub fn record_moves(&mut self, now: Instant, target: Peer, keys: &[ConnectionKey]) {
+    /// Starts to follow the connections of `entries`, which `target` has just activated. Unless
+    /// `is_reported`, its release answers no query, and they are only counted.
+    pub fn record_moves(
+        &mut self,
+        now: Instant,
+        target: Peer,
+        entries: &[OfferEntry],
+        is_reported: bool,
+    ) {
+        // Each member of a group has its own path, and can leave the group at any time.
+        let connections = entries.iter().flat_map(OfferEntry::list_connections);
+        let keys: Vec<_> = connections.map(|(key, _)| key).collect();
         let evidence = self.evidence.entry(target.worker.server_id).or_default();
+        let groups = entries.iter().filter(|entry| entry.members.is_some());
+        evidence.report.group_count += groups.count() as u64;
+        if !is_reported {
+            evidence.report.unreported_count += keys.len() as u64;
+            return;
+        }
         evidence.pending_count += keys.len();
         let query_at = compute_query_time(now, select_interval(evidence));
         for keys in keys.chunks(MAX_QUERY_COUNT) {
             let watch = Watch::new(now, target, keys, State::Pending);
             self.watch_count += 1;
             let id = HandoffId(self.watch_count);
-            self.watches.insert(
-                id,
-                Watch {
-                    query_at,
-                    is_trial: !evidence.is_confirmed,
-                    ..watch
-                },
-            );
+            self.watches.insert(id, Watch { query_at, ..watch });
         }
     }
 
@@ -225,6 +272,7 @@ impl Confirmations {
         });
         self.watch_settled(now, target, usize::MAX, State::Recalled(Reason::Rejection));
         (self.evidence.entry(target).or_default()).close_window(now);
+        self.confirmed_members.retain(|(_, id)| *id != target);
         self.backoff_ends.clear();
     }
 
@@ -280,11 +328,28 @@ impl Confirmations {
         }
     }
 
-    /// Notes that `key` runs here again.
-    pub fn record_return(&mut self, now: Instant, key: ConnectionKey) {
+    /// Notes that `target` has returned the connection or group of `entry`. Returns whether its IDs
+    /// may route to a worker that gets no client packets.
+    pub fn record_return(&mut self, now: Instant, target: ServerId, entry: &OfferEntry) -> bool {
+        let report = &mut self.evidence.entry(target).or_default().report;
+        report.group_count = (report.group_count).saturating_sub(entry.members.is_some().into());
+        let mut is_under_test = false;
+        for (key, _) in entry.list_connections() {
+            self.record_connection_return(now, key);
+            is_under_test |= self.is_under_test(key);
+        }
+        is_under_test && !self.reached_targets.contains(&target)
+    }
+
+    fn record_connection_return(&mut self, now: Instant, key: ConnectionKey) {
         if let Some(settled) = self.settled.remove(&key) {
-            let evidence = self.evidence.entry(settled.target.worker.server_id);
-            evidence.or_default().report.confirmed_count -= 1;
+            let target = settled.target.worker.server_id;
+            self.evidence
+                .entry(target)
+                .or_default()
+                .report
+                .confirmed_count -= 1;
+            self.confirmed_members.insert((key, target));
         }
         // The rest of a group can come back before it has a result.
         let has_key = |watch: &Watch| watch.find_unsettled(key).is_some();
@@ -297,7 +362,7 @@ impl Confirmations {
         let evidence = self.evidence.entry(target).or_default();
         let index = watch.find_unsettled(key).expect("the watch has the key");
         let state = &mut watch.entries[index].1;
-        let is_evidence = *state == State::Recalled(Reason::Silence);
+        let is_evidence = matches!(*state, State::Recalled(Reason::Silence) | State::Overdue);
         // A failed target's probe timeouts would make the client seem silent to the next one.
         let needs_test = is_evidence || *state == State::Recalled(Reason::Rejection);
         change_state(evidence, state, State::Settled);
@@ -308,7 +373,7 @@ impl Confirmations {
                 moved_at: watch.moved_at,
                 start_time: now,
                 is_evidence,
-                is_trial: watch.is_trial,
+                requires_full_size: watch.requires_full_size,
             });
             evidence.suspect_count += 1;
             self.test_at = now;
@@ -336,6 +401,7 @@ impl Confirmations {
         let (target, moved_at) = (watch.target, watch.moved_at);
         let evidence = self.evidence.entry(target.worker.server_id).or_default();
         watch.unanswered_count = 0;
+        watch.requires_full_size = is_full_size_required(report.body);
         // A confirmation changes the verdict of the other clients.
         let mut observations: Vec<_> = watch
             .entries
@@ -344,6 +410,7 @@ impl Confirmations {
             .collect();
         observations.sort_by_key(|(_, observation)| !observation.is_confirmed());
         for ((key, state), observation) in observations {
+            let was_confirmed = (self.confirmed_members).contains(&(*key, target.worker.server_id));
             let (mut next, is_confirmed) = match (observation, *state) {
                 (_, State::Settled) | (Observation::Suspended, _) => continue,
                 (Observation::Running(response), State::Rechecked) if !response.is_confirmed => {
@@ -352,6 +419,12 @@ impl Confirmations {
                 (_, State::Rechecked) => (State::Settled, true),
                 (Observation::Running(response), _) if response.is_closed_by_server => {
                     evidence.report.closed_count += u64::from(*state != State::Silent);
+                    (State::Settled, false)
+                }
+                (Observation::ClosedAfterInput(client_hash), state) => {
+                    if state != State::Silent {
+                        evidence.record_close_after_input(client_hash);
+                    }
                     (State::Settled, false)
                 }
                 (Observation::Absent, _) => {
@@ -374,10 +447,18 @@ impl Confirmations {
                     (State::Silent, false)
                 }
                 (Observation::Running(response), State::Pending) => {
-                    (evidence.classify_client(now, moved_at, &response), false)
+                    match evidence.classify_client(now, moved_at, &response) {
+                        State::Overdue
+                            if was_confirmed && evidence.is_proven(moved_at, response.is_ipv6) =>
+                        {
+                            (State::Silent, false)
+                        }
+                        state => (state, false),
+                    }
                 }
                 (Observation::Running(response), State::Silent)
                     if response.is_sending
+                        && !was_confirmed
                         && !evidence.is_widely_confirmed()
                         && self.silent_keys.get(key) != Some(&false) =>
                 {
@@ -459,9 +540,6 @@ impl Confirmations {
         let evidence = self.evidence.entry(test.target).or_default();
         let (now, mut needs_recheck) = (context.now, false);
         let duration = now - test.start_time;
-        if test.is_trial {
-            context.host.require_full_size_confirmation(key);
-        }
         let observation = observe_connection(context.host, key);
         if observation.is_confirmed() {
             self.silent_keys.remove(&key);
@@ -469,7 +547,12 @@ impl Confirmations {
         match observation {
             Observation::Running(response) if response.is_confirmed && !test.is_evidence => {}
             // The client was only slow. No RTT sample spans a handoff, so it would be overdue again.
-            Observation::Running(response) if response.is_previous_owner_confirmed => {
+            Observation::Running(response)
+                if match test.requires_full_size {
+                    true => response.is_previous_full_size_confirmed,
+                    false => response.is_previous_owner_confirmed,
+                } =>
+            {
                 evidence.report.late_count += 1;
                 if evidence.is_widely_confirmed() {
                     self.silent_keys.insert(key, false);
@@ -500,7 +583,7 @@ impl Confirmations {
                 self.silent_keys.insert(key, may_repeat);
                 evidence.record_silence();
             }
-            Observation::Absent | Observation::Suspended => {}
+            Observation::Absent | Observation::Suspended | Observation::ClosedAfterInput(_) => {}
         }
         evidence.suspect_count -= 1;
         if needs_recheck {

@@ -1,7 +1,10 @@
 //! The bodies of QUERY and REPORT, and the target's answer to a QUERY. It keeps no state.
 //!
 //! A QUERY has a key (8 bytes) and an [`Instruction`] (1) for each connection. Its REPORT has a
-//! byte of flags and the elapsed probe timeouts (1) for each, in the same order.
+//! byte of flags and the elapsed probe timeouts (1) for each, in the same order. If a client may have
+//! caused its connection's close, the flags are [`IS_CLOSED_BY_SERVER`] alone, which release `f22cd66`
+//! reads as absent, and the second byte is a hash of the client's address. One further byte, which
+//! that release omits, says that only a full-size packet has counted as a confirmation.
 
 use bytes::{Buf, BufMut};
 use quic_handoff_types::{ClientResponse, ConnectionKey};
@@ -29,17 +32,17 @@ pub(super) enum Instruction {
     Keep = 0,
     ReturnUnlessConfirmed = 1,
     Return = 2,
-    /// Keep it, and report it as confirmed only after a full-size packet.
-    RequireFullSize = 3,
 }
 
 /// What the target reports about one connection.
 #[derive(Clone, Copy)]
-pub(super) enum Observation {
+pub(crate) enum Observation {
     /// It has ended or moved on.
     Absent,
     /// It is in a handoff.
     Suspended,
+    /// It was closed after a packet of the client with this [`ClientResponse::closing_client_hash`].
+    ClosedAfterInput(u8),
     Running(ClientResponse),
 }
 
@@ -61,9 +64,6 @@ pub(crate) fn answer_confirmation_query<H: Host>(
     let (mut body, mut recalled_keys) = (Vec::new(), Vec::new());
     for mut entry in query.body.chunks_exact(9).take(MAX_QUERY_COUNT) {
         let (key, instruction) = (ConnectionKey::from_bits(entry.get_u64()), entry.get_u8());
-        if instruction == Instruction::RequireFullSize as u8 {
-            context.host.require_full_size_confirmation(key);
-        }
         let observation = observe_connection(context.host, key);
         if let Observation::Running(response) = observation
             && (instruction == Instruction::Return as u8
@@ -74,6 +74,7 @@ pub(crate) fn answer_confirmation_query<H: Host>(
         }
         body.put_slice(&observation.encode());
     }
+    body.put_u8(1);
     let report = Message::Report(Exchange {
         body: &body,
         ..query
@@ -82,18 +83,30 @@ pub(crate) fn answer_confirmation_query<H: Host>(
     recalled_keys
 }
 
-pub(super) fn observe_connection(host: &mut impl Host, key: ConnectionKey) -> Observation {
+/// Also gives an unconfirmed client a full-size packet to acknowledge.
+pub(crate) fn observe_connection(host: &mut impl Host, key: ConnectionKey) -> Observation {
+    // An aborted handoff resets the requirement.
+    host.require_full_size_confirmation(key);
     match host.poll_client_response(key) {
-        Some(response) => Observation::Running(response),
+        Some(response) => (response.closing_client_hash).map_or(
+            Observation::Running(response),
+            Observation::ClosedAfterInput,
+        ),
         None if host.get_epoch(key).is_some() => Observation::Suspended,
         None => Observation::Absent,
     }
+}
+
+/// Whether the target of a REPORT sends full-size packets for its clients to acknowledge.
+pub(super) fn is_full_size_required(body: &[u8]) -> bool {
+    body.chunks_exact(2).remainder() == [1]
 }
 
 pub(super) fn decode_report(body: &[u8]) -> impl Iterator<Item = Observation> + Clone {
     body.chunks_exact(2).map(|entry| {
         let has_flag = |flag: u8| entry[0] & flag != 0;
         match (has_flag(IS_PRESENT), has_flag(IS_RUNNING)) {
+            (false, _) if has_flag(IS_CLOSED_BY_SERVER) => Observation::ClosedAfterInput(entry[1]),
             (false, _) => Observation::Absent,
             (true, false) => Observation::Suspended,
             (true, true) => Observation::Running(ClientResponse {
@@ -119,6 +132,7 @@ impl Observation {
         let response = match self {
             Self::Absent => return [0, 0],
             Self::Suspended => return [IS_PRESENT, 0],
+            Self::ClosedAfterInput(client_hash) => return [IS_CLOSED_BY_SERVER, client_hash],
             Self::Running(response) => response,
         };
         let flags = [

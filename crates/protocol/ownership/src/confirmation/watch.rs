@@ -43,8 +43,8 @@ pub(super) struct Watch {
     pub target: Peer,
     pub entries: Vec<(ConnectionKey, State)>,
     pub moved_at: Instant,
-    /// Whether no client had confirmed the target then, so that only full-size packets count.
-    pub is_trial: bool,
+    /// Whether the target's release sends each client a full-size packet, and counts only that.
+    pub requires_full_size: bool,
     pub query_at: Instant,
     /// The time of the latest progress, and the queries sent since.
     pub progress_at: Instant,
@@ -59,7 +59,7 @@ impl Watch {
             target,
             entries: keys.iter().map(|key| (*key, state)).collect(),
             moved_at: now,
-            is_trial: false,
+            requires_full_size: false,
             query_at: now,
             progress_at: now,
             attempt_count: 0,
@@ -79,7 +79,6 @@ impl Watch {
         let body = encode_query(self.entries.iter().map(|&(key, state)| match state {
             State::Recalled(Reason::Silence) => (key, Instruction::ReturnUnlessConfirmed),
             State::Recalled(_) => (key, Instruction::Return),
-            State::Pending if self.is_trial => (key, Instruction::RequireFullSize),
             _ => (key, Instruction::Keep),
         }));
         let attempt = self.unanswered_count;

@@ -31,6 +31,8 @@ pub(super) struct Batch {
     /// Whether it is apart from any drain.
     pub is_directed: bool,
     pub needs_confirmation: bool,
+    /// Whether the target's release answers queries about the clients.
+    pub reports_confirmations: bool,
     /// The connections that the target has not refused.
     pub entries: Vec<OfferEntry>,
     pub transfer: OutgoingTransfer,
@@ -234,10 +236,12 @@ impl Batch {
                 .for_each(|_| queue.status.freeze_times.record_duration(frozen_for));
         }
         if self.needs_confirmation {
-            // A member can leave its group before it has confirmed the target.
-            let connections = self.entries.iter().flat_map(OfferEntry::list_connections);
-            let keys: Vec<_> = connections.map(|(key, _)| key).collect();
-            (context.shared.confirmations).record_moves(context.now, self.target, &keys);
+            (context.shared.confirmations).record_moves(
+                context.now,
+                self.target,
+                &self.entries,
+                self.reports_confirmations,
+            );
         }
         context.host.reach_step(Step::DoneReceived);
     }
@@ -248,6 +252,7 @@ impl Batch {
         for entry in &self.entries {
             context.host.finish(entry.key, Outcome::Lost);
             context.shared.statistics.lost_count += entry.count_connections();
+            context.shared.statistics.lost_group_count += u64::from(entry.members.is_some());
             queue.remove(entry.key);
             queue.status.lost_count += entry.count_connections();
         }

@@ -1,5 +1,7 @@
 //! What the client's packets say about the latest handoff.
 
+use std::net::{IpAddr, SocketAddr};
+
 use quic_handoff_types::{ClientResponse, Instant};
 
 use super::Connection;
@@ -13,6 +15,9 @@ impl Connection {
             self.keys.is_some() && (self.closing.as_ref()).is_some_and(|c| c.is_closed_by_server);
         ClientResponse {
             is_closed_by_server,
+            closing_client_hash: (is_closed_by_server
+                && self.recovery.has_received_since_restart())
+            .then(|| hash_prefix(self.client_address())),
             was_silent: response.was_silent || self.is_closed(),
             is_ipv6: self.client_address().ip().to_canonical().is_ipv6(),
             ..response
@@ -31,4 +36,20 @@ impl Connection {
         let can_pad = self.paths.active.is_validated();
         self.is_established() && self.recovery.request_confirmation(can_pad)
     }
+
+    /// Starts the rotation that the activation has requested without waiting for the client. Its
+    /// present IDs route to the previous owner, so its acknowledgments may never arrive.
+    pub fn force_id_rotation(&mut self) {
+        self.control.local_ids.force_rotation();
+        self.has_control_work = true;
+    }
+}
+
+/// A multiplicative hash of an IPv4 address or an IPv6 /64 prefix, which is the same on all nodes.
+fn hash_prefix(address: SocketAddr) -> u8 {
+    let bits = match address.ip().to_canonical() {
+        IpAddr::V4(ip) => ip.to_bits().into(),
+        IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+    };
+    (bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
 }

@@ -68,6 +68,23 @@ impl LocalIds {
         self.is_rotation_requested = true;
     }
 
+    /// Starts a requested rotation although the last one is incomplete. The IDs that the client has
+    /// not acknowledged are never sent again, and the new `retire_prior_to` covers them.
+    ///
+    /// It does nothing if two rotations are incomplete. A client need only keep track of twice
+    /// `active_connection_id_limit` unacknowledged retirements
+    /// ([RFC 9000 §5.1.2](https://www.rfc-editor.org/rfc/rfc9000#section-5.1.2)).
+    pub(super) fn force_rotation(&mut self) {
+        let is_outdated =
+            |id: &LocalId| id.sequence + 2 * ACTIVE_COUNT as u64 <= self.retire_prior_to;
+        if self.is_rotation_requested && !self.ids.iter().any(is_outdated) {
+            self.is_rotation_requested = false;
+            self.retire_prior_to = self.next_sequence;
+            self.ids.retain(|id| id.delivery == Delivery::Acked);
+            self.ids.truncate(ACTIVE_COUNT);
+        }
+    }
+
     /// Starts a requested rotation if it may, and replaces the IDs that are retired.
     ///
     /// A rotation waits until the client has every earlier ID and has retired those of the last

@@ -20,7 +20,10 @@ pub(super) struct Restart {
     time: Instant,
     /// The number of the first 1-RTT packet after it.
     first_number: u64,
+    /// One more than the largest number of a 1-RTT packet that had been received.
+    received_end_number: u64,
     was_silent: bool,
+    was_only_sending: bool,
     was_active: bool,
     is_previous_packet_acked: bool,
     /// Whether only a packet of at least [`MIN_DATAGRAM_SIZE`] confirms an owner.
@@ -49,10 +52,23 @@ fn is_full_size(packet: &SentPacket) -> bool {
 
 impl Recovery {
     pub(super) fn record_restart(&mut self, now: Instant) {
+        let was_silent = self.pto_count >= SILENT_PTO_COUNT;
+        let mut outstanding = self
+            .application
+            .sent
+            .iter_outstanding()
+            .map(|(_, packet)| packet);
+        let was_only_sending = was_silent
+            && (outstanding.find(|packet| packet.has_any(ACK_ELICITING))).is_some_and(|oldest| {
+                self.application.received.largest_received_at > oldest.sent_at + self.pto()
+            });
+        drop(outstanding);
         self.restart = Restart {
             time: now,
             first_number: self.application.sent.next_number,
-            was_silent: self.pto_count >= SILENT_PTO_COUNT,
+            received_end_number: self.application.received.end_number(),
+            was_silent,
+            was_only_sending,
             was_active: now - self.application.received.largest_received_at < self.pto()
                 || self.is_awaiting_ack(),
             ..Restart::default()
@@ -82,6 +98,10 @@ impl Recovery {
         self.restart.requires_full_size = true;
     }
 
+    pub fn has_received_since_restart(&self) -> bool {
+        self.application.received.end_number() > self.restart.received_end_number
+    }
+
     /// Whether the probe that is being written must be padded to [`MIN_DATAGRAM_SIZE`].
     pub fn take_padding_request(&mut self) -> bool {
         std::mem::take(&mut self.restart.is_padding_due)
@@ -95,11 +115,10 @@ impl Recovery {
         let is_silent = self.pto_count >= SILENT_PTO_COUNT;
         ClientResponse {
             is_confirmed: self.is_restart_confirmed() && !is_silent,
-            is_previous_owner_confirmed: match self.restart.requires_full_size {
-                true => self.restart.is_previous_full_size_acked,
-                false => self.restart.is_previous_packet_acked,
-            },
+            is_previous_owner_confirmed: self.restart.is_previous_packet_acked,
+            is_previous_full_size_confirmed: self.restart.is_previous_full_size_acked,
             was_silent: self.restart.was_silent || self.handshake.is_some(),
+            was_only_sending: self.restart.was_only_sending,
             was_active: self.restart.was_active,
             is_sending: received_at > self.restart.time + pto,
             elapsed_timeout_count: elapsed_count.try_into().unwrap_or(u8::MAX),

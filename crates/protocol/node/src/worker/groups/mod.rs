@@ -15,7 +15,7 @@ use quic_handoff_application::{Application, Group, Members, Notice};
 use quic_handoff_directory::{Directory, GroupId, Holder, NameHash, Process};
 use quic_handoff_ownership::Route;
 use quic_handoff_routing::{Incarnation, MemberTable, RecordKind};
-use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, Random, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, Random, WorkerId};
 use rand::SeedableRng;
 use rustc_hash::FxHashMap;
 
@@ -54,9 +54,6 @@ struct GroupEntry<State> {
     members: Vec<ConnectionKey>,
     /// Until then it does not move to another worker of the node.
     stay_end: Instant,
-    /// A source asks about each member, so these keep one query from repeating the group's part.
-    response: Option<(Instant, ClientResponse)>,
-    full_size_required_at: Option<Instant>,
     /// It is `None` during a handoff, whose batch then owns the group, and during a call of it.
     group: Option<Box<dyn Group<State>>>,
 }
@@ -161,8 +158,6 @@ impl<State> GroupEntry<State> {
             metadata: Metadata::new(ConnectionKey::from_bits(id.nonce), epoch, now, age),
             members: Vec::new(),
             stay_end: now,
-            response: None,
-            full_size_required_at: None,
             group: None,
         }
     }

@@ -24,8 +24,8 @@ use crate::worker::transfer_state::Transfers;
 /// The bytes that a group's snapshot has for each member besides that member's snapshot.
 const MEMBER_OVERHEAD: usize = 16;
 
-/// The members whose acknowledgments can confirm the handoff of their group.
-const CONFIRMING_MEMBER_COUNT: usize = 16;
+/// The members among which the most responsive of a group is found.
+const SAMPLED_MEMBER_COUNT: usize = 16;
 
 /// One entry of a handoff batch, with connections of type `C`.
 pub(crate) enum Unit<C, State> {
@@ -465,33 +465,12 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             })
     }
 
-    /// The members whose clients can confirm the group `key`.
-    fn list_confirming_members(&self, key: ConnectionKey) -> Vec<ConnectionKey> {
-        let entry = self.groups.entries.get(&key).into_iter();
-        let members = entry.flat_map(|entry| entry.members.iter().copied());
-        members.take(CONFIRMING_MEMBER_COUNT).collect()
-    }
-
-    /// Like [`Host::require_full_size_confirmation`], for the members that confirm the group `key`.
-    pub(crate) fn require_full_size_group_confirmation(&mut self, key: ConnectionKey) {
-        if let Some(entry) = self.groups.entries.get_mut(&key)
-            && entry.full_size_required_at.replace(self.now) != Some(self.now)
-        {
-            entry.response = None;
-            for member in self.list_confirming_members(key) {
-                self.require_full_size_confirmation(member);
-            }
-        }
-    }
-
-    /// The response of the most responsive member. A group without members needs no confirmation.
+    /// The response of the most responsive member. It orders the groups of a drain, and
+    /// confirms no other member.
     pub(crate) fn poll_group_response(&mut self, key: ConnectionKey) -> Option<ClientResponse> {
         let entry = &self.groups.entries[&key];
         entry.group.as_ref()?;
-        if let Some((_, response)) = entry.response.filter(|it| it.0 == self.now) {
-            return Some(response);
-        }
-        let members = self.list_confirming_members(key);
+        let members = Vec::from_iter(entry.members.iter().copied().take(SAMPLED_MEMBER_COUNT));
         let responses =
             (members.into_iter()).filter_map(|member| self.poll_connection_response(member));
         let best = responses.min_by_key(|response| {
@@ -502,13 +481,11 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
                 response.expected_delay,
             )
         });
-        let response = best.unwrap_or(ClientResponse {
+        Some(best.unwrap_or(ClientResponse {
             was_silent: true,
             expected_delay: Duration::MAX,
             ..ClientResponse::default()
-        });
-        self.groups.entries.get_mut(&key)?.response = Some((self.now, response));
-        Some(response)
+        }))
     }
 
     pub(crate) fn activate_group(
@@ -571,7 +548,6 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             .get_mut(&key)
             .expect("a suspended group has an entry");
         entry.group = Some(group);
-        (entry.response, entry.full_size_required_at) = (None, None);
         entry.metadata.cooldown_end = self.now + compute_cooldown(frozen_for);
         let (id, epoch) = (entry.id, entry.metadata.epoch);
         groups.directory.hold_group(id, HolderState::Running(epoch));

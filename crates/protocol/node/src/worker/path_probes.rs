@@ -1,0 +1,264 @@
+//! Tests that client packets reach every worker of another node without this one.
+//!
+//! Heartbeats and handoff messages use other ports than client packets, and a client's acknowledgment
+//! may have come through the source. So each member that passes client packets on is asked to relay a
+//! padded probe to the target's tunnel sockets. Every release relays and acknowledges such a probe.
+//!
+//! The same relay also gets a probe for this worker. While that one is unanswered too, the fault is the
+//! relay's or this node's, and says nothing about the target.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use quic_handoff_ownership::Route;
+use quic_handoff_routing::{Channel, Endpoint, ForwardTag, RecordHeader, RecordKind};
+use quic_handoff_types::{Instant, ServerId, WorkerId};
+
+use super::egress::Egress;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// A path fails after this many retries. That outlasts the detection of a paused or dead target.
+const MAX_MISS_COUNT: u8 = 80;
+/// From this many on, the check is [`PathResult::Late`].
+const LATE_MISS_COUNT: u8 = 4;
+/// A relay is left out after this many retries in a row in which it has not reached this worker.
+const MAX_RELAY_MISS_COUNT: u8 = 12;
+/// With more pairs of a relay and a worker, a check tests a sample that covers each relay and worker.
+const MAX_PAIR_COUNT: usize = 64;
+/// With its tag, a probe is at least as long as the record of a client packet of 1,200 bytes.
+const PADDING: [u8; 1_232] = [0; 1_232];
+/// A probe's sequence number has this bit, the check's ID (32 bits) and the probe's index (16).
+const SEQUENCE_FLAG: u64 = 1 << 63;
+/// Marks the index of a relay, in the probe that it returns to this worker.
+const RELAY_INDEX_FLAG: u16 = 1 << 15;
+
+/// A request to test the paths of client packets to a node.
+#[derive(Clone, Debug)]
+pub struct PathCheck {
+    /// Distinguishes it from the node's other checks.
+    pub id: u32,
+    /// The node. An earlier check of it ends.
+    pub target: ServerId,
+    /// The number of its workers.
+    pub worker_count: u8,
+    /// The members that pass client packets to it. `None` stands for this node.
+    pub relays: Vec<Option<Endpoint>>,
+}
+
+/// The state of a [`PathCheck`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathResult {
+    /// Some probes are unanswered.
+    Pending,
+    /// Some have been unanswered for longer than a working path takes.
+    Late,
+    /// Every worker has answered through every relay that works.
+    Passed,
+    /// A worker does not answer.
+    Failed {
+        /// Its index.
+        worker_index: u8,
+        /// The site address of the relay, or `None` for this node.
+        relay: Option<SocketAddr>,
+        /// Whether any other probe was answered.
+        is_partial: bool,
+    },
+}
+
+impl PathResult {
+    /// Whether the check has no verdict yet.
+    pub fn is_pending(self) -> bool {
+        matches!(self, Self::Pending | Self::Late)
+    }
+}
+
+pub(crate) struct PathProber {
+    local: WorkerId,
+    checks: BTreeMap<ServerId, Check>,
+    next_timeout: Instant,
+}
+
+struct Check {
+    id: u32,
+    relays: Vec<Relay>,
+    /// The index of the relay and of the worker for each probe.
+    probes: Vec<(usize, u8)>,
+    unanswered_indexes: BTreeSet<u16>,
+    has_answer: bool,
+    attempt: u32,
+    retry_at: Instant,
+}
+
+struct Relay {
+    endpoint: Option<Endpoint>,
+    /// Whether it has reached this worker since the latest attempt.
+    has_answered: bool,
+    /// The attempts in a row in which it has not.
+    silent_count: u8,
+    /// The attempts in which it has, and has not reached all of the target's workers.
+    miss_count: u8,
+}
+
+impl PathProber {
+    pub(crate) fn new(local: WorkerId) -> Self {
+        Self {
+            local,
+            checks: BTreeMap::new(),
+            next_timeout: Instant::NEVER,
+        }
+    }
+
+    pub(crate) fn start_check(&mut self, now: Instant, request: PathCheck) {
+        let (relay_count, worker_count) = (request.relays.len(), usize::from(request.worker_count));
+        let stride = ((relay_count * worker_count).div_ceil(MAX_PAIR_COUNT))
+            .min(relay_count.min(worker_count));
+        let probes: Vec<_> = (0..relay_count)
+            .flat_map(|relay| (0..request.worker_count).map(move |worker| (relay, worker)))
+            .filter(|&(relay, worker)| {
+                (relay + usize::from(worker)) % stride == request.id as usize % stride
+            })
+            .collect();
+        let create_relay = |endpoint| Relay {
+            endpoint,
+            has_answered: false,
+            silent_count: 0,
+            miss_count: 0,
+        };
+        let check = Check {
+            id: request.id,
+            relays: request.relays.into_iter().map(create_relay).collect(),
+            unanswered_indexes: (0..probes.len() as u16).collect(),
+            probes,
+            has_answer: false,
+            attempt: 0,
+            retry_at: now,
+        };
+        self.checks.insert(request.target, check);
+        self.next_timeout = now;
+    }
+
+    /// The ID and the state of the latest check of each node.
+    pub(crate) fn list_results(&self) -> BTreeMap<ServerId, (u32, PathResult)> {
+        let checks = self.checks.iter();
+        (checks.map(|(&target, check)| (target, (check.id, check.get_result())))).collect()
+    }
+
+    /// Records the answer with `sequence`, and returns whether that is a path probe's number.
+    #[inline]
+    pub(crate) fn handle_answer(&mut self, sequence: u64) -> bool {
+        if sequence & SEQUENCE_FLAG == 0 {
+            return false;
+        }
+        let (id, index) = ((sequence >> 16) as u32, sequence as u16);
+        if let Some(check) = self.checks.values_mut().find(|check| check.id == id) {
+            if index & RELAY_INDEX_FLAG == 0 {
+                check.has_answer |= check.unanswered_indexes.remove(&index);
+            } else if let Some(relay) = check.relays.get_mut(usize::from(index ^ RELAY_INDEX_FLAG))
+            {
+                relay.has_answered = true;
+            }
+        }
+        true
+    }
+
+    #[inline]
+    pub(crate) fn next_timeout(&self) -> Instant {
+        self.next_timeout
+    }
+
+    /// Sends the probes that are due.
+    #[inline]
+    pub(crate) fn poll(&mut self, now: Instant, egress: &mut Egress) {
+        if now < self.next_timeout {
+            return;
+        }
+        self.checks
+            .retain(|&target, _| egress.members().get_node(target).is_some());
+        self.next_timeout = Instant::NEVER;
+        for (&target, check) in &mut self.checks {
+            if !check.get_result().is_pending() {
+                continue;
+            }
+            if now >= check.retry_at {
+                check.retry_at = now + RETRY_INTERVAL;
+                check.count_misses();
+                check.send_probes(self.local, target, egress);
+            }
+            self.next_timeout = self.next_timeout.min(check.retry_at);
+        }
+    }
+}
+
+impl Check {
+    fn list_unanswered(&self) -> impl Iterator<Item = (u16, usize, u8)> {
+        let probes = self.unanswered_indexes.iter();
+        probes.map(|&index| {
+            let (relay_index, worker_index) = self.probes[usize::from(index)];
+            (index, relay_index, worker_index)
+        })
+    }
+
+    fn get_result(&self) -> PathResult {
+        let probes = self.list_unanswered();
+        let paths = probes.map(|(_, relay, worker)| (&self.relays[relay], worker));
+        match paths.max_by_key(|(relay, _)| relay.miss_count) {
+            None => PathResult::Passed,
+            Some((relay, worker_index)) => match relay.miss_count {
+                ..LATE_MISS_COUNT => PathResult::Pending,
+                LATE_MISS_COUNT..MAX_MISS_COUNT => PathResult::Late,
+                MAX_MISS_COUNT.. => PathResult::Failed {
+                    worker_index,
+                    relay: relay.endpoint.map(|endpoint| endpoint.site_address),
+                    is_partial: self.has_answer,
+                },
+            },
+        }
+    }
+
+    /// It counts attempts and not time, so a pause of this worker or of a relay fails no path.
+    fn count_misses(&mut self) {
+        for relay in &mut self.relays {
+            if std::mem::take(&mut relay.has_answered) || relay.endpoint.is_none() {
+                (relay.silent_count, relay.miss_count) = (0, relay.miss_count.saturating_add(1));
+            } else {
+                relay.silent_count = relay.silent_count.saturating_add(1);
+            }
+        }
+        self.unanswered_indexes.retain(|&index| {
+            self.relays[self.probes[usize::from(index)].0].silent_count <= MAX_RELAY_MISS_COUNT
+        });
+    }
+
+    fn send_probes(&mut self, local: WorkerId, server_id: ServerId, egress: &mut Egress) {
+        // The answer's own path is not under test, so every second one is relayed.
+        let answer_route = match self.attempt % 2 {
+            0 => Route::Direct,
+            _ => Route::Relayed(self.attempt / 2),
+        };
+        let mut send_probe = |index: u16, relay: Option<Endpoint>, worker: WorkerId| {
+            let kind = RecordKind::ForwardProbe(ForwardTag {
+                origin: local,
+                sequence: SEQUENCE_FLAG | u64::from(self.id) << 16 | u64::from(index),
+                route: answer_route.to_byte(),
+            });
+            let Some(relay) = relay else {
+                return egress.send_record(worker, Route::Direct, kind, &PADDING);
+            };
+            let relay_to = Some(worker);
+            let destination =
+                relay.get_destination(worker.index % relay.worker_count, Channel::Tunnel);
+            let header = RecordHeader { kind, relay_to };
+            (egress.sender).push_from_channel(Channel::Handoff, &destination, header, &PADDING)
+        };
+        let mut previous_relay_index = None;
+        for (probe_index, relay_index, index) in self.list_unanswered() {
+            let relay = self.relays[relay_index].endpoint;
+            send_probe(probe_index, relay, WorkerId { server_id, index });
+            if previous_relay_index.replace(relay_index) != Some(relay_index) && relay.is_some() {
+                send_probe(RELAY_INDEX_FLAG | relay_index as u16, relay, local);
+            }
+        }
+        self.attempt += 1;
+    }
+}

@@ -1,0 +1,157 @@
+//! Targets that some or all clients cannot use without the source, in either direction.
+
+use quic_handoff_admin::{DrainPhase, DrainProgress};
+use quic_handoff_ownership::Step;
+use quic_handoff_simulator::{
+    Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, create_rooms_workload,
+};
+
+use crate::{START, create_drain, create_echo_workload, millis, run_lossless, run_passing};
+
+const ROUTER: Member = Member::Router(0);
+
+fn create_scenario(seed: u64, ingress: Ingress, node_count: u16) -> Scenario {
+    let mut scenario = create_drain(seed, create_echo_workload(), 60);
+    (scenario.ingress, scenario.node_count) = (ingress, node_count);
+    (scenario.worker_count, scenario.router_count) = (2, u8::from(ingress != Ingress::Ecmp));
+    scenario.workload.connection.idle_timeout = millis(8_000);
+    scenario
+}
+
+fn block_tunnel(sender: Member, first_worker: u8) -> Action {
+    Action::BlockTunnel {
+        sender,
+        node: 2,
+        first_worker,
+    }
+}
+
+fn at_activation(skip_count: u32) -> Trigger {
+    Trigger::Step {
+        node: 2,
+        step: Step::Activated,
+        skip_count,
+    }
+}
+
+/// Requires that the drain is refused because of node 2, and that every client survives.
+#[track_caller]
+fn run_refused(scenario: &Scenario) -> DrainProgress {
+    let mut outcome = run_passing(scenario);
+    let progress = outcome.drains.remove(0).progress;
+    assert_eq!(outcome.count_lost_connections(), 0, "{progress:?}");
+    assert_eq!(progress.phase, DrainPhase::Refused, "{progress:?}");
+    assert_eq!(progress.failed_targets[0].server_id.0, 2, "{progress:?}");
+    assert!(!progress.has_losses(), "{progress:?}");
+    progress
+}
+
+#[test]
+fn drain_is_refused_if_a_router_does_not_reach_the_only_target() {
+    for router_count in [1, 2] {
+        let mut scenario = create_scenario(0, Ingress::Direct, 2);
+        scenario.router_count = router_count;
+        let cut = Action::ImpairLink {
+            members: [Member::Node(2), ROUTER],
+            direction: Direction::Both,
+            conditions: LinkConditions::CUT,
+            duration: millis(14_000),
+        };
+        scenario.actions[0].0 = Trigger::Time(millis(2_000));
+        scenario.add_action(START, cut);
+        assert_eq!(run_refused(&scenario).returned, 0);
+    }
+}
+
+#[test]
+fn target_with_a_blocked_tunnel_port_gets_no_connection() {
+    for (ingress, sender) in [
+        (Ingress::Direct, ROUTER),
+        (Ingress::Relay, ROUTER),
+        (Ingress::Ecmp, Member::Node(1)),
+    ] {
+        for first_worker in [0, 1] {
+            let mut scenario = create_scenario(0, ingress, 2);
+            scenario.add_action(START, block_tunnel(sender, first_worker));
+            let progress = run_refused(&scenario);
+            assert_eq!((progress.moved, progress.returned), (0, 0));
+            let expected = format!("do not reach its worker {}", 1);
+            assert!(
+                progress.reasons.concat().contains(&expected),
+                "{progress:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn other_targets_take_the_share_of_one_with_a_blocked_tunnel() {
+    for (ingress, sender) in [(Ingress::Direct, ROUTER), (Ingress::Ecmp, Member::Node(3))] {
+        let mut scenario = create_scenario(0, ingress, 3);
+        scenario.add_action(START, block_tunnel(sender, 0));
+        let outcome = run_lossless(&scenario);
+        assert_eq!(outcome.drains[0].progress.confirmed, 60);
+        assert!(outcome.clients.iter().all(|it| !it.owners.contains(&2)));
+    }
+}
+
+/// The clients have switched to the target's IDs, whose packets the router goes on sending there.
+#[test]
+fn connections_work_again_after_their_targets_tunnel_is_blocked_during_the_drain() {
+    for seed in 0..4 {
+        for trigger in [at_activation(0), at_activation(5), Trigger::Emptied(1)] {
+            let ingress = [Ingress::Direct, Ingress::Relay][seed as usize % 2];
+            let mut scenario = create_scenario(seed, ingress, 2);
+            scenario.add_action(trigger, block_tunnel(ROUTER, (seed / 2) as u8));
+            assert_eq!(run_refused(&scenario).moved, 0);
+            scenario.node_count = 3;
+            assert_eq!(run_lossless(&scenario).drains[0].progress.confirmed, 60);
+        }
+    }
+}
+
+#[test]
+fn member_that_the_target_cannot_reach_brings_its_room_back() {
+    for seed in 0..4 {
+        let mut scenario = create_scenario(seed, Ingress::Direct, 3);
+        scenario.workload = create_rooms_workload();
+        let rooms = scenario.workload.rooms.as_mut().unwrap();
+        rooms.mean_membership_duration = None;
+        (scenario.client_count, scenario.max_unreached_count) = (24, 1);
+        scenario.actions[0].1 = Action::Drain {
+            node: 1,
+            targets: vec![2],
+        };
+        scenario.add_action(START, Action::DropReplies(2));
+        let outcome = run_passing(&scenario);
+        let progress = &outcome.drains[0].progress;
+        assert!(!progress.phase.is_success(), "{progress:?}");
+        assert_eq!(outcome.count_lost_connections(), 0);
+    }
+}
+
+/// The target is confirmed by others before these clients move.
+#[test]
+fn few_clients_whose_full_size_replies_are_dropped_move_to_another_target() {
+    for seed in 0..4 {
+        let mut scenario = create_scenario(seed, Ingress::Direct, 3);
+        scenario.client_count = 200;
+        (scenario.max_unreached_count, scenario.min_dropped_length) = (10, 1_200);
+        scenario.add_action(START, Action::DropReplies(2));
+        let outcome = run_lossless(&scenario);
+        assert_eq!(outcome.drains[0].progress.confirmed, 200);
+        let mut clients = outcome.clients[..10].iter();
+        assert!(clients.all(|client| client.owners.last() == Some(&3)));
+    }
+}
+
+/// Handshakes fill the workers unevenly, so some are above their share of the limit.
+#[test]
+fn source_at_its_connection_limit_takes_every_connection_back() {
+    for seed in 0..4 {
+        let mut scenario = create_scenario(seed, Ingress::Direct, 2);
+        (scenario.worker_count, scenario.source_capacity) = (4, Some(60));
+        scenario.add_action(START, Action::DropReplies(2));
+        run_refused(&scenario);
+    }
+}

@@ -1,0 +1,89 @@
+//! The counts of a drain whose targets restart, pass connections on or die.
+
+use quic_handoff_admin::DrainProgress;
+use quic_handoff_ownership::Step;
+use quic_handoff_simulator::{Action, Member, Scenario, Trigger, create_rooms_workload};
+
+use crate::{create_drain, create_echo_workload, millis, run_passing};
+
+/// The routing lag keeps the drain open while its targets change.
+fn create_long_drain(seed: u64) -> Scenario {
+    let mut scenario = create_drain(seed, create_echo_workload(), 120);
+    (scenario.node_count, scenario.routing_lag) = (3, millis(3_000));
+    scenario
+}
+
+/// The report of node 1, and the number of clients that were lost.
+fn run_drain(scenario: &Scenario) -> (DrainProgress, u64) {
+    let outcome = run_passing(scenario);
+    assert_eq!(outcome.unfired_count, 0);
+    let drain = outcome.drains.iter().find(|drain| drain.node == 1).unwrap();
+    (
+        drain.progress.clone(),
+        outcome.count_lost_connections() as u64,
+    )
+}
+
+#[test]
+fn connections_on_the_new_process_of_a_crashed_target_are_not_counted_as_lost() {
+    for seed in 0..3 {
+        let mut scenario = create_long_drain(seed);
+        (scenario.node_count, scenario.routing_lag) = (2, millis(500));
+        let trigger = Trigger::Step {
+            node: 1,
+            step: Step::DoneReceived,
+            skip_count: 4,
+        };
+        let restart = Action::Kill {
+            member: Member::Node(2),
+            restart_after: Some(millis(50)),
+        };
+        scenario.add_action(trigger, restart);
+        let (progress, lost_count) = run_drain(&scenario);
+        assert!((1..60).contains(&lost_count), "{progress:?}");
+        assert_eq!(
+            progress.lost + progress.unrecovered,
+            lost_count,
+            "{progress:?}"
+        );
+        assert!(!progress.has_unknown_losses);
+    }
+}
+
+#[test]
+fn losses_are_unknown_if_a_target_passes_its_connections_on_to_a_node_that_dies() {
+    let mut scenario = create_long_drain(0);
+    scenario.node_count = 4;
+    let drain = |node, target| Action::Drain {
+        node,
+        targets: vec![target],
+    };
+    scenario.actions[0].1 = drain(1, 2);
+    scenario
+        .add_action(Trigger::Emptied(1), drain(2, 3).delay_by(millis(200)))
+        .add_action(Trigger::Emptied(2), Action::kill(3).delay_by(millis(200)));
+    let (progress, lost_count) = run_drain(&scenario);
+    assert_eq!(lost_count, 120);
+    assert!(
+        progress.has_unknown_losses && progress.has_losses(),
+        "{progress:?}"
+    );
+    assert_eq!(progress.failed_targets[0].server_id.0, 3);
+}
+
+#[test]
+fn groups_on_a_target_that_dies_are_counted() {
+    for trigger in [crate::at_step(Step::CommitReceived), Trigger::Emptied(1)] {
+        let mut scenario = create_long_drain(0);
+        (scenario.workload, scenario.client_count) = (create_rooms_workload(), 12);
+        scenario.actions[0].1 = Action::Drain {
+            node: 1,
+            targets: vec![2],
+        };
+        scenario
+            .add_action(trigger, Action::kill(2))
+            .add_action(trigger, Action::DeclareDead(2).delay_by(millis(1_200)));
+        let progress = run_drain(&scenario).0;
+        assert!(progress.lost_groups > 0, "{progress:?}");
+    }
+}
