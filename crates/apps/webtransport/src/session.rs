@@ -149,6 +149,10 @@ impl Connection for SessionHandle<'_, '_> {
         self.connection.write(stream, bytes).map_err(convert_error)
     }
 
+    fn count_unacknowledged_bytes(&self, stream: StreamId) -> usize {
+        self.connection.count_unacknowledged_bytes(stream)
+    }
+
     fn finish(&mut self, stream: StreamId) {
         self.http3.output.finish(self.connection, stream);
     }

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use quic_handoff_gateway::connector::raise_open_file_limit;
+use quic_handoff_io::count_unacknowledged_bytes;
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
@@ -104,4 +105,24 @@ async fn thousands_of_local_clients_connect_at_once() {
         expect_bytes(client, b"ready").await;
     }
     accepting.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reply_reaches_a_local_client_that_writes_on_after_the_backend_has_closed() {
+    const REPLY_SIZE: usize = 400_000;
+    let mut site = GatewaySite::start();
+    let backend = site.start_backend().await;
+    let (_forwarder, address) = Program::start_forwarder(&mut site);
+    let mut client = TcpStream::connect(address).await.unwrap();
+    let mut socket = backend.accept_socket().await;
+    wait_for(socket.write_all(&[1; REPLY_SIZE])).await.unwrap();
+    socket.shutdown().await.unwrap();
+    wait_until(|| count_unacknowledged_bytes(&socket).unwrap() == 0).await;
+    drop(socket);
+    for _ in 0..5 {
+        tokio::time::sleep(QUIET_TIME).await;
+        // It fails if this socket has the whole reply, and the other end has closed.
+        let _ = client.write_all(b"late").await;
+    }
+    expect_bytes(&mut client, &[1; REPLY_SIZE]).await;
 }

@@ -107,3 +107,23 @@ async fn bytes_after_an_urgent_byte_arrive() {
     site.connector.member.resume().unwrap();
     expect_bytes(&mut receive, b"abcrest").await;
 }
+
+/// The kernel sends a reset for a socket that is closed with unread input.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn last_reply_precedes_the_reset_of_a_backend_that_closes_with_unread_input() {
+    let mut site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, mut receive, mut socket) = backend.open_stream(&client).await;
+    send.write_all(b"unread").await.unwrap();
+    wait_for(socket.peek(&mut [0])).await.unwrap();
+    // The connector finds the reply and the reset at once.
+    site.connector.member.pause().unwrap();
+    socket.write_all(b"-ERR").await.unwrap();
+    drop(socket);
+    let reading = tokio::spawn(async move {
+        expect_bytes(&mut receive, b"-ERR").await;
+        expect_stream_reset(&mut receive, encode_code(ErrorCode::BackendReset)).await;
+    });
+    site.connector.member.resume().unwrap();
+    reading.await.unwrap();
+}

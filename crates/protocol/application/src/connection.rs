@@ -100,6 +100,12 @@ pub trait Connection {
     /// [`Event::Writable`](crate::Event::Writable) follows when there is more room.
     fn write(&mut self, stream: StreamId, bytes: &[u8]) -> Result<usize, StreamError>;
 
+    /// The bytes written to `stream` from the first one that the client has not acknowledged. A
+    /// [`reset`](Self::reset) would discard them.
+    fn count_unacknowledged_bytes(&self, _stream: StreamId) -> usize {
+        0
+    }
+
     /// Ends the sending side of `stream` after the bytes already written.
     fn finish(&mut self, stream: StreamId);
 

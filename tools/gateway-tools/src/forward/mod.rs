@@ -1,6 +1,7 @@
 //! `forward`: a local TCP and UDP port that leads to a gateway's backend.
 
 mod datagrams;
+mod stream;
 mod tunnel;
 
 use std::fmt;
@@ -13,13 +14,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use quic_handoff_config::HostAddress;
 use quic_handoff_gateway::connector::raise_open_file_limit;
-use quinn::{ReadError, WriteError};
 use socket2::SockRef;
-use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, UdpSocket};
 
 use self::datagrams::forward_datagrams;
-use self::tunnel::{Tunnel, describe_code};
+use self::stream::forward_stream;
+use self::tunnel::Tunnel;
 use crate::DEFAULT_PROTOCOL;
 use crate::client::RECEIVE_BUFFER_SIZE;
 
@@ -92,39 +92,4 @@ async fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket
 /// Unlike `eprintln!`, it survives a closed terminal.
 fn print_event(text: fmt::Arguments<'_>) {
     let _ = writeln!(io::stderr(), "{text}");
-}
-
-/// Copies both directions. A failure on either side becomes a reset on the other.
-async fn forward_stream(mut socket: TcpStream, tunnel: &Tunnel) -> Result<()> {
-    socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-    let (mut send, mut receive) = tunnel.open_stream().await?;
-    let (mut reader, mut writer) = socket.split();
-    let upload = async {
-        // An empty STREAM frame connects the backend, which may be the first to write.
-        send.write(&[]).await?;
-        match tokio::io::copy(&mut reader, &mut send).await {
-            // What the backend wrote before it closed is still on its way.
-            Err(error) if matches!(get_cause(&error), Some(WriteError::Stopped(_))) => Ok(()),
-            result => result.and_then(|_| Ok(send.finish()?)),
-        }
-    };
-    let download = async {
-        tokio::io::copy(&mut receive, &mut writer).await?;
-        writer.shutdown().await
-    };
-    let Err(error) = tokio::try_join!(upload, download) else {
-        return Ok(SockRef::from(&socket).set_linger(None)?);
-    };
-    // It fails only if the stream has ended.
-    let _ = send.reset(0u32.into());
-    match get_cause(&error) {
-        Some(ReadError::Reset(code)) => anyhow::bail!("stream reset {}", describe_code(*code)),
-        // The end of a connection is reported once, and a local client knows of its own failure.
-        _ => Ok(()),
-    }
-}
-
-fn get_cause<E: std::error::Error + 'static>(error: &io::Error) -> Option<&E> {
-    error.get_ref()?.downcast_ref()
 }

@@ -262,6 +262,7 @@ impl<N: Network> Application for Gateway<N> {
             relay.handle_network_event(connections, event);
         });
         if connections.now() >= relay.links.ping_at {
+            relay.poll_resets(connections);
             for link in relay.links.send_pings(connections.now()) {
                 network.close_link(link);
                 relay.handle_network_event(connections, NetworkEvent::Down(link));

@@ -1,6 +1,6 @@
 //! Takes each connection through admission, and attaches it to its link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +65,8 @@ pub(super) struct Relay {
     pub authorization_requests: Vec<(ConnectionKey, AuthorizationRequest)>,
     /// The connector of each connection that has a route.
     routed: BTreeMap<ConnectionKey, usize>,
+    /// The connections that have a stream whose reset waits.
+    resetting_keys: BTreeSet<ConnectionKey>,
     backlogs: Backlogs,
     counters: Counters,
     redial_time: Duration,
@@ -79,6 +81,7 @@ impl Relay {
             settings,
             authorization_requests: Vec::new(),
             routed: BTreeMap::new(),
+            resetting_keys: BTreeSet::new(),
             backlogs: Backlogs::default(),
             counters: Counters::default(),
             redial_time,
@@ -289,6 +292,20 @@ impl Relay {
         self.backlogs.next_timeout()
     }
 
+    /// Sends the resets that are due. No event tells of an acknowledgment, so call it periodically.
+    pub fn poll_resets(&mut self, connections: &mut dyn Connections<GatewayState>) {
+        for key in std::mem::take(&mut self.resetting_keys) {
+            // The attachment of a frozen connection makes the connector repeat the failure.
+            let _ = connections.access(key, &mut |state, connection| {
+                let sink = self.get_sink(state, key);
+                state.session.check_pending_resets(connection, sink);
+                if state.session.has_pending_reset() {
+                    self.resetting_keys.insert(key);
+                }
+            });
+        }
+    }
+
     /// Lets the deferred channels of `link` send in turn, until it has no more capacity.
     pub fn resume_channels(
         &mut self,
@@ -490,6 +507,9 @@ impl Relay {
             Frame::ChannelFailed(number, code) => {
                 let sink = self.get_sink(state, key);
                 state.session.handle_failure(connection, number, code, sink);
+                if state.session.has_pending_reset() {
+                    self.resetting_keys.insert(key);
+                }
             }
             Frame::Opened => {
                 let is_opening =

@@ -26,6 +26,17 @@ struct Channel {
     pipe: Pipe,
     /// The client has sent STOP_SENDING, or its connection has ended.
     is_stopped: bool,
+    /// It is not saved, because the connector repeats a failure for each attachment.
+    #[serde(skip)]
+    pending_reset: Option<PendingReset>,
+}
+
+/// A reset discards what the client has not read, so it waits behind the backend's last bytes.
+#[derive(Debug)]
+struct PendingReset {
+    code: u64,
+    /// The client had all bytes at the previous check, so its application has had time to read them.
+    is_due: bool,
 }
 
 /// The part of a connection's state that moves with it.
@@ -112,6 +123,7 @@ impl GatewaySession {
                 stream,
                 pipe,
                 is_stopped: false,
+                pending_reset: None,
             });
             if let Some(output) = &mut sink {
                 output.push(connection.key(), Frame::OpenChannel(number, stream));
@@ -223,16 +235,38 @@ impl GatewaySession {
         let Some(index) = self.find_channel(number) else {
             return;
         };
-        if code == ErrorCode::BackendClosed.to_u64() {
-            // What the backend wrote before it closed still reaches the client.
-            let channel = &mut self.channels[index];
-            connection.stop(StreamId(channel.stream), code);
-            channel.pipe.abandon_output();
-            self.serve_channel(connection, index, sink);
-        } else {
-            self.abort_channel(connection, index, code, sink.as_deref_mut());
-            self.open_waiting_streams(connection, sink);
+        // What the backend wrote before it closed or reset still reaches the client.
+        let channel = &mut self.channels[index];
+        connection.stop(StreamId(channel.stream), code);
+        channel.pipe.abandon_output();
+        if code != ErrorCode::BackendClosed.to_u64() {
+            if channel.is_reply_acknowledged(connection) {
+                self.abort_channel(connection, index, code, sink.as_deref_mut());
+                return self.open_waiting_streams(connection, sink);
+            }
+            let is_due = false;
+            channel.pending_reset = Some(PendingReset { code, is_due });
         }
+        self.serve_channel(connection, index, sink);
+    }
+
+    pub fn has_pending_reset(&self) -> bool {
+        self.channels.iter().any(|it| it.pending_reset.is_some())
+    }
+
+    /// Resets the streams whose last bytes the client had acknowledged at the previous call.
+    pub fn check_pending_resets(&mut self, connection: &mut dyn Connection, mut sink: Sink<'_>) {
+        for index in (0..self.channels.len()).rev() {
+            let channel = &mut self.channels[index];
+            let is_acknowledged = channel.is_reply_acknowledged(connection);
+            if let Some(PendingReset { code, is_due }) = &mut channel.pending_reset
+                && std::mem::replace(is_due, is_acknowledged)
+            {
+                let code = *code;
+                self.abort_channel(connection, index, code, sink.as_deref_mut());
+            }
+        }
+        self.open_waiting_streams(connection, sink);
     }
 
     /// Serves one channel. If it ends, a waiting stream can get its own.
@@ -300,6 +334,11 @@ impl GatewaySession {
 }
 
 impl Channel {
+    fn is_reply_acknowledged(&self, connection: &dyn Connection) -> bool {
+        self.pipe.count_undelivered_bytes() == 0
+            && connection.count_unacknowledged_bytes(StreamId(self.stream)) == 0
+    }
+
     /// Takes the client's bytes until `window_size` are unconfirmed, and returns whether more wait.
     fn read_stream(
         &mut self,

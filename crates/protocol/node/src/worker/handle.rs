@@ -99,6 +99,10 @@ impl application::Connection for ConnectionHandle<'_> {
         self.transport.write(stream, bytes, self.buffers)
     }
 
+    fn count_unacknowledged_bytes(&self, stream: StreamId) -> usize {
+        self.transport.count_unacknowledged_bytes(stream)
+    }
+
     fn finish(&mut self, stream: StreamId) {
         self.transport.finish(stream);
     }

@@ -106,6 +106,11 @@ impl Connection {
         self.streams.reserve(id, length)
     }
 
+    /// The bytes that the stream `id` keeps until the client acknowledges them.
+    pub fn count_unacknowledged_bytes(&self, id: StreamId) -> usize {
+        self.streams.count_unacknowledged_bytes(id)
+    }
+
     /// Queues a prefix of `bytes` and returns its length. If that is not all of them,
     /// [`Event::Writable`] follows.
     #[inline]

@@ -168,6 +168,12 @@ impl Streams {
         self.accept_bytes(id, length, |_, _| 0)
     }
 
+    /// The bytes that the stream `id` keeps until the client acknowledges them.
+    pub fn count_unacknowledged_bytes(&self, id: StreamId) -> usize {
+        let half = (self.table.find_slot(id)).and_then(|slot| self.table[slot].send.as_ref());
+        half.map_or(0, |half| half.buffer.buffered_bytes())
+    }
+
     /// Queues a prefix of `bytes` and returns its length. If that is less than all of them,
     /// [`StreamEvent::Writable`] follows when there is more capacity.
     #[inline]

@@ -7,6 +7,7 @@ mod congestion;
 mod failures;
 mod linger;
 mod moves;
+mod resets;
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
