@@ -17,6 +17,8 @@ pub(crate) struct Connection<'a> {
     pub key: Option<u64>,
     pub deliveries: Vec<&'a ApplicationRecord>,
     pub trace: &'a Trace,
+    /// The time of the run's last datagram, of any connection.
+    pub history_end_us: u64,
 }
 
 impl fmt::Display for Connection<'_> {
@@ -53,6 +55,7 @@ pub(crate) fn join_histories<'a>(
         .and_then(DecryptingKey::ecb)
         .expect("any 16 bytes are an AES-128 key");
 
+    let history_end_us = (histories.wire.iter()).fold(0, |end_us, it| end_us.max(it.time_us));
     let mut connections = Vec::new();
     for client in clients {
         let trace = traces.remove(client.initial_destination_id);
@@ -71,6 +74,7 @@ pub(crate) fn join_histories<'a>(
             key,
             deliveries: deliveries.unwrap_or_default(),
             trace,
+            history_end_us,
         });
     }
     for key in deliveries.keys() {

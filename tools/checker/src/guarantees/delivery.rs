@@ -38,15 +38,12 @@ pub(super) fn check_streams(
             Err(cause) => return fail(connection.end.time_us, format!("stream {stream}: {cause}")),
         }
     }
-    // A connection dies with its owner, and so do the bytes that the application had not yet read.
-    if connection.end.outcome == Outcome::Abandoned
-        || survival::explain_loss(run, connection).is_some()
-    {
+    if survival::may_have_lost_unread_input(run, connection) || may_outlive_history(connection) {
         return Ok(());
     }
     for (stream, acknowledged) in measure_acknowledged_prefixes(connection) {
         let delivered = delivered_lengths.get(&stream).copied().unwrap_or(0);
-        if delivered < acknowledged && !connection.trace.aborted_streams.contains(&stream) {
+        if delivered < acknowledged && !connection.trace.aborted_uploads.contains(&stream) {
             let description = format!(
                 "stream {stream}: {acknowledged} bytes were acknowledged, but the application got {delivered}"
             );
@@ -54,6 +51,21 @@ pub(super) fn check_streams(
         }
     }
     Ok(())
+}
+
+/// Whether the client has gone without a close that a node saw, and the history ends before the
+/// owner's idle timeout. An application that waits to send its reply has then not read on yet.
+fn may_outlive_history(connection: &Connection) -> bool {
+    let trace = connection.trace;
+    let last_packet_us = (trace.received.last().map(|packet| packet.time_us))
+        .max(trace.sent.last().map(|packet| packet.time_us));
+    let timeout_us = trace.idle_timeout_us.unwrap_or(u64::MAX);
+    connection.end.outcome != Outcome::Completed
+        && trace.closed_us.is_none()
+        && last_packet_us
+            .unwrap_or(0)
+            .saturating_add(timeout_us.saturating_mul(2))
+            > connection.history_end_us
 }
 
 fn group_reads(connection: &Connection) -> BTreeMap<u64, Vec<Read>> {
@@ -147,8 +159,9 @@ pub(super) fn check_replies(
         .filter_map(|reply| Some((reply.request_count?, reply.time_us)))
         .collect();
     request_counts.sort_unstable();
-    let has_all_replies =
-        end.outcome == Outcome::Completed && connection.trace.aborted_streams.is_empty();
+    let has_all_replies = end.outcome == Outcome::Completed
+        && connection.trace.aborted_uploads.is_empty()
+        && !connection.trace.has_aborted_reply;
     let mut previous = 0;
     for (request_count, time_us) in request_counts {
         if request_count == previous || has_all_replies && request_count != previous + 1 {

@@ -194,6 +194,7 @@ mod tests {
         trace.finish();
         let time_us = REQUEST_US + 150_000;
         let connection = Connection {
+            history_end_us: 0,
             client: &Client {
                 replies: vec![Reply {
                     time_us,

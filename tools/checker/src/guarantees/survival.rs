@@ -129,6 +129,29 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         .min_by_key(|&cause| cause as u8)
 }
 
+/// Whether a fault of the process that held the connection's unread input, or of its path to a
+/// backend, can have destroyed that input. The client's own close, a router's fault or another
+/// node's fault ends the connection at most, and the application must still get it.
+pub(super) fn may_have_lost_unread_input(run: &Run, connection: &Connection) -> bool {
+    let is_holder = |server_id| {
+        let owner = find_owner(run, connection, u64::MAX).map(|(owner, _)| owner);
+        let periods = &connection.trace.periods;
+        owner == Some(server_id) || periods.last().is_some_and(|it| it.server_id == server_id)
+    };
+    let is_fatal = |fault: &Fault| {
+        fault.kind == FaultKind::ConnectorCrash
+            || find_failed_node(fault).is_some_and(is_holder)
+            || matches!(
+                explain_loss_by_fault(run, connection, fault),
+                Some(LossCause::TargetFault | LossCause::JoinTargetFault)
+            )
+    };
+    let mut faults = (run.faults.iter())
+        .filter(|fault| fault.affects_period(connection.client.opened_us, u64::MAX));
+    (connection.end.outcome == Outcome::Abandoned || explain_loss(run, connection).is_some())
+        && faults.any(is_fatal)
+}
+
 /// The period of `outage` and the outages that adjoin it. It lasts at least the sum of their
 /// durations, because a clock jump, which is recorded as an outage, adds to one that it overlaps.
 fn merge_adjoining_outages(run: &Run, outage: &Fault) -> (u64, u64) {

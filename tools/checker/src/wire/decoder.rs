@@ -301,7 +301,9 @@ impl Decoder {
                     range,
                 });
             }
-            (Frame::StreamAbort(stream), ..) => trace.aborted_streams.push(stream),
+            (Frame::ResetStream(stream), FromClient, _)
+            | (Frame::StopSending(stream), ToClient, _) => trace.aborted_uploads.push(stream),
+            (Frame::ResetStream(_) | Frame::StopSending(_), ..) => trace.has_aborted_reply = true,
             (Frame::NewConnectionId { reset_token, .. }, ToClient, _) => {
                 trace.reset_tokens.push(reset_token);
             }

@@ -18,8 +18,8 @@ pub(super) enum Frame<'a> {
         range: Range<u64>,
     },
     Datagram,
-    /// RESET_STREAM or STOP_SENDING.
-    StreamAbort(u64),
+    ResetStream(u64),
+    StopSending(u64),
     NewConnectionId {
         id: &'a [u8],
         reset_token: [u8; 16],
@@ -55,9 +55,13 @@ fn parse_frame<'a>(
             parse_ack_ranges(reader, visit)?;
             reader.skip_varints(if frame_type == 0x03 { 3 } else { 0 })?;
         }
-        0x04 | 0x05 => {
-            visit(Frame::StreamAbort(reader.read_varint()?));
-            reader.skip_varints(if frame_type == 0x04 { 2 } else { 1 })?;
+        0x04 => {
+            visit(Frame::ResetStream(reader.read_varint()?));
+            reader.skip_varints(2)?;
+        }
+        0x05 => {
+            visit(Frame::StopSending(reader.read_varint()?));
+            reader.skip_varints(1)?;
         }
         0x06 => visit(Frame::Crypto {
             offset: reader.read_varint()?,

@@ -65,7 +65,10 @@ pub(crate) struct Trace {
     /// In order of time.
     pub periods: Vec<SendingPeriod>,
     pub stream_frames: Vec<StreamFrame>,
-    pub aborted_streams: Vec<u64>,
+    /// The streams whose direction from the client either side has aborted.
+    pub aborted_uploads: Vec<u64>,
+    /// Whether either side has aborted a stream's other direction.
+    pub has_aborted_reply: bool,
     /// The client's 1-RTT packet numbers that any node acknowledged.
     pub acknowledged: RangeSet<u64>,
     /// The nodes' 1-RTT packet numbers that the client acknowledged.

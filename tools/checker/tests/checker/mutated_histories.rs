@@ -109,6 +109,28 @@ fn acknowledged_but_undelivered_bytes_violate_p1() {
 }
 
 #[test]
+fn bytes_that_are_undelivered_at_the_clients_close_violate_p1() {
+    assert_violates(&[P1], "were acknowledged", |histories| {
+        histories.applications.pop();
+        set_outcome(histories, CLOSE_US, Outcome::Abandoned);
+    });
+}
+
+#[test]
+fn router_fault_that_ends_a_connection_excuses_no_undelivered_bytes() {
+    assert_violates(&[P1], "were acknowledged", |histories| {
+        histories.applications.pop();
+        set_outcome(histories, CLOSE_US, Outcome::TimedOut);
+        histories.run.faults.push(Fault {
+            kind: FaultKind::Router,
+            start_us: CLOSE_US,
+            end_us: CLOSE_US + 60_000_000,
+            is_before_ready: false,
+        });
+    });
+}
+
+#[test]
 fn clean_end_of_unfinished_stream_violates_p1() {
     assert_violates(&[P1], "clean end", |histories| {
         histories.applications = vec![ApplicationRecord::Finished {
