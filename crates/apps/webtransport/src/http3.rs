@@ -259,8 +259,11 @@ impl Http3 {
     fn reset_application_streams(&mut self, connection: &mut dyn Connection) {
         for stream in connection.list_streams() {
             if self.is_application_stream(stream) {
+                let error_code = ErrorCode::SessionGone.to_code().into();
                 self.output.discard(stream);
-                connection.reset(stream, ErrorCode::SessionGone.to_code().into());
+                // Chromium returns a stream's credit only when both directions have ended.
+                connection.stop(stream, error_code);
+                connection.reset(stream, error_code);
             }
         }
     }

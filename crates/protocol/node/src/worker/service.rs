@@ -143,6 +143,9 @@ impl<A: Application> Core<A> {
     ) {
         (self.egress.window).measure_queue(now, || output.count_unsent_bytes());
         let count = self.run_queue.len();
+        if count > 0 {
+            self.flush_before_replies();
+        }
         for index in 0..count.min(max_count) {
             if count > MAX_CACHED_COUNT && index % PREFETCH_GROUP_SIZE == 0 {
                 self.prefetch_scheduled();
@@ -152,20 +155,38 @@ impl<A: Application> Core<A> {
                 return;
             }
             if let Some(slot) = self.run_queue.pop(&mut self.table) {
-                self.serve_connection(now, slot, output);
+                self.take_turn(now, slot, output);
             }
         }
         self.run_queue.is_blocked = false;
     }
 
-    /// Runs the application, then sends, then sets the timer. In that order, nothing is
-    /// acknowledged before the application has seen it.
+    /// Gives the connection in `slot` a turn outside the queue.
     pub(crate) fn serve_connection(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
+        self.flush_before_replies();
+        self.take_turn(now, slot, output);
+    }
+
+    /// In `direct` mode a reply can reach the kernel as soon as [`Output`] has it.
+    #[inline]
+    fn flush_before_replies(&mut self) {
+        if self.egress.reply_mode == ReplyMode::Direct {
+            self.application.flush();
+        }
+    }
+
+    /// Runs the application, then sends, then sets the timer. In that order, no byte is
+    /// acknowledged before the application could read it.
+    fn take_turn(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
         self.meter.start_lap(output);
         self.isolate_panic(now, slot, |core| {
+            let event_count = core.event_count;
             core.dispatch_events(now, slot);
             if (core.table.get(slot)).is_some_and(|entry| entry.metadata.ending.is_some()) {
                 core.advance_ending(now, slot);
+            }
+            if core.event_count != event_count {
+                core.flush_before_replies();
             }
             core.transmit(now, slot, output);
         });

@@ -78,6 +78,8 @@ pub struct Network {
     pub flushed_count: Rc<Cell<usize>>,
     /// Each handoff step, with the value of `flushed_count` at that time.
     pub steps: Vec<(Step, usize)>,
+    /// The value of `flushed_count` when the latest reply was queued.
+    pub flushed_count_at_reply: usize,
 }
 
 impl Output for Network {
@@ -92,6 +94,7 @@ impl Output for Network {
         _: Ecn,
         datagram: &[u8],
     ) {
+        self.flushed_count_at_reply = self.flushed_count.get();
         self.replies.push((destination, datagram.to_vec()));
     }
 
