@@ -69,11 +69,11 @@ impl MemberInfo {
         self.uses_feed && self.role != Role::Router
     }
 
-    /// Whether it answers a cursor. A node of 8a0f9d9 does not.
+    /// Whether it answers a cursor. A node of 8a0f9d9 or f22cd66 does not.
     pub(super) fn is_publisher(&self) -> bool {
         match self.role {
             Role::Router => self.uses_feed,
-            Role::Node(_) => self.reads_ingress && !self.uses_feed,
+            Role::Node(_) => self.publishes_as_node && !self.uses_feed,
         }
     }
 
@@ -222,7 +222,7 @@ impl Membership {
         let local_rank = self.local.compute_rank();
         let mut nodes: Vec<_> = serving
             .filter(|it| {
-                it.role != Role::Router && it.reads_ingress && it.compute_rank() < local_rank
+                it.role != Role::Router && it.publishes_as_node && it.compute_rank() < local_rank
             })
             .collect();
         if nodes.len() < PUBLISHING_NODE_COUNT {

@@ -78,6 +78,9 @@ pub struct MemberInfo {
     /// sets it for a node.
     #[serde(default)]
     pub uses_feed: bool,
+    /// Whether its release offers a feed from a node too.
+    #[serde(default)]
+    pub publishes_as_node: bool,
     /// The connections of a node's IDs with a lower index have all left it in a drain, or ended.
     #[serde(skip)]
     pub drained_id_limit: u32,
@@ -104,6 +107,7 @@ impl MemberInfo {
             service_addresses: Vec::new(),
             forwarder_mac: None,
             uses_feed: role == Role::Router,
+            publishes_as_node: true,
             drained_id_limit: 0,
         }
     }

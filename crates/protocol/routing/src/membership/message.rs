@@ -135,6 +135,8 @@ pub(super) struct Announcement {
     uses_feed: bool,
     #[prost(uint32, tag = "41")]
     drained_id_limit: u32,
+    #[prost(bool, tag = "47")]
+    publishes_as_node: bool,
 }
 
 impl Announcement {
@@ -178,6 +180,7 @@ impl Announcement {
             reads_ingress: info.reads_ingress,
             forwarder_mac: info.forwarder_mac,
             uses_feed: info.uses_feed,
+            publishes_as_node: info.publishes_as_node,
             drained_id_limit: info.drained_id_limit,
             service_addresses: (info.service_addresses.iter().copied().map(encode_address))
                 .collect(),
@@ -232,6 +235,7 @@ impl Announcement {
             reads_ingress: self.reads_ingress,
             forwarder_mac: self.forwarder_mac,
             uses_feed: self.uses_feed,
+            publishes_as_node: self.publishes_as_node,
             drained_id_limit: self.drained_id_limit,
             service_addresses: (self.service_addresses.iter())
                 .filter_map(|bytes| decode_address(bytes))

@@ -283,3 +283,16 @@ fn links_are_probed_in_turns_and_not_again_after_an_outage() {
     // A member list fills a few datagrams too.
     assert!(count < SITE_SIZE / 4, "{count}");
 }
+
+#[test]
+fn no_node_follows_one_whose_release_offers_no_feed() {
+    let mut site = start_site(SITE_SIZE, 0);
+    for index in 2..SITE_SIZE {
+        drain_node(&mut site, index);
+        let role = Role::Node(ServerId(index as u16));
+        site.start_member_with(index, role, |info| info.publishes_as_node = false);
+        site.run_until(SECOND, has_converged);
+    }
+    site.run_while_asserting(SECOND, has_converged);
+    assert_eq!(list_publishing_nodes(&site).len(), SITE_SIZE);
+}

@@ -69,8 +69,17 @@ impl VirtualSite {
 
     /// Starts a process at the address of `index`, which replaces any earlier one.
     pub fn start_member(&mut self, index: usize, role: Role) {
+        self.start_member_with(index, role, |_| {});
+    }
+
+    pub fn start_member_with(
+        &mut self,
+        index: usize,
+        role: Role,
+        edit_info: impl FnOnce(&mut MemberInfo),
+    ) {
         let incarnation = Incarnation::generate(&mut self.random);
-        let config = MembershipConfig {
+        let mut config = MembershipConfig {
             local: MemberInfo::new(
                 role,
                 Endpoint {
@@ -88,6 +97,7 @@ impl VirtualSite {
                 Duration::ZERO
             },
         };
+        edit_info(&mut config.local);
         let member = Membership::new(config, self.now, &mut self.random);
         match self.members.get_mut(index) {
             Some(previous) => *previous = member,
