@@ -21,6 +21,8 @@ const MIN_ECHO_INTERVAL: Duration = MAX_QUEUEING_DELAY.checked_div(2).unwrap();
 const MAX_SEND_INTERVAL: Duration = timing::MAX_STALL.checked_div(2).unwrap();
 /// The send interval falls by the elapsed time over this. Following the delay down would oscillate.
 const DECAY_DIVISOR: u32 = 8;
+/// The path's own delay is the least round trip of one to two such periods, because a route can change.
+const MIN_RTT_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct RouterDelays {
@@ -34,13 +36,26 @@ pub(crate) struct RouterDelays {
 #[derive(Default)]
 struct RouterThread {
     next_echo_at: Instant,
-    min_rtt: Option<Duration>,
+    /// The least round trips of the previous and of the current [`MIN_RTT_PERIOD`].
+    min_rtts: Option<[Duration; 2]>,
+    period_end: Instant,
     echo_received_at: Instant,
     /// When the send interval has decayed to zero.
     expires_at: Instant,
 }
 
 impl RouterThread {
+    /// Returns the path's own delay.
+    fn record_rtt(&mut self, now: Instant, rtt: Duration) -> Duration {
+        let [previous, current] = self.min_rtts.get_or_insert([rtt; 2]);
+        if now >= self.period_end {
+            *previous = std::mem::replace(current, rtt);
+            self.period_end = now + MIN_RTT_PERIOD;
+        }
+        *current = rtt.min(*current);
+        *previous.min(current)
+    }
+
     fn get_send_interval(&self, now: Instant) -> Duration {
         (self.expires_at - now) / DECAY_DIVISOR
     }
@@ -83,8 +98,7 @@ impl RouterDelays {
         let incarnation = Incarnation(echo.try_get_u64().ok()?);
         let thread = (self.threads).get_mut(&(incarnation, echo.try_get_u8().ok()?))?;
         let rtt = now - Instant::from_micros(echo.try_get_u64().ok()?);
-        let min_rtt = thread.min_rtt.unwrap_or(rtt).min(rtt);
-        thread.min_rtt = Some(min_rtt);
+        let min_rtt = thread.record_rtt(now, rtt);
         // It rises no faster than time passes, so the burst of echoes after a pause has little effect.
         let elapsed = now - std::mem::replace(&mut thread.echo_received_at, now);
         let send_interval = (rtt.saturating_sub(min_rtt + MAX_QUEUEING_DELAY))
@@ -104,5 +118,34 @@ impl RouterDelays {
     pub(super) fn get_send_interval(&self, now: Instant, router: &Destination) -> Option<Duration> {
         let thread = (self.threads).get(&(router.incarnation, router.worker_index))?;
         (now < thread.expires_at).then(|| thread.get_send_interval(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_routing::{Channel, Endpoint};
+
+    use super::*;
+
+    #[test]
+    fn lasting_rise_of_the_round_trip_stops_counting_as_a_queue() {
+        let endpoint = Endpoint {
+            site_address: ([192, 0, 2, 1], 7000).into(),
+            incarnation: Incarnation(1),
+            worker_count: 1,
+        };
+        let router = endpoint.get_destination(0, Channel::Tunnel);
+        let (mut delays, mut now) = (RouterDelays::default(), Instant::default());
+        for (rtt_ms, duration_s, expected) in [(1, 2, false), (140, 2, true), (140, 12, false)] {
+            let end_time = now + Duration::from_secs(duration_s);
+            while now < end_time {
+                (0..REPLIES_PER_ECHO).for_each(|_| delays.record_reply(&router));
+                let (_, echo) = delays.poll_echo(now).unwrap();
+                delays.handle_echo(now + Duration::from_millis(rtt_ms), &echo);
+                now += MIN_ECHO_INTERVAL;
+            }
+            let is_behind = delays.is_any_behind(now + Duration::from_millis(rtt_ms));
+            assert_eq!(is_behind, expected, "{rtt_ms} ms");
+        }
     }
 }
