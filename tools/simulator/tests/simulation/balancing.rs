@@ -127,3 +127,19 @@ fn connections_with_large_buffers_stay_on_their_workers() {
     set_cost_at(&mut scenario, 2_500, COST);
     assert_eq!(count_freezes(&run_lossless(&scenario)), 0);
 }
+
+#[test]
+fn no_worker_is_filled_beyond_half_of_its_share_of_the_limit() {
+    // Node 1 has no limit, so node 2 takes the clients. Each of its workers gets about 12.
+    for (worker_share, expects_moves) in [(1_000, true), (14, false)] {
+        let mut scenario = create_large_node(1, Ingress::Relay);
+        (scenario.node_count, scenario.client_count) = (2, 0);
+        scenario.peer_capacity = 8 * worker_share;
+        scenario
+            .add_action(START, Action::drain(1))
+            .add_action(Trigger::SafeToStop(1), Action::Connect(96));
+        set_cost_at(&mut scenario, 3_000, COST);
+        let freeze_count = count_freezes(&run_lossless(&scenario));
+        assert_eq!(freeze_count > 0, expects_moves, "{worker_share}");
+    }
+}

@@ -164,8 +164,9 @@ impl<A: Application> Worker<A> {
             false => Vec::new(),
         };
         if std::mem::take(&mut balancer.has_new_sample) && moves.is_empty() {
-            // A worker keeps half of its limit for the handshakes that routers hash to it.
-            let max_connection_count = self.core.table.quotas.limits.max_connections / 2;
+            // A worker keeps half of its share of the node's limit for handshakes and handoffs.
+            let node_limit = self.core.table.quotas.limits.max_connections;
+            let max_connection_count = node_limit / usize::from(self.admission.worker_count) / 2;
             moves.extend(balancer.shares.plan_move(now, index, max_connection_count));
         }
         for planned in moves {
