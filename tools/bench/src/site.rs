@@ -28,6 +28,8 @@ pub struct SiteOptions {
     pub network: Option<Arc<VethNetwork>>,
     /// Whether members use the fast path.
     pub uses_fast_path: bool,
+    /// Sets `handoff.balance_workers`.
+    pub balances_workers: bool,
 }
 
 impl SiteOptions {
@@ -60,6 +62,7 @@ impl SiteOptions {
             layout.enable_fast_path();
         }
         for node in &mut layout.nodes {
+            node.handoff.balance_workers = self.balances_workers.then_some(true);
             // A peer of the largest run holds its own 100,000 connections and the source's.
             node.limits.max_connections = 1_000_000;
             node.limits.max_connections_per_address = 1_000_000;

@@ -20,6 +20,8 @@ use crate::{Host, Outcome, Refusal, Route, Step};
 
 const OUTPUT_POLL_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a worker that wakes with a batch in doubt waits at least.
+const ANSWER_TIMEOUT_AFTER_PAUSE: Duration = Duration::from_secs(1);
 /// The longest time until the first repetition of COMMIT, however slow the target has been.
 const MAX_FIRST_COMMIT_INTERVAL: Duration = Duration::from_millis(30);
 
@@ -104,6 +106,14 @@ impl Batch {
         (self.entries.iter()).all(|entry| host.poll_output(entry.key, self.output_mark))
     }
 
+    /// Gives the target time to answer a COMMIT that this worker was too late to repeat.
+    pub fn extend_deadline_after_pause(&mut self, now: Instant) {
+        let is_expired_by_proof = self.deadline == Instant::default();
+        if now - self.retransmission.due_at > MAX_COMMIT_INTERVAL && !is_expired_by_proof {
+            self.deadline = self.deadline.max(now + ANSWER_TIMEOUT_AFTER_PAUSE);
+        }
+    }
+
     /// Whether a connection's last packets will not leave the machine soon.
     pub fn is_output_blocked(&self, host: &mut impl Host) -> bool {
         (self.entries.iter()).any(|entry| host.is_output_blocked(entry.key))
@@ -125,8 +135,11 @@ impl Batch {
             MAX_COMMIT_INTERVAL,
         );
         self.send_commit(context, preparation, 0);
-        if self.purpose == Purpose::Large {
-            // Dropping a thousand members or megabytes takes milliseconds.
+        // Dropping a thousand members or megabytes takes milliseconds. Within one process, however,
+        // the application must see `remove` before `activate`.
+        if self.purpose == Purpose::Large
+            && self.target.worker.server_id != context.shared.local.server_id
+        {
             context.host.flush_messages();
         }
         let mut idle_timeout = Duration::ZERO;

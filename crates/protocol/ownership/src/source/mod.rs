@@ -355,6 +355,9 @@ impl<F> Source<F> {
         let path = self
             .scheduler
             .get_path(context, batch.target.worker.server_id);
+        if matches!(state, SourceState::Committed(_)) {
+            batch.extend_deadline_after_pause(context.now);
+        }
         let mut must_abandon = context.now >= batch.deadline;
         match state {
             SourceState::Offered(connections) if !must_abandon => {

@@ -79,6 +79,18 @@ fn pause_within_the_idle_timeout_loses_nothing_at_any_step() {
 }
 
 #[test]
+fn source_that_wakes_after_its_deadline_still_gets_the_release() {
+    // The target is cut off while the source sends COMMIT, and releases the batch.
+    let pause = Fault::Pause(0, crate::worker::IDLE_TIMEOUT + milliseconds(2_000));
+    let mut network = build_site(Step::Committed, &[pause, Fault::Block(0, 1)]);
+    let (status, _) = network.drain(0, &[1]);
+    assert_eq!(
+        (status.lost_count, count_all_running(&mut network)),
+        (0, 200)
+    );
+}
+
+#[test]
 fn target_takes_nothing_until_it_has_caught_up_with_client_packets() {
     let mut network = Network::new(2, 1, 1);
     network.add_connections(0, 200, 1_000);
