@@ -1,5 +1,7 @@
 # Balancing a node's workers by default
 
+Balancing is off by default again: see [KB150](kb150-balance-workers-setting-refused.md).
+
 ## Problem
 
 The default is a worker for each core. At a moderate load each packet then wakes a thread, and `relay` mode was only 1.1 times better than

@@ -85,6 +85,9 @@ pub struct Arguments {
     /// Drains on the fast path
     #[arg(long, requires = "veth")]
     fast_path: bool,
+    /// Sets handoff.balance_workers on the nodes
+    #[arg(long)]
+    balance_workers: bool,
     /// Worker threads of each node [default: by connections and cores]
     #[arg(long, value_name = "N")]
     workers: Option<usize>,
@@ -270,6 +273,7 @@ fn build_scenario(arguments: &Arguments) -> Result<Scenario> {
                 .unwrap_or(defaults.site.router_workers),
             network: arguments.veth.then(create_network).transpose()?,
             uses_fast_path: arguments.fast_path,
+            balances_workers: arguments.balance_workers,
             ..defaults.site
         },
         workload: Workload::load_by_name(&arguments.workload)?.scale_rates(arguments.rate_scale)?,

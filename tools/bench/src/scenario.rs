@@ -165,6 +165,7 @@ impl Scenario {
                 peer_workers: None,
                 network: None,
                 uses_fast_path: false,
+                balances_workers: false,
                 router_workers: count_threads(1500, 3),
                 routing_lag: Duration::from_millis(500),
             },

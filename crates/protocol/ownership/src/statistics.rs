@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use quic_handoff_types::Instant;
 
 use crate::Refusal;
 
@@ -86,6 +87,8 @@ pub struct Statistics {
     pub returned_count: u64,
     /// Connections that this worker activated as a target.
     pub activated_count: u64,
+    /// When it last activated one from another node.
+    pub remote_activation_time: Option<Instant>,
     /// Connections that this worker prepared and then discarded.
     pub discarded_count: u64,
     /// Bytes sent to targets while their connections still ran.

@@ -395,6 +395,9 @@ impl<R> Target<R> {
     ) -> Duration {
         self.answers.remove(&handoff_id);
         let frozen_for = frozen_until_ready + (context.refresh_clock() - batch.ready_sent_at);
+        if batch.source.worker.server_id != context.shared.local.server_id {
+            context.shared.statistics.remote_activation_time = Some(context.now);
+        }
         for (entry, prepared) in batch.connections {
             context.shared.statistics.activated_count += entry.count_connections();
             for (key, epoch) in entry.list_connections() {

@@ -1,26 +1,46 @@
 //! Chooses the nodes to which a router's program forwards packets itself.
 //!
 //! A forwarded frame keeps the client's source address, which a switch or a hypervisor may refuse.
-//! So a node first gets copies, and gets the only copy once a heartbeat names this router as the
-//! source of a frame. Each heartbeat names one router, so with many that takes several.
+//! So a node gets the only copy just while its heartbeats name this router as the source of a recent
+//! frame. Otherwise it also gets one through the tunnel.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use quic_handoff_routing::{Incarnation, MemberInfo, MemberState, Membership};
-use quic_handoff_types::ServerId;
+use quic_handoff_routing::{MemberInfo, MemberState, Membership};
+use quic_handoff_types::{Instant, ServerId, timing};
 
 use crate::FastPath;
 use crate::netlink::MacAddress;
 use crate::next_hop::NextHops;
 use crate::program::{FORWARDING_OFFSET, Forwarding, TARGET_LENGTH};
 
+/// The most routers that a node names. Any other keeps the tunnel.
+pub(crate) const MAX_FORWARDER_COUNT: usize = 16;
+/// How long a node names a router after a worker has reported its frame. Workers report twice in it.
+const FORWARDER_LIFETIME: Duration = timing::LOAD_WINDOW.saturating_mul(2);
+/// Within this time after a router's start, a node may still name it for its predecessor's frames.
+const MIN_TRIAL_DURATION: Duration = FORWARDER_LIFETIME.saturating_mul(2);
+
+/// A node's record of when its workers last got a frame from each router.
+#[derive(Default)]
+pub struct RecentForwarders(BTreeMap<u64, Instant>);
+
+impl RecentForwarders {
+    /// Adds a worker's report, and returns the addresses for [`MemberInfo::forwarder_macs`].
+    pub fn record_macs(&mut self, now: Instant, macs: Vec<u64>) -> Vec<u64> {
+        self.0.extend(macs.into_iter().map(|mac| (mac, now)));
+        self.0.retain(|_, time| now - *time < FORWARDER_LIFETIME);
+        self.0.keys().copied().take(MAX_FORWARDER_COUNT).collect()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Target {
     mac: MacAddress,
     forwarding: Forwarding,
-    incarnation: Incarnation,
 }
 
 /// The forwarding table of a router's program.
@@ -28,6 +48,7 @@ pub struct ForwardingTable {
     fast_path: Arc<FastPath>,
     next_hops: NextHops,
     targets: BTreeMap<ServerId, Target>,
+    trial_end: Option<Instant>,
 }
 
 impl ForwardingTable {
@@ -37,21 +58,24 @@ impl ForwardingTable {
             next_hops: NextHops::new(fast_path.resolver.clone()),
             fast_path,
             targets: BTreeMap::new(),
+            trial_end: None,
         }
     }
 
     /// Follows the applied member table. Call it before the flush that acknowledges that table.
     pub fn update(&mut self, membership: &Membership) -> io::Result<()> {
+        let now = quic_handoff_io::read_clock();
+        let is_starting = now < *self.trial_end.get_or_insert(now + MIN_TRIAL_DURATION);
         self.next_hops.poll_answers();
         let targets: BTreeMap<_, _> = (membership.members())
-            .filter_map(|member| self.select_target(membership, member))
+            .filter_map(|member| self.select_target(membership, member, is_starting))
             .collect();
         for server_id in self.targets.keys().filter(|it| !targets.contains_key(it)) {
             self.write_target(*server_id, [0; 6], Forwarding::Off)?;
         }
         for (&server_id, target) in &targets {
             if self.targets.get(&server_id) != Some(target) {
-                tracing::info!(%server_id, forwarding = ?target.forwarding, "the kernel forwards a node's packets");
+                tracing::debug!(%server_id, forwarding = ?target.forwarding, "the kernel forwards a node's packets");
                 self.write_target(server_id, target.mac, target.forwarding)?;
             }
         }
@@ -64,26 +88,21 @@ impl ForwardingTable {
         &mut self,
         membership: &Membership,
         member: &MemberInfo,
+        is_starting: bool,
     ) -> Option<(ServerId, Target)> {
         let node = membership.table().get_node(member.role.server_id()?)?;
-        let (forwarder_mac, incarnation) = (member.forwarder_mac?, member.endpoint.incarnation);
+        let is_named = (member.forwarder_macs.as_ref()?).contains(&encode_mac(self.fast_path.mac));
         let mut service_addresses = membership.local().service_addresses.iter();
         let is_eligible = node.endpoint == member.endpoint
             && matches!(node.state, MemberState::Serving | MemberState::Cordoned)
             && service_addresses.all(|address| member.service_addresses.contains(address));
         let next_hop = (self.next_hops).get_next_hop(member.endpoint.site_address.ip());
         let mac = next_hop.filter(|hop| is_eligible && hop.is_on_link)?.mac;
-        let mut target = Target {
-            mac,
-            forwarding: Forwarding::On,
-            incarnation,
+        let forwarding = match is_named && !is_starting {
+            true => Forwarding::On,
+            false => Forwarding::Trial,
         };
-        if forwarder_mac != encode_mac(self.fast_path.mac)
-            && self.targets.get(&node.server_id) != Some(&target)
-        {
-            target.forwarding = Forwarding::Trial;
-        }
-        Some((node.server_id, target))
+        Some((node.server_id, Target { mac, forwarding }))
     }
 
     fn write_target(
@@ -102,7 +121,7 @@ impl ForwardingTable {
     }
 }
 
-/// The form of `mac` in [`MemberInfo::forwarder_mac`].
+/// The form of `mac` in [`MemberInfo::forwarder_macs`].
 pub(crate) fn encode_mac(mac: MacAddress) -> u64 {
     (mac.iter()).fold(0, |value, &byte| value << 8 | u64::from(byte))
 }

@@ -25,7 +25,7 @@ use quic_handoff_io::XdpSender;
 use quic_handoff_routing::IdKeyring;
 use zeroize::Zeroizing;
 
-pub use forwarding::ForwardingTable;
+pub use forwarding::{ForwardingTable, RecentForwarders};
 pub use program::Steering;
 pub use receiver::FastReceiver;
 pub use sender::FastSender;

@@ -7,7 +7,7 @@ use quic_handoff_io::Datagram;
 use quic_handoff_types::Ecn;
 
 use crate::bpf::BpfRing;
-use crate::forwarding::encode_mac;
+use crate::forwarding::{MAX_FORWARDER_COUNT, encode_mac};
 use crate::netlink::MacAddress;
 use crate::program::{FORWARDED_HOP_LIMIT, IPV4_PAYLOAD_OFFSET, RECORD_HEADER_LENGTH};
 
@@ -21,7 +21,7 @@ pub struct FastReceiver {
     headers: Vec<(SocketAddr, Ecn, usize)>,
     received_count: u64,
     is_from_routers: bool,
-    forwarder_mac: Option<MacAddress>,
+    forwarder_macs: Vec<MacAddress>,
 }
 
 impl FastReceiver {
@@ -32,7 +32,7 @@ impl FastReceiver {
             headers: Vec::new(),
             received_count: 0,
             is_from_routers: false,
-            forwarder_mac: None,
+            forwarder_macs: Vec::with_capacity(MAX_FORWARDER_COUNT),
         }
     }
 
@@ -60,7 +60,12 @@ impl FastReceiver {
             self.payloads.extend_from_slice(&rest[..length]);
             self.received_count += 1;
             if header[6] == FORWARDED_HOP_LIMIT {
-                self.forwarder_mac = header[24..].first_chunk().copied();
+                let mac = header[24..].first_chunk().expect("the header has it");
+                if self.forwarder_macs.len() < MAX_FORWARDER_COUNT
+                    && !self.forwarder_macs.contains(mac)
+                {
+                    self.forwarder_macs.push(*mac);
+                }
             } else {
                 self.is_from_routers = false;
             }
@@ -73,9 +78,9 @@ impl FastReceiver {
         self.is_from_routers
     }
 
-    /// The source of the latest frame that a router has forwarded since the previous call.
-    pub fn take_forwarder_mac(&mut self) -> Option<u64> {
-        self.forwarder_mac.take().map(encode_mac)
+    /// The sources of the frames that routers have forwarded since the previous call.
+    pub fn take_forwarder_macs(&mut self) -> Vec<u64> {
+        self.forwarder_macs.drain(..).map(encode_mac).collect()
     }
 
     /// The packets of all batches so far.

@@ -114,7 +114,7 @@ impl Settings {
                         config::ReplyMode::Direct => config.service.addresses.clone(),
                         config::ReplyMode::Relay => Vec::new(),
                     },
-                    forwarder_mac: config.fast_path.enabled.then_some(0),
+                    forwarder_macs: config.fast_path.enabled.then(Vec::new),
                     ..MemberInfo::new(Role::Node(config.server_id), endpoint)
                 },
                 seeds: config.site.resolve_seeds()?,
@@ -125,6 +125,7 @@ impl Settings {
             capabilities,
             reply_mode: config.service.mode,
             policy: self.get_drain_policy(),
+            balances_workers: config.handoff.balance_workers == Some(true),
         })
     }
 

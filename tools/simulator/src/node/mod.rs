@@ -132,6 +132,7 @@ impl NodeProcess {
             },
             reply_mode,
             policy: create_drain_policy(scenario),
+            balances_workers: true,
         };
         let mut timer = Timer::new(Thread::Control(server_id));
         timer.wake_by(simulation.now, &mut simulation.queue);

@@ -143,3 +143,20 @@ fn no_worker_is_filled_beyond_half_of_its_share_of_the_limit() {
         assert_eq!(freeze_count > 0, expects_moves, "{worker_share}");
     }
 }
+
+#[test]
+fn saturated_target_keeps_arrivals_on_the_worker_that_a_recall_asks() {
+    let mut scenario = create_large_node(1, Ingress::Direct);
+    scenario.node_count = 2;
+    scenario.actions.clear();
+    let slow_down = Action::SlowDown {
+        node: 2,
+        cost: 10 * COST,
+    };
+    scenario
+        .add_action(START, Action::drain(1))
+        .add_action(Trigger::SafeToStop(1), slow_down);
+    set_cost_at(&mut scenario, 3_000, Duration::ZERO);
+    let log = run_passing(&scenario).log;
+    assert_eq!(log.matches("node 2 reaches frozen").count(), 0);
+}

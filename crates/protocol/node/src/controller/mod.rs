@@ -64,6 +64,8 @@ pub struct ControllerConfig {
     pub reply_mode: ReplyMode,
     /// When a drain may start and end.
     pub policy: DrainPolicy,
+    /// Whether a node with enough workers moves connections between them.
+    pub balances_workers: bool,
 }
 
 /// When a drain may start and end.
@@ -126,7 +128,8 @@ impl Controller {
     /// If the configured role is not that of a node.
     pub fn new(config: ControllerConfig, now: Instant, random: &mut Random) -> Self {
         let needs_local_link = config.capabilities.uses_groups
-            || config.membership.local.endpoint.worker_count >= MIN_BALANCED_WORKER_COUNT;
+            || config.balances_workers
+                && config.membership.local.endpoint.worker_count >= MIN_BALANCED_WORKER_COUNT;
         Self {
             local_key: needs_local_link.then(|| Zeroizing::new(random.random())),
             groups: GroupSite::new(&config),
@@ -141,9 +144,9 @@ impl Controller {
         }
     }
 
-    /// See [`Membership::set_forwarder_mac`].
-    pub fn set_forwarder_mac(&mut self, mac: u64) {
-        self.site.membership.set_forwarder_mac(mac);
+    /// See [`Membership::set_forwarder_macs`].
+    pub fn set_forwarder_macs(&mut self, macs: Vec<u64>) {
+        self.site.membership.set_forwarder_macs(macs);
     }
 
     /// Handles one datagram from the heartbeat socket.
@@ -375,10 +378,10 @@ impl Controller {
         }
         let is_accepting = self.site.membership.join_status() == JoinStatus::Joined
             && self.site.state() == MemberState::Serving;
-        // The groups of a cordoned node still get their new members.
+        // The groups of a cordoned node still get their new members, and its workers stay balanced.
         let handoffs = !self.is_in_standby()
             && (is_accepting
-                || self.groups.is_some() && self.site.state() == MemberState::Cordoned);
+                || self.local_key.is_some() && self.site.state() == MemberState::Cordoned);
         if (self.is_accepting, self.accepts_handoffs) != (is_accepting, handoffs) {
             (self.is_accepting, self.accepts_handoffs) = (is_accepting, handoffs);
             self.workers.broadcast(&Command::SetAccepting {

@@ -63,6 +63,7 @@ impl SiteView {
             capabilities,
             reply_mode,
             policy,
+            ..
         } = config;
         Self {
             server_id: membership

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_ownership::{Candidate, Host, LoadSample, SAMPLE_INTERVAL};
+use quic_handoff_routing::MemberState;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 
 use super::table::{ApplicationSession, Phase, Slot};
@@ -50,7 +51,8 @@ const RELIEF_BATCH_SIZE: usize = 4 * BATCH_SIZE;
 const MAX_SNAPSHOT_SIZE: usize = 32 << 10;
 /// A younger connection may end before it repays a move that only saves CPU time.
 const MIN_AGE: Duration = Duration::from_secs(1);
-/// The same for a connection from another node, whose drain may still recall it from this worker.
+/// A drain recalls a connection only from the worker that it gave it to. It may do so while its node
+/// is draining, or for this long after its latest handoff if it has a limit.
 const MIN_TIME_SINCE_ARRIVAL: Duration = Duration::from_secs(15);
 
 /// What one worker carries, with the moves that were planned since its latest sample.
@@ -147,7 +149,7 @@ impl<A: Application> Worker<A> {
             balancer.finish_window(now, output.read_cpu_time().unwrap_or_default(), input_delay);
         }
         if (balancer.has_new_sample || balancer.should_spread)
-            && self.admission.is_accepting
+            && (self.admission.is_accepting || self.is_cordoned())
             && !self.handoff.is_moving_connections()
             && let Some(mut balancer) = self.balancer.take()
         {
@@ -155,6 +157,11 @@ impl<A: Application> Worker<A> {
             balancer.should_spread &= self.handoff.is_moving_connections();
             self.balancer = Some(balancer);
         }
+    }
+
+    fn is_cordoned(&self) -> bool {
+        let node = self.core.egress.members().get_node(self.core.id.server_id);
+        node.is_some_and(|node| node.state == MemberState::Cordoned)
     }
 
     fn start_moves(&mut self, balancer: &mut Balancer, now: Instant, output: &mut impl Output) {
@@ -198,6 +205,10 @@ impl<A: Application> Worker<A> {
         planned: Move,
     ) -> Vec<(ConnectionKey, f64)> {
         let (mut keys, mut total_cores) = (Vec::new(), 0.0);
+        let arrival_time = self.handoff.statistics().remote_activation_time;
+        let nodes = self.core.egress.members().nodes();
+        let may_get_recall = arrival_time.is_some_and(|it| now < it + MIN_TIME_SINCE_ARRIVAL)
+            || nodes.iter().any(|it| it.state == MemberState::Draining);
         let (table, first_slot) = (&self.core.table, balancer.next_slot);
         let entries = (table.iter().skip_while(|it| it.0 < first_slot))
             .chain(table.iter().take_while(|it| it.0 < first_slot));
@@ -212,16 +223,14 @@ impl<A: Application> Worker<A> {
             };
             let metadata = &entry.metadata;
             let cores = self.core.meter.compute_usage(now, metadata.account).cores;
-            let is_settled = metadata.compute_age(now) >= MIN_AGE
-                && (now >= metadata.cooldown_end + MIN_TIME_SINCE_ARRIVAL
-                    || !self.transfers.lineages.has_other_owner(metadata.key));
             // The kernel chooses a service socket by the client's address, wherever the connection is.
             let follows_id = || {
                 let ingress = (metadata.reply_route).get_ingress(connection.client_address());
                 balancer.is_steered_by_id || ingress.is_some()
             };
             if total_cores + cores <= planned.max_cores
-                && (planned.is_relief || is_settled)
+                && (planned.is_relief || metadata.compute_age(now) >= MIN_AGE)
+                && !(may_get_recall && self.transfers.lineages.has_other_owner(metadata.key))
                 && follows_id()
                 && (metadata.epoch == 0 || connection.get_client_response(now).is_confirmed)
                 && !connection.is_rotating_connection_ids()

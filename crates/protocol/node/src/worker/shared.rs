@@ -19,6 +19,8 @@ pub struct NodeShared {
     pub generation_store: Option<Arc<dyn GenerationStore>>,
     /// Whether packets for the service address reach the worker that their connection ID names.
     pub is_steered_by_id: bool,
+    /// Whether connections stay on their workers, whatever the load.
+    pub is_balancing_disabled: bool,
     shares: ShareTable,
     directory: WorkerDirectory,
     address_counts: Arc<AddressCounts>,
@@ -41,6 +43,7 @@ impl<A: Application> Worker<A> {
         }
         // Groups choose the workers of their members.
         if self.admission.worker_count >= MIN_BALANCED_WORKER_COUNT
+            && !node.is_balancing_disabled
             && !self.core.application.uses_groups()
         {
             self.balancer = Some(Balancer::new(

@@ -70,10 +70,10 @@ pub struct MemberInfo {
     /// does not announce them.
     #[serde(default)]
     pub service_addresses: Vec<SocketAddr>,
-    /// For a node with the fast path, the source MAC address of a recent frame that a router
-    /// forwarded to it, or 0.
+    /// For a node with the fast path, the source MAC addresses of the frames that routers have just
+    /// forwarded to it.
     #[serde(default)]
-    pub forwarder_mac: Option<u64>,
+    pub forwarder_macs: Option<Vec<u64>>,
     /// Whether a router offers a feed of the nodes' changes, or a node follows one. `Membership`
     /// sets it for a node.
     #[serde(default)]
@@ -105,7 +105,7 @@ impl MemberInfo {
             uptime: Duration::ZERO,
             reads_ingress: true,
             service_addresses: Vec::new(),
-            forwarder_mac: None,
+            forwarder_macs: None,
             uses_feed: role == Role::Router,
             publishes_as_node: true,
             drained_id_limit: 0,

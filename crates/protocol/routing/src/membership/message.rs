@@ -129,8 +129,11 @@ pub(super) struct Announcement {
     reads_ingress: bool,
     #[prost(bytes = "vec", repeated, tag = "31")]
     service_addresses: Vec<Vec<u8>>,
+    /// A router of f22cd66 reads a count here. It never rises, so that router keeps the tunnel.
     #[prost(uint64, optional, tag = "32")]
-    forwarder_mac: Option<u64>,
+    fast_path_marker: Option<u64>,
+    #[prost(uint64, repeated, tag = "39")]
+    forwarder_macs: Vec<u64>,
     #[prost(bool, tag = "40")]
     uses_feed: bool,
     #[prost(uint32, tag = "41")]
@@ -178,7 +181,8 @@ impl Announcement {
             uptime_millis: info.uptime.as_millis() as u64,
             acknowledges_forwarding: true,
             reads_ingress: info.reads_ingress,
-            forwarder_mac: info.forwarder_mac,
+            fast_path_marker: info.forwarder_macs.as_ref().map(|_| 0),
+            forwarder_macs: info.forwarder_macs.clone().unwrap_or_default(),
             uses_feed: info.uses_feed,
             publishes_as_node: info.publishes_as_node,
             drained_id_limit: info.drained_id_limit,
@@ -233,7 +237,7 @@ impl Announcement {
             },
             uptime: std::time::Duration::from_millis(self.uptime_millis),
             reads_ingress: self.reads_ingress,
-            forwarder_mac: self.forwarder_mac,
+            forwarder_macs: self.fast_path_marker.map(|_| self.forwarder_macs),
             uses_feed: self.uses_feed,
             publishes_as_node: self.publishes_as_node,
             drained_id_limit: self.drained_id_limit,

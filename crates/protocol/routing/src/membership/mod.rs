@@ -264,9 +264,9 @@ impl Membership {
         self.local.load = load;
     }
 
-    /// Sets the [`MemberInfo::forwarder_mac`] that later heartbeats carry.
-    pub fn set_forwarder_mac(&mut self, mac: u64) {
-        self.local.forwarder_mac = Some(mac);
+    /// Sets the [`MemberInfo::forwarder_macs`] that later heartbeats carry.
+    pub fn set_forwarder_macs(&mut self, macs: Vec<u64>) {
+        self.local.forwarder_macs = Some(macs);
     }
 
     /// Sets the fingerprints that later heartbeats carry.

@@ -119,3 +119,10 @@ fn documented_default_of_drain_duration_is_valid() {
     let config = load_edited(&Fixture::generate(), edit).unwrap();
     assert_eq!(config.handoff.drain_duration, Some(Duration::ZERO));
 }
+
+#[test]
+fn balance_workers_is_a_valid_key() {
+    let edit = |text| text + "\n[handoff]\nbalance_workers = true\n";
+    let config = load_edited(&Fixture::generate(), edit).unwrap();
+    assert_eq!(config.handoff.balance_workers, Some(true));
+}

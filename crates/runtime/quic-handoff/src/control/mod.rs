@@ -65,7 +65,7 @@ pub(crate) struct WorkerReport {
     pub(crate) sample_time: Instant,
     pub(crate) status: Status,
     pub(crate) sockets: SocketCounters,
-    pub(crate) forwarder_mac: Option<u64>,
+    pub(crate) forwarder_macs: Option<Vec<u64>>,
     pub(crate) application_metrics: crate::Metrics,
 }
 
@@ -80,6 +80,7 @@ pub(crate) struct ControlThread {
     pending_requests: Vec<PendingRequest>,
     accepted_links: Vec<Sender<Hello>>,
     socket_counters: Vec<SocketCounters>,
+    forwarders: quic_handoff_fast_path::RecentForwarders,
     application_metrics: Vec<crate::Metrics>,
     rejected_heartbeat_count: u64,
     start_time: Instant,
@@ -114,6 +115,7 @@ impl ControlThread {
         let socket = UdpSocket::bind(shared.get_settings().config.site.address, &options)?;
         Ok(Self {
             has_left_service_address: controller.has_left_service_address(),
+            forwarders: Default::default(),
             socket_counters: vec![SocketCounters::default(); shared.workers.len()],
             application_metrics: vec![Default::default(); shared.workers.len()],
             shared,
@@ -211,8 +213,9 @@ impl ControlThread {
         match event {
             Event::Status(report) => {
                 self.socket_counters[report.worker_index] = report.sockets;
-                if let Some(mac) = report.forwarder_mac {
-                    self.controller.set_forwarder_mac(mac);
+                if let Some(macs) = report.forwarder_macs {
+                    let macs = self.forwarders.record_macs(now, macs);
+                    self.controller.set_forwarder_macs(macs);
                 }
                 self.application_metrics[report.worker_index] = report.application_metrics;
                 self.controller.handle_status(

@@ -346,8 +346,8 @@ impl<A: Application> EventLoop<A> {
             sample_time,
             status,
             sockets: self.sockets.sum_counters(),
-            forwarder_mac: (self.sockets.fast_receiver.as_mut())
-                .and_then(FastReceiver::take_forwarder_mac),
+            forwarder_macs: (self.sockets.fast_receiver.as_mut())
+                .map(FastReceiver::take_forwarder_macs),
         };
         self.control.post(Event::Status(Box::new(report)));
     }
