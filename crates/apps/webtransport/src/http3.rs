@@ -48,16 +48,19 @@ pub(crate) struct Http3 {
     pub(crate) data_streams: BTreeSet<u64>,
     pub(crate) output: PendingOutput,
     pub(crate) session: Option<SessionRequest>,
-    /// It is saved separately, because only a closed connection has one.
+    /// It is saved separately, as is `admission`, because release 8a0f9d9 reads neither.
     #[serde(skip)]
     pub(crate) ending: Option<Ending>,
-    /// A connection does not move before the request has its answer.
     #[serde(skip)]
     pub(crate) admission: Admission,
+    /// Only then does a connection move before its request has an answer, because the application
+    /// may otherwise wait for a result that arrives on this worker.
+    #[serde(skip)]
+    pub(crate) has_requested_join: bool,
 }
 
 /// Whether the request that opens the session has its answer.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Admission {
     #[default]
     Answered,

@@ -31,8 +31,9 @@ const PROTOCOL: &[u8] = b"h3";
 /// The first byte of a saved state. A new layout of [`Http3`] needs a new value.
 const FORMAT_NATIVE: u8 = 0;
 const FORMAT_HTTP3: u8 = 1;
-/// [`Http3`] and its [`Ending`]. Only a node that takes closed connections gets it.
-const FORMAT_ENDED_SESSION: u8 = 2;
+/// [`Http3`], its [`Admission`] and its [`Ending`], for a session that is not open. A release that
+/// does not know it refuses the connection, which then stays.
+const FORMAT_HTTP3_WITH_STAGE: u8 = 2;
 
 /// Serves the wrapped application to WebTransport clients as well as native ones.
 pub struct WebTransport<A>(pub A);
@@ -50,9 +51,9 @@ impl<State> LayerState<State> {
         match &self.http3 {
             None => output.push(FORMAT_NATIVE),
             Some(http3) => {
-                let result = match &http3.ending {
-                    None => postcard::to_io(&(FORMAT_HTTP3, http3), output),
-                    Some(ending) => postcard::to_io(&(FORMAT_ENDED_SESSION, http3, ending), output),
+                let result = match (http3.admission, &http3.ending) {
+                    (Admission::Answered, None) => postcard::to_io(&(FORMAT_HTTP3, http3), output),
+                    stage => postcard::to_io(&(FORMAT_HTTP3_WITH_STAGE, http3, stage), output),
                 };
                 result.expect("writing to a vector cannot fail");
             }
@@ -69,10 +70,11 @@ impl<State> LayerState<State> {
                 let (http3, rest) = postcard::take_from_bytes(rest)?;
                 (Some(http3), rest)
             }
-            Some((&FORMAT_ENDED_SESSION, rest)) => {
-                let ((mut http3, ending), rest): ((Box<Http3>, _), _) =
+            Some((&FORMAT_HTTP3_WITH_STAGE, rest)) => {
+                let ((mut http3, stage), rest): ((Box<Http3>, _), _) =
                     postcard::take_from_bytes(rest)?;
-                http3.ending = Some(ending);
+                (http3.admission, http3.ending) = stage;
+                http3.has_requested_join = http3.admission != Admission::Answered;
                 (Some(http3), rest)
             }
             _ => {
@@ -195,10 +197,8 @@ impl<A: Application> Application for WebTransport<A> {
     }
 
     fn can_freeze(&self, state: &Self::State) -> bool {
-        state
-            .http3
-            .as_ref()
-            .is_none_or(|http3| http3.admission == Admission::Answered)
+        (state.http3.as_ref())
+            .is_none_or(|http3| http3.admission == Admission::Answered || http3.has_requested_join)
             && state
                 .inner
                 .as_ref()

@@ -193,7 +193,9 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn join_group(&mut self, name: &str) -> Result<(), GroupError> {
-        self.connection.join_group(name)
+        self.connection.join_group(name)?;
+        self.http3.has_requested_join = true;
+        Ok(())
     }
 
     fn leave_group(&mut self) {

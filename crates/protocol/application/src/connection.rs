@@ -43,7 +43,8 @@ pub trait Connection {
 
     /// Delays the answer to a WebTransport request until [`admit`](Self::admit), which sends status
     /// 200, or [`close`](Self::close), which sends 403. Call it in
-    /// [`Application::accept`](crate::Application::accept). The connection does not move meanwhile.
+    /// [`Application::accept`](crate::Application::accept). The connection does not move meanwhile,
+    /// unless it has called [`join_group`](Self::join_group).
     /// A native client gets no answer, so for it this has no effect.
     fn defer_admission(&mut self) {}
 

@@ -240,6 +240,18 @@ impl Application for Authenticator {
 }
 
 #[test]
+fn held_session_joins_a_group_on_another_node() {
+    let protocol = reader::Protocol::Http3;
+    let (mut client, _) = protocol.connect(reader::Mode::Joining, Handoffs::Never);
+    protocol.open_session(&mut client);
+    client.add_client();
+    protocol.open_session(&mut client);
+    client.run_for(Duration::from_secs(1));
+    assert_eq!(client.count_handoffs(), 1);
+    assert_eq!(read_status(&client, reader::REQUEST), "200");
+}
+
+#[test]
 fn request_gets_its_status_when_the_application_has_decided() {
     for (is_deferred, is_admitted, expected) in [
         (false, false, "403"),

@@ -30,6 +30,8 @@ pub enum Mode {
     Held,
     /// It reads a byte only after it has written 16 bytes for it, or that write has failed.
     Amplifying,
+    /// It holds its input until it has joined a group.
+    Joining,
     /// It never reads.
     Idle,
 }
@@ -109,6 +111,10 @@ impl Application for Reader {
                 connection.hold_input();
                 connection.set_timer(Some(connection.age() + Duration::from_secs(2)));
             }
+            Mode::Joining => {
+                connection.hold_input();
+                connection.join_group("room").unwrap();
+            }
             Mode::Amplifying | Mode::Idle => {}
         }
         Vec::new()
@@ -167,7 +173,15 @@ impl Application for Reader {
         Ok(Box::new(Room))
     }
 
-    fn handle_notice(&mut self, _: &mut Vec<u8>, _: &mut dyn Connection, notice: Notice<'_>) {
+    fn handle_notice(
+        &mut self,
+        _: &mut Vec<u8>,
+        connection: &mut dyn Connection,
+        notice: Notice<'_>,
+    ) {
+        if matches!(notice, Notice::Joined) {
+            connection.admit();
+        }
         self.log.borrow_mut().handled_message_count +=
             usize::from(matches!(notice, Notice::Message(_)));
     }
