@@ -71,3 +71,26 @@ fn unacknowledged_frames_are_bounded_and_count_in_the_snapshot_estimate() {
         snapshot.len()
     );
 }
+
+#[test]
+#[should_panic(expected = "unread streams have used the connection's window")]
+fn known_issue_thirty_unread_streams_block_another() {
+    let mut pair = Pair::connect_default();
+    pair.server.handler = Box::new(|_, _, _| {});
+    let unread_ids: Vec<_> = (0..30)
+        .map(|_| pair.client.streams().open(Dir::Bi).unwrap())
+        .collect();
+    for _ in 0..200 {
+        for &id in &unread_ids {
+            // Flow control refuses most of these writes.
+            let _ = pair.client.send_stream(id).write(&[0; 16 << 10]);
+        }
+        pair.run_for(Duration::from_millis(20));
+    }
+    let id = pair.client.streams().open(Dir::Bi).unwrap();
+    let result = pair.client.send_stream(id).write(b"request");
+    assert!(
+        result.is_ok(),
+        "unread streams have used the connection's window"
+    );
+}

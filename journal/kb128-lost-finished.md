@@ -1,0 +1,18 @@
+# KB128: an outage at the Finished failed 42% of quinn clients
+
+**Found by** a model testing the guards and the transport.
+
+**Symptom.** After an outage of 3.5 to 5.5 s, 83 to 86 of 200 clients failed, and none got a close.
+
+**Cause.** quinn repeats its Finished only in every second probe, and its 1-RTT probes did not extend the deadline. The server had spent its
+anti-amplification allowance on repeated flights, and sent nothing while less than 1,200 bytes were left.
+
+**Fix.** A 1-RTT packet extends the deadline, within the same 30 s. That alone failed when the client's next probe came after 10 s. So the
+server also uses a small allowance, for a Handshake PING whose ACK extends the deadline, and for CONNECTION_CLOSE. A third flight leaves
+room for those.
+
+**Tests.** `handshake_loss::handshake_survives_an_outage_of_five_seconds_at_the_finished`. No test covers the close within a small
+allowance.
+
+**Cost.** The 1-RTT packet is not authenticated, so whoever knows a handshake's connection ID can keep it for 30 s instead of 10. All 200
+clients now complete, after a median of 13 s, which quinn's backoff sets.
