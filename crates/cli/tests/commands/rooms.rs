@@ -154,3 +154,20 @@ fn restarted_node_whose_seed_is_a_router_takes_no_groups_beside_a_paused_node() 
         .expect_success();
     verify_clients(connect_fixed_members(&site));
 }
+
+#[test]
+fn room_above_a_workers_share_of_the_limit_gets_its_joins_and_moves() {
+    let site = TestSite::start_with(2, select_rooms, |layout| {
+        (layout.nodes.iter_mut()).for_each(|node| node.limits.max_connections = 60);
+    });
+    site.cordon(1).unwrap();
+    let mut options = create_client_options(&site.describe(), 50);
+    let workload = "rooms = { members = 50, chat_rate_hz = 1, chat_bytes = 40 }
+        class = [{ name = 'member' }]
+        connection = { idle_timeout = '20s' }";
+    options.workload = Workload::parse(workload).unwrap();
+    let members = connect_clients(options);
+    site.undrain(1).unwrap();
+    assert_eq!(site.drain(0).unwrap().moved, 50);
+    assert_eq!(verify_clients(members).counters.failed_joins, 0);
+}

@@ -1,5 +1,6 @@
 //! The application API and the probe protocol, on production workers with a quinn client.
 
+mod copies;
 mod groups;
 mod interrupted_moves;
 mod large_groups;

@@ -75,20 +75,33 @@ pub trait Host {
         0
     }
 
-    /// Starts a copy of running connections, which lasts until [`Self::end_copy`].
-    fn start_copy(&mut self, _copy_id: u64, _keys: &[ConnectionKey]) {}
+    /// Starts a copy of a running connection, which lasts until [`Self::end_copy`]. Meanwhile `key`
+    /// is in no other copy or batch. `max_save_time` bounds the application's part of the freeze.
+    fn start_copy(&mut self, _copy_id: u64, _key: ConnectionKey, _max_save_time: Duration) {}
 
     /// Fills the empty `chunk` with up to `max_length` bytes that the copy lacks. Returns whether
-    /// that ended a pass over the connections' state.
-    fn read_copy(&mut self, _copy_id: u64, _chunk: &mut Vec<u8>, _max_length: usize) -> bool {
-        true
+    /// that ended a pass over the connections' state. An error ends the copy.
+    fn read_copy(
+        &mut self,
+        _copy_id: u64,
+        _chunk: &mut Vec<u8>,
+        _max_length: usize,
+    ) -> Result<bool, Refusal> {
+        Ok(true)
     }
 
     /// Slows the growth of the connections' state, because the copy does not keep up with it.
     fn throttle_copy(&mut self, _copy_id: u64) {}
 
-    /// Makes the next [`Self::freeze`] of the connections leave out what the copy has.
-    fn seal_copy(&mut self, _copy_id: u64) {}
+    /// Like [`Self::freeze`], but the snapshot leaves out what the copy has.
+    fn freeze_with_copy(
+        &mut self,
+        _copy_id: u64,
+        key: ConnectionKey,
+        target: ServerId,
+    ) -> Result<(Self::Frozen, Snapshot), Refusal> {
+        self.freeze(key, target)
+    }
 
     /// Like [`Self::read_copy`], for what [`Self::freeze`] has left out of the snapshot to save
     /// time. Returns whether nothing is left.

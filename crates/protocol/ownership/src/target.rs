@@ -595,9 +595,15 @@ impl<R> Target<R> {
         let mut connections = Vec::with_capacity(entries.len());
         for mut entry in entries {
             source.handle_offered_epoch(context, entry.key, entry.epoch);
+            // Credit counts a group once, and the workers of a node with groups share their capacity.
+            let is_full = !is_return && context.host.can_hold_groups() && {
+                let members = (context.host).list_offered_members(&payload[entry.range.clone()]);
+                members.len().max(1) > context.host.get_free_capacity()
+            };
             let verdict = if self.is_refusing && !is_return {
                 Err(Refusal::TargetDraining)
-            } else if verdicts.len() >= reservation.connection_count.into()
+            } else if is_full
+                || verdicts.len() >= reservation.connection_count.into()
                 || verdicts.len() >= reservation.free_count && !is_return
             {
                 Err(Refusal::TargetFull)

@@ -447,7 +447,9 @@ impl Drain {
                 let reasons = self.capacity_errors.clone();
                 self.finish(now, DrainPhase::Refused, reasons, workers);
             } else if is_round_finished
-                && self.count_unmoved(workers) > 0
+                // A group with a timer may have no member.
+                && (self.count_unmoved(workers) > 0
+                    || self.is_full() && workers.statuses().any(|it| it.group_count > 0))
                 && now - round_start >= ROUND_INTERVAL
             {
                 // A preferred target may run a release that refuses every snapshot.

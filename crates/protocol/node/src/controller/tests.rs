@@ -521,3 +521,15 @@ fn census_waits_for_no_command_after_its_own() {
     workers.record_status(0, Instant::default(), status);
     assert!(workers.have_census_subjects());
 }
+
+#[test]
+fn group_without_members_is_tried_again_in_a_later_round() {
+    let mut site = Site::start(&[0, 0], |_, _| {});
+    site.nodes[0].status.group_count = 1;
+    site.start_drain(0, DrainOptions::default());
+    site.run_for(Duration::from_secs(1));
+    let commands = site.nodes[0].commands.iter();
+    let is_start =
+        |it: &&Command| matches!(it, Command::StartDrain { targets, .. } if !targets.is_empty());
+    assert!(commands.filter(is_start).count() > 1);
+}

@@ -216,13 +216,7 @@ impl<A: Application> Worker<A> {
             return None;
         };
         let (descriptor, transport) = (&self.transfers.descriptor, connection.inspect(now));
-        Some(build_snapshot(
-            now,
-            descriptor,
-            &entry.metadata,
-            transport,
-            Vec::new(),
-        ))
+        Some(build_snapshot(now, descriptor, &entry.metadata, transport))
     }
 
     /// Summarizes the established connections that are running.

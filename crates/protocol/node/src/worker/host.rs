@@ -205,8 +205,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             .restore_snapshot(self.core, self.now, key, snapshot)?;
         if let Err(refusal) = self.check_dependencies(&restored) {
             tracing::debug!(connection = %key, %refusal, "snapshot refused");
-            restored.transport.release(&mut self.core.transport.buffers);
-            self.core.count_panic(key, |_| drop(restored.state));
+            self.core.drop_restored(key, restored);
             return Err(refusal);
         }
         self.core.meter.record_handoff();
@@ -323,28 +322,42 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         self.groups.count_copyable_bytes(self.core, key)
     }
 
-    fn start_copy(&mut self, copy_id: u64, keys: &[ConnectionKey]) {
-        self.transfers
-            .start_copy(self.core, self.groups, copy_id, keys);
+    fn start_copy(&mut self, copy_id: u64, key: ConnectionKey, max_save_time: Duration) {
+        (self.transfers).start_copy(self.core, self.groups, (copy_id, key), max_save_time);
     }
 
-    fn read_copy(&mut self, copy_id: u64, chunk: &mut Vec<u8>, max_length: usize) -> bool {
-        let has_pass_ended =
-            self.transfers
-                .read_copy(self.core, self.groups, self.now, copy_id, chunk, max_length);
+    fn read_copy(
+        &mut self,
+        copy_id: u64,
+        chunk: &mut Vec<u8>,
+        max_length: usize,
+    ) -> Result<bool, Refusal> {
+        let has_pass_ended = self.transfers.read_copy(
+            self.core,
+            self.groups,
+            self.now,
+            copy_id,
+            chunk,
+            max_length,
+        )?;
         if has_pass_ended {
             // A freeze may follow, during which a group's pending fan-out would have to be sent.
             self.core.serve_scheduled(self.now, usize::MAX, self.output);
         }
-        has_pass_ended
+        Ok(has_pass_ended)
     }
 
     fn throttle_copy(&mut self, copy_id: u64) {
         self.transfers.set_copy_throttled(self.core, copy_id, true);
     }
 
-    fn seal_copy(&mut self, copy_id: u64) {
-        self.transfers.seal_copy(self.core, self.groups, copy_id);
+    fn freeze_with_copy(
+        &mut self,
+        copy_id: u64,
+        key: ConnectionKey,
+        target: ServerId,
+    ) -> Result<(Self::Frozen, Snapshot), Refusal> {
+        self.freeze_unit(key, target, Some(copy_id))
     }
 
     fn read_frozen_copy(
@@ -382,7 +395,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         key: ConnectionKey,
         target: ServerId,
     ) -> Result<(Self::Frozen, Snapshot), Refusal> {
-        self.freeze_unit(key, target)
+        self.freeze_unit(key, target, None)
     }
 
     fn resume(&mut self, key: ConnectionKey, frozen: Self::Frozen, frozen_for: Duration) {
@@ -449,7 +462,13 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn get_free_capacity(&mut self) -> usize {
-        self.admission.count_free_slots(self.core)
+        let free_count = self.admission.count_free_slots(self.core);
+        // A join has no other target than its group's worker, and that group must then fit on one
+        // worker of another node. So groups are not bound by a worker's share of the limit.
+        match self.core.requests.is_enabled {
+            true => free_count.max(self.core.table.quotas.count_free()),
+            false => free_count,
+        }
     }
 
     fn prepare(&mut self, key: ConnectionKey, snapshot: &[u8]) -> Result<Self::Prepared, Refusal> {
@@ -485,7 +504,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         self.groups.remove_join(key);
         let held = self.core.table.remove_suspended(key).held;
         let idle_timeout = restored.transport.idle_timeout();
-        restored.transport.release(&mut self.core.transport.buffers);
+        self.core.drop_restored(key, restored);
         for mut packet in self.core.hold_budget.release(held) {
             let packet = packet.as_packet(self.now);
             self.core

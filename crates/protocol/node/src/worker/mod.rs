@@ -31,6 +31,7 @@ mod quota;
 mod recent_ids;
 mod reset_index;
 mod run_queue;
+mod saved_state;
 mod service;
 mod shared;
 mod status;

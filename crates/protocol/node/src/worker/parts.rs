@@ -16,6 +16,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::core::Core;
 use super::groups::FrozenUnit;
 use super::precopy::PARTS_CHUNK;
+use super::saved_state::SavedState;
 use super::table::{ConnectionTable, FrozenConnection, Restored};
 use super::transfer_state::Transfers;
 
@@ -50,7 +51,7 @@ struct OutgoingParts {
 #[derive(Default)]
 struct Deferred {
     /// The application's state, until the snapshot is encoded.
-    saved_state: Option<Vec<u8>>,
+    saved_state: Option<SavedState>,
     /// The source restores the connection from them after a RELEASE.
     parts: Vec<Part>,
 }
@@ -102,7 +103,7 @@ impl<A: Application> Transfers<A> {
         &mut self,
         core: &mut Core<A>,
         frozen: &FrozenConnection<A::State>,
-        saved_state: Vec<u8>,
+        saved_state: SavedState,
     ) -> SecretBytes {
         let key = frozen.metadata.key;
         let Some(id) = self.parts.get_copy_id(key) else {
@@ -240,8 +241,7 @@ impl<A: Application> Transfers<A> {
         let incoming = self.parts.incoming.remove(&id);
         for (key, restored) in incoming.into_iter().flat_map(|incoming| incoming.restored) {
             if let Ok(restored) = restored {
-                restored.transport.release(&mut core.transport.buffers);
-                core.count_panic(key, |_| drop(restored.state));
+                core.drop_restored(key, restored);
             }
         }
     }

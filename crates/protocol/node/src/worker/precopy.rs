@@ -6,10 +6,12 @@
 //! each of several members a connection key, a length (2) and its encoded keys.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 use quic_handoff_application::Application;
-use quic_handoff_snapshot::{self as snapshot, InvalidField, MAX_STATE_SIZE, PagedBase, PatchBase};
+use quic_handoff_ownership::Refusal;
+use quic_handoff_snapshot::{self as snapshot, InvalidField, MAX_STATE_SIZE};
 use quic_handoff_transport::{
     BufferPool, CopyProgress, DerivedKeys, Frozen, RetainedStreams, StreamCopy,
 };
@@ -19,7 +21,8 @@ use rustc_hash::FxHashMap;
 use super::core::Core;
 use super::groups::Groups;
 use super::parts::MAX_INLINE_MEMBER_COUNT;
-use super::table::{ApplicationSession, Metadata, Slot};
+use super::saved_state::StateBase;
+use super::table::{ApplicationSession, ConnectionTable};
 use super::transfer_state::Transfers;
 
 const STREAM_CHUNK: u8 = 0;
@@ -32,46 +35,44 @@ const MAX_KEYS_CHUNK_LENGTH: usize = 4 << 10;
 const SOURCE_RESERVE_SIZE: usize = 2 << 10;
 const TARGET_RESERVE_SIZE: usize = 5 << 10;
 /// Fewer stream bytes, or a smaller application state, travel in the snapshot.
-const MIN_COPY_SIZE: usize = 8 << 10;
-
-const TYPICAL_STATE_SIZE: usize = 128;
-/// A state up to this size is frozen whatever its application has estimated.
-const MAX_UNEXPECTED_STATE_SIZE: usize = 32 << 10;
+pub(super) const MIN_COPY_SIZE: usize = 8 << 10;
+/// How fast a freeze saves, compares and restores a state without pages (`journal/large-snapshots.md`).
+const SAVED_BYTES_PER_MILLISECOND: usize = 1 << 20;
 
 /// The copies of one worker, by their random IDs.
 #[derive(Default)]
 pub(crate) struct Copies {
     outgoing: FxHashMap<u64, OutgoingCopy>,
-    /// The copy of each connection that is about to freeze or is frozen.
-    sealed: FxHashMap<ConnectionKey, (u64, CopySource)>,
+    /// The copy of each connection that is frozen or in doubt.
+    pub(super) sealed: FxHashMap<ConnectionKey, (u64, CopySource)>,
     /// What snapshots can refer to: on a target what has arrived, and on a source the same bytes
     /// after a RELEASE.
     stored: FxHashMap<u64, FxHashMap<ConnectionKey, StoredCopy>>,
     /// Resident memory that returns to the allocator at the freeze, which so causes few page faults.
     reserves: FxHashMap<u64, Vec<Vec<u8>>>,
+    /// In the current freeze, the size of the large states that were neither copied nor predicted.
+    pub(super) unexpected_bytes: usize,
 }
 
 struct OutgoingCopy {
-    /// The connections or groups that it is for.
-    units: Vec<ConnectionKey>,
     /// The members whose keys have not been read.
     pending_members: Vec<ConnectionKey>,
     connections: Vec<(ConnectionKey, CopySource)>,
     /// The connection at which the current pass continues.
     next_index: usize,
+    /// How many more bytes of states without pages the freeze has time for.
+    remaining_save_bytes: usize,
 }
 
 /// What has been copied of one connection.
 #[derive(Default)]
 pub(crate) struct CopySource {
     pub(crate) streams: CopyProgress,
-    /// `None` before the state is saved, and empty if it is small.
-    base: Option<PatchBase>,
+    /// `None` before the state is saved.
+    pub(super) base: Option<StateBase>,
     /// Has the length of the part of `base` that was read. It then takes the state at the freeze,
     /// which so causes no page faults.
-    state_buffer: Vec<u8>,
-    /// Takes the role of `base` if the application saves pages, with the pages at the freeze.
-    paged_base: Option<(PagedBase, Option<Vec<Bytes>>)>,
+    pub(super) state_buffer: Vec<u8>,
     /// After COMMIT, the streams that a RELEASE needs.
     retained: Option<RetainedStreams>,
 }
@@ -90,47 +91,6 @@ impl Copies {
         self.reserves.entry(id).or_default().push(vec![1; size]);
     }
 
-    /// Saves the state of `key` for its freeze: with `save_pages` if its copy used that, and otherwise
-    /// with `save` into the returned buffer.
-    pub(super) fn save_frozen_state(
-        &mut self,
-        key: ConnectionKey,
-        save_pages: impl FnOnce() -> Option<Vec<Bytes>>,
-        save: impl FnOnce(&mut Vec<u8>),
-    ) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        if let Some((_, source)) = self.sealed.get_mut(&key) {
-            if let Some((_, frozen_pages)) = &mut source.paged_base
-                && let Some(pages) = save_pages()
-            {
-                *frozen_pages = Some(pages);
-                return bytes;
-            }
-            bytes = std::mem::take(&mut source.state_buffer);
-            bytes.clear();
-        }
-        bytes.reserve(TYPICAL_STATE_SIZE);
-        save(&mut bytes);
-        bytes
-    }
-
-    /// Whether a saved state of `size` bytes is small, has a copy or was expected. If not, it records
-    /// the size.
-    pub(super) fn check_state_size(
-        &self,
-        metadata: &mut Metadata,
-        size: usize,
-        estimate_size: impl FnOnce() -> usize,
-    ) -> bool {
-        let is_expected = size <= MAX_UNEXPECTED_STATE_SIZE
-            || self.sealed.contains_key(&metadata.key)
-            || size / 2 <= estimate_size().max(metadata.saved_state_size as usize);
-        if !is_expected {
-            metadata.saved_state_size = u32::try_from(size).unwrap_or(u32::MAX);
-        }
-        is_expected
-    }
-
     /// The transport's state, without the stream bytes that the connection's copy has.
     pub(crate) fn encode_transport(
         &self,
@@ -141,23 +101,6 @@ impl Copies {
             Some((_, source)) => frozen.encode_after_copy(&source.streams),
             None => frozen.encode(),
         }
-    }
-
-    /// Replaces the application's state by a patch, and returns the ID of the copy, if `key` has one.
-    pub(crate) fn patch_state(
-        &mut self,
-        key: ConnectionKey,
-        application: &mut snapshot::Application,
-    ) -> Option<u64> {
-        let (id, source) = self.sealed.get_mut(&key)?;
-        if let Some((base, Some(pages))) = &source.paged_base {
-            (application.state_patch, application.state) = base.compute_patch(pages);
-        } else if let Some(base) = source.base.as_ref().filter(|base| !base.bytes.is_empty()) {
-            // Freeing megabytes can wait until the handoff has ended.
-            source.state_buffer = std::mem::take(&mut application.state);
-            (application.state_patch, application.state) = base.compute_patch(&source.state_buffer);
-        }
-        Some(*id)
     }
 
     /// Encodes the next segment of the connection's streams, if it has one.
@@ -236,10 +179,10 @@ impl Copies {
             if let Some(retained) = source.retained.take() {
                 copy.streams = retained.into_copy(&source.streams, pool);
             }
-            if let Some((base, _)) = source.paged_base.take() {
-                (copy.state, source.base) = (base.join_pages(), None);
-            } else if let Some(base) = source.base.take() {
-                copy.state = base.bytes;
+            match source.base.take() {
+                Some(StateBase::Pages(base)) => copy.state = base.join_pages(),
+                Some(StateBase::Bytes(base)) => copy.state = base.bytes,
+                Some(StateBase::Skipped) | None => {}
             }
         }
         copy
@@ -247,100 +190,59 @@ impl Copies {
 }
 
 impl<A: Application> Transfers<A> {
-    /// Saves the state of the connection in `slot` for its freeze, unless its application delays
-    /// that. A state that is far above its estimate would stall the batch, so the connection then
-    /// runs on, and its next attempt has the true size.
-    pub(crate) fn save_state(
-        &mut self,
-        core: &mut Core<A>,
-        now: Instant,
-        slot: Slot,
-    ) -> Option<Vec<u8>> {
-        let key = core.table.get(slot)?.metadata.key;
-        let (copies, mut saved_state) = (&mut self.copies, None);
-        core.isolate_panic(now, slot, |core| {
-            core.call_application(now, slot, |application, state, handle| {
-                if !handle.transport.can_freeze()
-                    || handle.metadata.must_end_here()
-                    || !application.can_freeze(state)
-                {
-                    return;
-                }
-                let bytes = copies.save_frozen_state(
-                    key,
-                    || application.save_pages(state),
-                    |bytes| application.save(state, bytes),
-                );
-                let estimate_size = || application.estimate_state_size(state);
-                if copies.check_state_size(handle.metadata, bytes.len(), estimate_size) {
-                    saved_state = Some(bytes);
-                } else {
-                    application.activate(state, handle);
-                }
-            });
-        });
-        if saved_state.is_none() {
-            core.schedule(slot);
-        }
-        saved_state
-    }
-
-    /// Starts copy `id` of the large connections among `units` and their members.
+    /// Starts copy `id` of the connection or group `unit`, and of its large members.
     pub(crate) fn start_copy(
         &mut self,
         core: &mut Core<A>,
         groups: &mut Groups<A>,
-        id: u64,
-        units: &[ConnectionKey],
+        (id, unit): (u64, ConnectionKey),
+        max_save_time: Duration,
     ) {
-        let mut keys = groups.list_all_connections(units);
+        let mut keys = groups.list_unit_connections(unit);
         let pending_members = match keys.len() > MAX_INLINE_MEMBER_COUNT {
             true => keys.clone(),
             false => Vec::new(),
         };
-        keys.extend(units.iter().filter(|unit| groups.is_group(**unit)));
+        keys.extend(groups.is_group(unit).then_some(unit));
         keys.retain(|&key| {
             groups.count_connection_bytes(core, key) > 0 || core.table.has_many_streams(key)
         });
         let copy = OutgoingCopy {
-            units: units.to_vec(),
             pending_members,
             connections: keys
                 .into_iter()
                 .map(|key| (key, CopySource::default()))
                 .collect(),
             next_index: 0,
+            remaining_save_bytes: max_save_time.as_millis() as usize * SAVED_BYTES_PER_MILLISECOND,
         };
         self.copies.outgoing.insert(id, copy);
     }
 
-    /// Makes the next freeze of each connection leave out what copy `id` has.
-    pub(crate) fn seal_copy(&mut self, core: &mut Core<A>, groups: &mut Groups<A>, id: u64) {
-        let Some(copy) = self.copies.outgoing.get(&id) else {
-            return;
-        };
+    /// Prepares the freeze of the running connection or group `unit`, which must follow at once. Its
+    /// snapshot leaves out what copy `copy_id` has. A former member is not in that batch, and can
+    /// freeze in another, so it keeps no part of the copy.
+    pub(crate) fn start_freeze(
+        &mut self,
+        core: &mut Core<A>,
+        groups: &Groups<A>,
+        unit: ConnectionKey,
+        copy_id: Option<u64>,
+    ) -> Option<()> {
+        self.copies.unexpected_bytes = 0;
+        let id = copy_id?;
         self.copies.reserves.remove(&id);
-        // Another batch may have frozen a unit or a former member meanwhile, and needs its own copy
-        // after a RELEASE.
-        let mut units = copy.units.clone();
-        units.retain(|unit| groups.is_running(*unit) || core.table.is_established(*unit));
-        let mut keys = groups.list_all_connections(&units);
+        let keys = groups.list_unit_connections(unit);
         if core.table.needs_parts(&keys) {
             self.defer_encoding(id, &keys);
         }
-        keys.extend(units);
-        let connections = self
-            .copies
-            .outgoing
-            .get_mut(&id)
-            .map(|copy| &mut copy.connections);
-        for (key, source) in connections.into_iter().flatten() {
-            if keys.contains(key) {
-                self.copies
-                    .sealed
-                    .insert(*key, (id, std::mem::take(source)));
+        for (key, source) in &mut self.copies.outgoing.get_mut(&id)?.connections {
+            if *key == unit || groups.find_group(*key) == Some(unit) {
+                let replaced = (self.copies.sealed).insert(*key, (id, std::mem::take(source)));
+                debug_assert!(replaced.is_none(), "{key} is frozen with another copy");
             }
         }
+        Some(())
     }
 
     /// Stores the next chunk of copy `id`. Returns `None` if it is malformed.
@@ -382,15 +284,20 @@ impl<A: Application> Transfers<A> {
         id: u64,
         chunk: &mut Vec<u8>,
         max_length: usize,
-    ) -> bool {
+    ) -> Result<bool, Refusal> {
         let Some(mut copy) = self.copies.outgoing.remove(&id) else {
-            return true;
+            return Ok(true);
         };
+        let mut result = Ok(());
         if !copy.pending_members.is_empty() {
             self.read_keys(core, now, id, &mut copy.pending_members, chunk, max_length);
         } else if let Some((key, source)) = copy.connections.get_mut(copy.next_index) {
-            copy.next_index +=
-                usize::from(groups.read_chunk(core, now, *key, source, chunk, max_length));
+            if source.base.is_none() {
+                let remaining_bytes = &mut copy.remaining_save_bytes;
+                result = groups.save_base(core, now, (*key, source), remaining_bytes);
+            }
+            let has_ended = source.read_chunk(&mut core.table, *key, chunk, max_length);
+            copy.next_index += usize::from(has_ended);
         }
         let has_pass_ended =
             copy.pending_members.is_empty() && copy.next_index == copy.connections.len();
@@ -398,7 +305,7 @@ impl<A: Application> Transfers<A> {
             copy.next_index = 0;
         }
         self.copies.outgoing.insert(id, copy);
-        has_pass_ended
+        result.map(|()| has_pass_ended)
     }
 
     pub(crate) fn set_copy_throttled(&mut self, core: &mut Core<A>, id: u64, is_throttled: bool) {
@@ -502,22 +409,19 @@ impl<A: Application> Groups<A> {
         byte_count.max(core.table.needs_parts(&keys).into())
     }
 
-    fn list_all_connections(&self, units: &[ConnectionKey]) -> Vec<ConnectionKey> {
-        (units
-            .iter()
-            .flat_map(|unit| self.list_unit_connections(*unit)))
-        .collect()
-    }
-
     fn count_connection_bytes(&mut self, core: &mut Core<A>, key: ConnectionKey) -> usize {
         let sizes = self.measure_copyable_parts(core, key).into_iter();
         sizes.filter(|&size| size >= MIN_COPY_SIZE).sum()
     }
 
     /// The sizes of the connection's stream bytes and of its application's state.
-    fn measure_copyable_parts(&mut self, core: &mut Core<A>, key: ConnectionKey) -> [usize; 2] {
+    pub(super) fn measure_copyable_parts(
+        &mut self,
+        core: &mut Core<A>,
+        key: ConnectionKey,
+    ) -> [usize; 2] {
         if self.is_group(key) {
-            return [0, self.estimate_state_size(key).unwrap_or(0)];
+            return [0, self.estimate_state_size(key)];
         }
         let slot = core.table.find_by_key(key);
         let Some((metadata, connection, ApplicationSession::Established(state))) =
@@ -530,76 +434,46 @@ impl<A: Application> Groups<A> {
         let state_size = state_size.max(metadata.saved_state_size as usize);
         [connection.count_copyable_bytes(), state_size]
     }
+}
 
+impl CopySource {
     /// Reads the next part of the state, or else of the streams. Returns whether nothing is left.
-    fn read_chunk(
+    fn read_chunk<State>(
         &mut self,
-        core: &mut Core<A>,
-        now: Instant,
+        table: &mut ConnectionTable<State>,
         key: ConnectionKey,
-        source: &mut CopySource,
         chunk: &mut Vec<u8>,
         max_length: usize,
     ) -> bool {
-        let slot = core.table.find_by_key(key);
-        if slot.is_none() && !self.is_group(key) {
-            return true;
-        }
-        let base = source.base.get_or_insert_with(|| {
-            let [_, state_size] = self.measure_copyable_parts(core, key);
-            if state_size < MIN_COPY_SIZE {
-                return PatchBase::default();
-            }
-            let mut bytes = Vec::with_capacity(state_size.min(MAX_STATE_SIZE));
-            let mut pages = None;
-            // To the application this is a handoff that is aborted at once.
-            if let Some(slot) = slot {
-                core.isolate_panic(now, slot, |core| {
-                    core.call_application(now, slot, |application, state, handle| {
-                        if application.can_freeze(state) {
-                            pages = application.save_pages(state);
-                            if pages.is_none() {
-                                application.save(state, &mut bytes);
-                            }
-                            application.activate(state, handle);
-                        }
-                    });
-                });
-                core.schedule(slot);
-            } else {
-                pages = self.copy_group_state(core, now, key, &mut bytes);
-            }
-            source.paged_base = pages.map(|pages| (PagedBase::new(pages), None));
-            source.state_buffer.reserve(bytes.len() + bytes.len() / 8);
-            PatchBase::new(bytes)
-        });
         let put_header = |chunk: &mut Vec<u8>, state_length: usize| {
             chunk.put_u8(STATE_CHUNK);
             chunk.put_u64(key.to_bits());
             chunk.put_u32(state_length as u32);
         };
-        if let Some((base, _)) = &mut source.paged_base
+        if let Some(StateBase::Pages(base)) = &mut self.base
             && let Some(length) = base.get_length_if_unread()
         {
             put_header(chunk, length);
             base.read_bytes(chunk, max_length);
             return false;
         }
-        let offset = source.state_buffer.len();
-        if offset < base.bytes.len() {
+        let offset = self.state_buffer.len();
+        if let Some(StateBase::Bytes(base)) = &mut self.base
+            && offset < base.bytes.len()
+        {
             put_header(chunk, base.bytes.len());
             let end = base.bytes.len().min(offset + max_length - chunk.len());
             chunk.put_slice(&base.bytes[offset..end]);
             base.extend_index(end);
-            source.state_buffer.resize(end, 0);
+            self.state_buffer.resize(end, 0);
             return false;
         }
         chunk.put_u8(STREAM_CHUNK);
         chunk.put_u64(key.to_bits());
         let header_length = chunk.len();
-        let running = slot.and_then(|slot| core.table.get_running(slot));
+        let running = (table.find_by_key(key)).and_then(|slot| table.get_running(slot));
         let has_ended = running.is_none_or(|(_, connection, _)| {
-            connection.read_copy(&mut source.streams, chunk, max_length)
+            connection.read_copy(&mut self.streams, chunk, max_length)
         });
         if chunk.len() == header_length {
             chunk.clear();

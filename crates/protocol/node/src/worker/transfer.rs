@@ -14,6 +14,7 @@ use super::core::Core;
 use super::egress::ReplyRoute;
 use super::held::HeldPackets;
 use super::host::HandoffHost;
+use super::saved_state::SavedState;
 use super::table::{
     ApplicationSession, Entry, FrozenConnection, Metadata, Owner, Phase, Restored, Slot, Suspended,
 };
@@ -33,14 +34,14 @@ impl<A: Application> Transfers<A> {
         now: Instant,
         slot: Slot,
         output: &mut impl Output,
-    ) -> Result<(FrozenConnection<A::State>, Vec<u8>), Refusal> {
+    ) -> Result<(FrozenConnection<A::State>, SavedState), Refusal> {
         if (core.table.get(slot)).is_some_and(|entry| entry.metadata.is_scheduled) {
             core.serve_connection(now, slot, output);
         }
         let running = core.table.get_running(slot);
         let is_handshake = running.is_some_and(|(_, connection, _)| connection.is_handshaking());
-        let saved_state =
-            (is_handshake.then(Vec::new)).or_else(|| self.save_state(core, now, slot));
+        let saved_state = (is_handshake.then(|| SavedState::Bytes(Vec::new())))
+            .or_else(|| self.save_state(core, now, slot));
         let saved_state = saved_state.ok_or(Refusal::ApplicationDelayed)?;
         let Some(Entry {
             metadata,
@@ -80,7 +81,7 @@ impl<A: Application> Transfers<A> {
         &mut self,
         core: &mut Core<A>,
         frozen: &FrozenConnection<A::State>,
-        saved_state: Vec<u8>,
+        saved_state: SavedState,
     ) -> SecretBytes {
         let (metadata, transport) = (&frozen.metadata, &frozen.transport);
         let ingress = (metadata.reply_route).get_ingress(transport.client_address());
@@ -89,14 +90,14 @@ impl<A: Application> Transfers<A> {
             &self.descriptor,
             metadata,
             self.copies.encode_transport(metadata.key, transport),
-            saved_state,
         );
         snapshot.ingress = ingress.map_or(0, IngressId::to_bits);
         snapshot.requires_ingress = ingress.is_some_and(|ingress| core.egress.can_reply(ingress));
         snapshot.owners = self.lineages.list_owners(metadata.key);
         snapshot.copy_id = self.parts.get_copy_id(metadata.key).unwrap_or(0);
         if let Some(application) = &mut snapshot.application
-            && let Some(copy_id) = self.copies.patch_state(metadata.key, application)
+            && let Some(copy_id) =
+                (self.copies).encode_state(metadata.key, saved_state, application)
         {
             snapshot.required_features |= snapshot::PRECOPY_FEATURE;
             snapshot.copy_id = copy_id;
@@ -196,6 +197,14 @@ impl<A: Application> Transfers<A> {
     }
 }
 
+impl<A: Application> Core<A> {
+    /// Drops a connection that was restored and will not run.
+    pub(super) fn drop_restored(&mut self, key: ConnectionKey, restored: Restored<A::State>) {
+        restored.transport.release(&mut self.transport.buffers);
+        self.count_panic(key, |_| drop(restored.state));
+    }
+}
+
 impl<A: Application, O> HandoffHost<'_, A, O> {
     /// Runs a frozen connection again, and keeps it from freezing for `cooldown`.
     pub(crate) fn resume_connection(
@@ -277,13 +286,12 @@ impl<A: Application, O> HandoffHost<'_, A, O> {
     }
 }
 
-/// Joins a connection's `transport` state and the application's `saved_state`.
+/// A connection's snapshot with its `transport` state, and without the application's.
 pub(crate) fn build_snapshot(
     now: Instant,
     descriptor: &Descriptor,
     metadata: &Metadata,
     transport: snapshot::Transport,
-    saved_state: Vec<u8>,
 ) -> Snapshot {
     let compute_age_micros = |instant| metadata.compute_age(instant).as_micros() as u64;
     let timer = Some(metadata.application_timer).filter(|&timer| timer != Instant::NEVER);
@@ -304,7 +312,7 @@ pub(crate) fn build_snapshot(
         application: Some(snapshot::Application {
             name: descriptor.name.clone(),
             version: descriptor.state_version,
-            state: saved_state,
+            state: Vec::new(),
             state_patch: Vec::new(),
             connection_age_micros: compute_age_micros(now),
             timer_age_micros: timer.map(compute_age_micros),

@@ -208,6 +208,11 @@ impl Batch {
             };
             (entry.list_connections()).for_each(|(key, _)| context.shared.redirects.remove(key));
             context.host.finish(entry.key, outcome);
+            if context.host.get_epoch(entry.key).is_none() {
+                // The application has refused the state that it had saved.
+                record_loss(context, queue, entry);
+                continue;
+            }
             record_return(
                 context,
                 queue,
@@ -264,12 +269,16 @@ impl Batch {
     pub fn finish_lost<H: Host>(&self, context: &mut Context<'_, H>, queue: &mut DrainQueue) {
         for entry in &self.entries {
             context.host.finish(entry.key, Outcome::Lost);
-            context.shared.statistics.lost_count += entry.count_connections();
-            context.shared.statistics.lost_group_count += u64::from(entry.members.is_some());
-            queue.remove(entry.key);
-            queue.status.lost_count += entry.count_connections();
+            record_loss(context, queue, entry);
         }
     }
+}
+
+fn record_loss<H>(context: &mut Context<'_, H>, queue: &mut DrainQueue, entry: &OfferEntry) {
+    context.shared.statistics.lost_count += entry.count_connections();
+    context.shared.statistics.lost_group_count += u64::from(entry.members.is_some());
+    queue.remove(entry.key);
+    queue.status.lost_count += entry.count_connections();
 }
 
 /// Counts a connection that runs on the source again, and queues its next attempt.

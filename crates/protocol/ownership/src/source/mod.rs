@@ -1,6 +1,7 @@
 //! The source's side of a handoff, from the freeze to the outcome.
 
 mod batch;
+mod overruns;
 mod path;
 mod precopy;
 mod queue;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
 use self::batch::Batch;
+use self::overruns::Overruns;
 use self::precopy::{ChunkSender, Precopies, Precopy};
 use self::queue::is_any_member_held;
 use self::scheduler::{Loads, Plan, Purpose, Scheduler};
@@ -25,7 +27,7 @@ use crate::machine::{
 use crate::message::{Ack, Credit, Decision, FRAGMENT_HEADER_SIZE, Message, decode_verdict};
 use crate::offer::encode_offer;
 use crate::transfer::OutgoingTransfer;
-use crate::{DrainStatus, Host, Refusal, Route, Snapshot, Step};
+use crate::{Candidate, DrainStatus, Host, Refusal, Route, Snapshot, Step};
 
 /// While a batch has waited this long for the transmit queue, no other is frozen.
 const SLOW_OUTPUT_TIME: Duration = Duration::from_millis(1);
@@ -40,6 +42,7 @@ pub(crate) struct Source<F> {
     machine: SourceMachine<Vec<F>, Batch>,
     scheduler: Scheduler,
     copies: Precopies,
+    overruns: Overruns,
 }
 
 impl<F> Source<F> {
@@ -48,6 +51,7 @@ impl<F> Source<F> {
             machine: SourceMachine::default(),
             scheduler: Scheduler::default(),
             copies: Precopies::default(),
+            overruns: Overruns::default(),
         }
     }
 
@@ -74,9 +78,21 @@ impl<F> Source<F> {
         let mut keys: Vec<_> = keys.iter().map(find_unit).collect();
         keys.sort_unstable();
         keys.dedup();
-        keys.retain(|key| !self.copies.contains_key(key));
+        keys.retain(|key| self.check_new_move(context.now, *key).is_ok());
         self.scheduler
             .plan_directed_batches(context, worker, &keys, needs_confirmation);
+    }
+
+    /// Checks that a move of the running connection `key` may start. It runs on during its copy, so
+    /// a drain or a directed move could otherwise start a second one.
+    fn check_new_move(&self, now: Instant, key: ConnectionKey) -> Result<(), Refusal> {
+        if self.copies.contains_key(&key) {
+            Err(Refusal::Cooldown)
+        } else if self.overruns.is_delayed(now, key) {
+            Err(Refusal::StallBudget)
+        } else {
+            Ok(())
+        }
     }
 
     /// Notes that a connection has started to run on the worker.
@@ -317,7 +333,8 @@ impl<F> Source<F> {
         });
         if !is_encoding {
             self.freeze_granted_plans(context);
-            if let Some((plan, chunks)) = self.copies.poll(context, &mut self.scheduler) {
+            let (scheduler, overruns) = (&mut self.scheduler, &mut self.overruns);
+            if let Some((plan, chunks)) = self.copies.poll(context, scheduler, overruns) {
                 self.freeze_plan(context, plan, Some(chunks), Instant::NEVER);
             }
         }
@@ -446,6 +463,11 @@ impl<F> Source<F> {
         };
         let deadline = context.compute_work_deadline(granted_at);
         while let Some(mut plan) = self.scheduler.take_granted_plan() {
+            plan.keys.retain(|&key| {
+                (self.check_new_move(context.now, key))
+                    .map_err(|reason| self.scheduler.queue.delay(context, key, reason))
+                    .is_ok()
+            });
             let path = (self.scheduler).get_path(context, plan.target.worker.server_id);
             // A directed plan follows no probe, so only its credit shows that the target takes copies.
             if plan.is_directed && plan.purpose == Purpose::Large {
@@ -453,9 +475,12 @@ impl<F> Source<F> {
                 plan.copy_bytes = path.count_copy_bytes(context.host, &plan.keys, size);
                 plan.byte_count = size - plan.copy_bytes;
             }
-            if plan.copy_bytes > 0 && !plan.keys.is_empty() {
-                self.copies.0.push(Precopy::start(context, plan, path));
-                continue;
+            if let (1.., &[key]) = (plan.copy_bytes, &plan.keys[..]) {
+                // Another batch may have frozen it since the plan was made.
+                if context.host.check_candidate(key) != Candidate::Gone {
+                    self.copies.0.push(Precopy::start(context, plan, key, path));
+                    continue;
+                }
             }
             self.freeze_plan(context, plan, None, deadline);
             if context.refresh_clock() >= deadline {
@@ -478,10 +503,8 @@ impl<F> Source<F> {
         let is_credit_fresh = credit_age < context.shared.config.max_ready_timeout;
         let (mut connections, mut snapshots) = (Vec::new(), Vec::new());
         if is_credit_fresh {
-            if chunks.is_some() {
-                context.host.seal_copy(plan.handoff_id.to_copy_id());
-            }
-            (connections, snapshots) = self.freeze_connections(context, &plan, deadline);
+            let copy_id = chunks.is_some().then(|| plan.handoff_id.to_copy_id());
+            (connections, snapshots) = self.freeze_connections(context, &plan, copy_id, deadline);
         } else {
             self.scheduler.requeue(&plan.keys);
         }
@@ -540,6 +563,7 @@ impl<F> Source<F> {
         &mut self,
         context: &mut Context<'_, H>,
         plan: &Plan,
+        copy_id: Option<u64>,
         deadline: Instant,
     ) -> (Vec<F>, Vec<(ConnectionKey, Snapshot)>) {
         // A snapshot that has grown much since the plan needs a new prediction.
@@ -548,15 +572,11 @@ impl<F> Source<F> {
             .config
             .max_batch_bytes
             .max(plan.byte_count + plan.byte_count / 4);
-        let max_size = if plan.copy_bytes > 0 {
-            usize::MAX
-        } else {
-            max_size
-        };
+        let max_size = copy_id.map_or(max_size, |_| usize::MAX);
         let mut connections = Vec::with_capacity(plan.keys.len());
         let mut snapshots = Vec::with_capacity(plan.keys.len());
         for (index, &key) in plan.keys.iter().enumerate() {
-            if index >= MIN_BATCH_COUNT && context.refresh_clock() >= deadline {
+            if index >= MIN_BATCH_COUNT && context.now >= deadline {
                 self.scheduler.requeue(&plan.keys[index..]);
                 break;
             }
@@ -565,7 +585,15 @@ impl<F> Source<F> {
             if is_any_member_held(context, key, |it, key| it.must_avoid(key, target)) {
                 queue.delay(context, key, Refusal::Cooldown);
             } else if queue.check_candidate(context, key, max_size).is_some() {
-                match context.host.freeze(key, target) {
+                let start_time = context.refresh_clock();
+                let result = match copy_id {
+                    Some(copy_id) => context.host.freeze_with_copy(copy_id, key, target),
+                    None => context.host.freeze(key, target),
+                };
+                if context.refresh_clock() - start_time >= context.shared.config.stall_budget {
+                    self.overruns.record_overrun(context.now, key);
+                }
+                match result {
                     Ok((frozen, snapshot)) => {
                         connections.push(frozen);
                         snapshots.push((key, snapshot));

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes, ServerId};
 
+use super::overruns::Overruns;
 use super::path::Path;
 use super::scheduler::{Plan, Scheduler};
 use crate::context::Context;
@@ -32,6 +33,11 @@ const MAX_PACING_DEBT: Duration = Duration::from_micros(500);
 const MAX_NODE_UNSENT_BYTES: usize = 64 << 10;
 /// Clients wait for the chunks from after the freeze, so this much leaves whatever the window.
 const MIN_FROZEN_WINDOW_BYTES: usize = 256 << 10;
+/// Each stream can write a little despite the throttle, so passes may never become short. After this
+/// many throttled passes, one within a quarter of the stall budget is enough.
+const MAX_THROTTLED_PASS_COUNT: usize = 4;
+/// A copy without such a pass is refused once it has been throttled for this long.
+const MAX_THROTTLED_TIME: Duration = Duration::from_secs(2);
 const TRICKLE_INTERVAL: Duration = Duration::from_millis(2);
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
@@ -60,7 +66,8 @@ pub(super) struct Precopy {
     /// The number of chunks in the first pass, once it has ended.
     first_pass_count: Option<usize>,
     has_caught_up: bool,
-    is_throttled: bool,
+    /// When the connection's writes were throttled, and the passes that have ended since.
+    throttling: Option<(Instant, usize)>,
     /// When the next chunk can be read, unless it waits for an acknowledgement.
     read_at: Instant,
 }
@@ -77,6 +84,8 @@ enum Progress {
     Copying,
     CanFreeze,
     TimedOut,
+    /// The connection cannot move within the stall budget.
+    Refused(Refusal),
 }
 
 impl Budget {
@@ -181,11 +190,15 @@ impl ChunkSender {
 }
 
 impl Precopy {
-    pub fn start<H: Host>(context: &mut Context<'_, H>, plan: Plan, path: &Path) -> Self {
-        let now = context.now;
-        context
-            .host
-            .start_copy(plan.handoff_id.to_copy_id(), &plan.keys);
+    /// Starts the copy of `key`, which is the only one of `plan`.
+    pub fn start<H: Host>(
+        context: &mut Context<'_, H>,
+        plan: Plan,
+        key: ConnectionKey,
+        path: &Path,
+    ) -> Self {
+        let (now, stall_budget) = (context.now, context.shared.config.stall_budget);
+        (context.host).start_copy(plan.handoff_id.to_copy_id(), key, stall_budget);
         Self {
             chunks: ChunkSender {
                 handoff_id: plan.handoff_id,
@@ -203,7 +216,7 @@ impl Precopy {
             pass_start: (now, 0),
             first_pass_count: None,
             has_caught_up: false,
-            is_throttled: false,
+            throttling: None,
             read_at: now,
         }
     }
@@ -251,7 +264,10 @@ impl Precopy {
             if now < self.read_at || budget.remaining_bytes == 0 || can_freeze {
                 break;
             }
-            let (length, is_short_pass) = self.send_next_chunk(context);
+            let (length, is_short_pass) = match self.send_next_chunk(context) {
+                Ok(result) => result,
+                Err(reason) => return Progress::Refused(reason),
+            };
             *in_flight_bytes += length;
             // A call that finds nothing takes time too.
             budget.remaining_bytes = budget.remaining_bytes.saturating_sub(length.max(1 << 10));
@@ -269,13 +285,19 @@ impl Precopy {
         }
         // Past twice the expected size, the application writes at least half as fast as the copy.
         let is_behind = !self.has_caught_up || now - self.pass_start.0 > 10 * SHORT_PASS_TIME;
-        if is_behind && !self.is_throttled && self.chunks.sent_bytes > 2 * self.plan.copy_bytes {
-            self.is_throttled = true;
+        let is_throttled = self.throttling.is_some();
+        if is_behind && !is_throttled && self.chunks.sent_bytes > 2 * self.plan.copy_bytes {
+            self.throttling = Some((now, 0));
             context
                 .host
                 .throttle_copy(self.plan.handoff_id.to_copy_id());
         }
-        if !can_freeze {
+        let is_diverging = self.throttling.is_some_and(|(start_time, pass_count)| {
+            pass_count >= MAX_THROTTLED_PASS_COUNT && now - start_time >= MAX_THROTTLED_TIME
+        });
+        if !can_freeze && is_diverging && !self.has_caught_up {
+            return Progress::Refused(Refusal::StallBudget);
+        } else if !can_freeze {
             return Progress::Copying;
         }
         if self.chunks.sent_bytes > 8 * path.window.get_size() {
@@ -289,12 +311,24 @@ impl Precopy {
     }
 
     /// Returns the chunk's length, and whether it ended a short pass.
-    fn send_next_chunk<H: Host>(&mut self, context: &mut Context<'_, H>) -> (usize, bool) {
+    fn send_next_chunk<H: Host>(
+        &mut self,
+        context: &mut Context<'_, H>,
+    ) -> Result<(usize, bool), Refusal> {
         let now = context.now;
         let max_length = context.shared.config.max_message_size - SEAL_OVERHEAD - CHUNK_HEADER_SIZE;
         let mut data = Vec::with_capacity(max_length);
         let copy_id = self.plan.handoff_id.to_copy_id();
-        let has_pass_ended = context.host.read_copy(copy_id, &mut data, max_length);
+        let start_time = context.host.read_clock();
+        let has_pass_ended = context.host.read_copy(copy_id, &mut data, max_length)?;
+        let read_time = context.host.read_clock() - start_time;
+        if read_time >= context.shared.config.stall_budget {
+            // The freeze would call the same `save`.
+            return Err(Refusal::StallBudget);
+        } else if read_time > SHORT_PASS_TIME {
+            // The worker has not listened meanwhile, so that is no silence of the target.
+            self.acknowledged_at += read_time;
+        }
         let length = data.len();
         if length > 0 {
             self.sent_at = now;
@@ -310,8 +344,13 @@ impl Precopy {
             self.has_caught_up = now - start <= SHORT_PASS_TIME
                 || self.chunks.sent_bytes - start_bytes <= SHORT_PASS_BYTES;
             self.pass_start = (now + PASS_INTERVAL, self.chunks.sent_bytes);
+            if let Some((_, pass_count)) = &mut self.throttling {
+                *pass_count += 1;
+                self.has_caught_up |= *pass_count >= MAX_THROTTLED_PASS_COUNT
+                    && now - start <= context.shared.config.stall_budget / 4;
+            }
         }
-        (length, has_pass_ended && self.has_caught_up)
+        Ok((length, has_pass_ended && self.has_caught_up))
     }
 }
 
@@ -360,6 +399,7 @@ impl Precopies {
         &mut self,
         context: &mut Context<'_, H>,
         scheduler: &mut Scheduler,
+        overruns: &mut Overruns,
     ) -> Option<(Plan, ChunkSender)> {
         if self.0.is_empty() {
             return None;
@@ -373,8 +413,14 @@ impl Precopies {
             let in_flight_bytes = (in_flight_by_node.entry(worker.server_id))
                 .or_insert_with(|| self.count_in_flight_bytes(worker.server_id));
             let path = scheduler.get_path(context, worker.server_id);
-            match self.0[index].poll(context, path, in_flight_bytes, &mut budget) {
-                _ if is_cancelled => {}
+            let reason = match self.0[index].poll(context, path, in_flight_bytes, &mut budget) {
+                Progress::Refused(reason) => {
+                    for &key in &self.0[index].plan.keys {
+                        overruns.record_overrun(context.refresh_clock(), key);
+                    }
+                    reason
+                }
+                _ if is_cancelled => Refusal::TargetUnresponsive,
                 Progress::Copying => {
                     index += 1;
                     continue;
@@ -387,15 +433,16 @@ impl Precopies {
                     plan.granted_at = Some(context.now);
                     return Some((plan, chunks));
                 }
-                Progress::TimedOut => path.record_timeout(worker.index),
-            }
+                Progress::TimedOut => {
+                    path.record_timeout(worker.index);
+                    Refusal::TargetUnresponsive
+                }
+            };
             let plan = self.0.remove(index).plan;
             context.send(plan.target, Route::Direct, &Message::Abort(plan.handoff_id));
             context.host.end_copy(plan.handoff_id.to_copy_id());
             for &key in &plan.keys {
-                scheduler
-                    .queue
-                    .delay(context, key, Refusal::TargetUnresponsive);
+                scheduler.queue.delay(context, key, reason);
             }
         }
         None

@@ -1,6 +1,7 @@
 //! Tests of the handoff protocol: a model check of its state machines, and whole endpoints on a
 //! simulated network.
 
+mod copies;
 mod drain;
 mod faults;
 mod links;

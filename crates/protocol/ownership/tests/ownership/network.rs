@@ -329,10 +329,15 @@ impl Network {
         call: impl FnOnce(&mut HandoffEndpoint<u32>, &mut Worker),
     ) {
         let Process {
-            endpoint, worker, ..
+            endpoint,
+            worker,
+            paused_until,
+            ..
         } = self.processes.get_mut(&id).unwrap();
         worker.now = self.now;
         call(endpoint, worker);
+        // A slow `save` advances the worker's clock.
+        *paused_until = worker.now.max(*paused_until);
         let (mut outbox, steps) = (
             std::mem::take(&mut worker.outbox),
             std::mem::take(&mut worker.steps),

@@ -51,6 +51,14 @@ pub struct Worker {
     pub steps: Vec<(Step, usize)>,
     pub transitions: Vec<(ConnectionKey, Transition)>,
     pub forwarded_packets: Vec<(WorkerId, u32)>,
+    /// What a pass of a copy reads. With 0, nothing is copied.
+    pub pass_size: usize,
+    /// For each running copy, its connection and the bytes that its current pass has read.
+    pub copies: BTreeMap<u64, (ConnectionKey, usize)>,
+    pub copy_count: usize,
+    /// How far the clock advances in a freeze, and the number of freezes.
+    pub save_time: Duration,
+    pub freeze_count: usize,
 }
 
 /// Snapshot bytes that depend on the key and their offset, so a misplaced fragment shows.
@@ -132,7 +140,36 @@ impl Host for Worker {
         }
     }
 
+    fn count_copyable_bytes(&mut self, key: ConnectionKey) -> usize {
+        self.pass_size.min(self.entries[&key].snapshot_size)
+    }
+
+    fn start_copy(&mut self, copy_id: u64, key: ConnectionKey, _: Duration) {
+        let mut keys = self.copies.values().map(|copy| copy.0);
+        assert!(keys.all(|other| other != key), "{key} has two copies");
+        self.copies.insert(copy_id, (key, 0));
+        self.copy_count += 1;
+    }
+
+    fn read_copy(
+        &mut self,
+        copy_id: u64,
+        chunk: &mut Vec<u8>,
+        max_length: usize,
+    ) -> Result<bool, Refusal> {
+        let (_, read_size) = self.copies.get_mut(&copy_id).unwrap();
+        chunk.resize(max_length.min(self.pass_size - *read_size), 1);
+        *read_size = (*read_size + chunk.len()) % self.pass_size;
+        Ok(*read_size == 0)
+    }
+
+    fn end_copy(&mut self, copy_id: u64) {
+        self.copies.remove(&copy_id);
+    }
+
     fn freeze(&mut self, key: ConnectionKey, _target: ServerId) -> Result<((), Snapshot), Refusal> {
+        self.now += self.save_time;
+        self.freeze_count += 1;
         self.transitions.push((key, Transition::Stopped));
         let entry = self.change_role(key, Role::Running, Role::Frozen);
         Ok((

@@ -15,7 +15,7 @@ use crate::worker::access::Access;
 use crate::worker::core::Core;
 use crate::worker::prefetch::PREFETCH_GROUP_SIZE;
 
-pub(super) struct GroupHandle<'a, State> {
+pub(in crate::worker) struct GroupHandle<'a, State> {
     pub(super) entry: &'a mut GroupEntry<State>,
     keys_by_member: &'a FxHashMap<ConnectionKey, ConnectionKey>,
     connections: Access<'a, State>,
@@ -24,7 +24,7 @@ pub(super) struct GroupHandle<'a, State> {
 impl<A: Application> Groups<A> {
     /// Calls `action` if the group `key` is running. Afterwards the group ends if it has panicked,
     /// or has neither a member nor a timer.
-    pub(super) fn call_group<T>(
+    pub(in crate::worker) fn call_group<T>(
         &mut self,
         core: &mut Core<A>,
         now: Instant,

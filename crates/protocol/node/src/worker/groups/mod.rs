@@ -101,10 +101,6 @@ impl<A: Application> Groups<A> {
         self.entries.contains_key(&key)
     }
 
-    pub(crate) fn is_running(&self, key: ConnectionKey) -> bool {
-        self.entries.get(&key).is_some_and(|it| it.group.is_some())
-    }
-
     /// The key of the group that `member` is in.
     #[inline]
     pub(crate) fn find_group(&self, member: ConnectionKey) -> Option<ConnectionKey> {

@@ -5,7 +5,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use quic_handoff_application::{Application, Bytes, Group, MAX_GROUP_NAME_LENGTH};
+use quic_handoff_application::{Application, Group, MAX_GROUP_NAME_LENGTH};
 use quic_handoff_directory::{GroupId, HolderState, NameHash};
 use quic_handoff_ownership::{Candidate, Host, Outcome, Refusal, Snapshot, compute_cooldown};
 use quic_handoff_snapshot::{self as snapshot, Bundle, bundle_header::Content};
@@ -18,6 +18,7 @@ use super::{GroupEntry, Groups};
 use crate::worker::Output;
 use crate::worker::core::Core;
 use crate::worker::host::HandoffHost;
+use crate::worker::saved_state::SavedState;
 use crate::worker::table::{FrozenConnection, Metadata, Phase, Restored};
 use crate::worker::transfer_state::Transfers;
 
@@ -63,45 +64,16 @@ impl<C, State> Unit<C, State> {
 }
 
 impl<A: Application> Groups<A> {
-    /// The size of the saved state of the group `key`, unless it cannot be frozen now.
-    pub(crate) fn estimate_state_size(&self, key: ConnectionKey) -> Option<usize> {
-        let entry = self.entries.get(&key)?;
-        let group = entry.group.as_ref()?;
-        let estimate_size = || group.can_freeze().then(|| group.estimate_state_size());
-        let size = catch_unwind(AssertUnwindSafe(estimate_size)).ok()??;
-        Some(size.max(entry.metadata.saved_state_size as usize))
-    }
-
-    /// Like [`Self::estimate_state_size`], but a panic ends the group. Returns `None` if it is not
-    /// running.
-    fn estimate_freezable_size(
-        &mut self,
-        core: &mut Core<A>,
-        now: Instant,
-        key: ConnectionKey,
-    ) -> Option<Option<usize>> {
-        self.call_group(core, now, key, |group, members| {
-            let saved_size = members.entry.metadata.saved_state_size as usize;
-            (group.can_freeze()).then(|| group.estimate_state_size().max(saved_size))
-        })
-    }
-
-    /// Saves the state of the group `key` for a copy, as pages or else in `bytes`, and lets it run on.
-    pub(crate) fn copy_group_state(
-        &mut self,
-        core: &mut Core<A>,
-        now: Instant,
-        key: ConnectionKey,
-        bytes: &mut Vec<u8>,
-    ) -> Option<Vec<Bytes>> {
-        self.call_group(core, now, key, |group, members| {
-            let pages = group.can_freeze().then(|| group.save_pages())?;
-            if pages.is_none() {
-                group.save(bytes);
-            }
-            group.activate(members);
-            pages
-        })?
+    /// The size of the saved state of the group `key`, or 0 if it is not running.
+    pub(crate) fn estimate_state_size(&self, key: ConnectionKey) -> usize {
+        let Some((entry, group)) =
+            (self.entries.get(&key)).and_then(|it| Some((it, it.group.as_ref()?)))
+        else {
+            return 0;
+        };
+        // The check before the freeze repeats the call, and ends the group if it panics.
+        let size = catch_unwind(AssertUnwindSafe(|| group.estimate_state_size())).unwrap_or(0);
+        size.max(entry.metadata.saved_state_size as usize)
     }
 
     /// Like [`Transfers::save_state`], for the group `key`.
@@ -111,15 +83,15 @@ impl<A: Application> Groups<A> {
         transfers: &mut Transfers<A>,
         now: Instant,
         key: ConnectionKey,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<SavedState> {
         let copies = &mut transfers.copies;
         self.call_group(core, now, key, |group, members| {
-            let bytes = (group.can_freeze()).then(|| {
+            let state = (group.can_freeze()).then(|| {
                 copies.save_frozen_state(key, || group.save_pages(), |it| group.save(it))
             })?;
             let metadata = &mut members.entry.metadata;
-            if copies.check_state_size(metadata, bytes.len(), || group.estimate_state_size()) {
-                return Some(bytes);
+            if copies.check_state_size(metadata, &state, || group.estimate_state_size()) {
+                return Some(state);
             }
             group.activate(members);
             None
@@ -137,12 +109,16 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             return Candidate::Delayed(Refusal::Cooldown);
         }
         let members = entry.members.clone();
-        let mut total_size = match self
+        let saved_size = entry.metadata.saved_state_size as usize;
+        let size = self
             .groups
-            .estimate_freezable_size(self.core, self.now, key)
-        {
-            Some(Some(size)) => size,
+            .call_group(self.core, self.now, key, |group, _| {
+                (group.can_freeze()).then(|| group.estimate_state_size())
+            });
+        let mut total_size = match size {
+            Some(Some(size)) => size.max(saved_size),
             Some(None) => return Candidate::Delayed(Refusal::ApplicationDelayed),
+            // Its panic has ended it.
             None => return Candidate::Gone,
         };
         for (index, &member) in members.iter().enumerate() {
@@ -167,8 +143,10 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         &mut self,
         key: ConnectionKey,
         target: ServerId,
+        copy_id: Option<u64>,
     ) -> Result<(FrozenUnit<A::State>, Snapshot), Refusal> {
         self.groups.handle_requests(self.core, self.now);
+        (self.transfers).start_freeze(self.core, self.groups, key, copy_id);
         let (frozen, snapshot) = if self.groups.is_group(key) {
             self.freeze_group(key, target)?
         } else if self.groups.find_group(key).is_none() {
@@ -221,7 +199,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         let mut application = snapshot::Application {
             name: self.transfers.descriptor.name.clone(),
             version: self.transfers.descriptor.state_version,
-            state,
+            state: Vec::new(),
             state_patch: Vec::new(),
             connection_age_micros: ages.0.as_micros() as u64,
             timer_age_micros: ages.1.map(|age| age.as_micros() as u64),
@@ -230,7 +208,11 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             name: entry.name.clone(),
             nonce: entry.id.nonce,
             epoch,
-            copy_id: (self.transfers.copies.patch_state(key, &mut application)).unwrap_or(0),
+            copy_id: (self
+                .transfers
+                .copies
+                .encode_state(key, state, &mut application))
+            .unwrap_or(0),
             application: Some(application),
         });
         let mut frozen = SuspendedGroup {
@@ -239,13 +221,15 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             ages,
         };
         let mut snapshots = Vec::with_capacity(entry.members.len());
-        for member in entry.members.clone() {
+        let members = entry.members.clone();
+        for (index, &member) in members.iter().enumerate() {
             match self.freeze_connection(member, target) {
                 Ok((connection, snapshot)) => {
                     frozen.members.push((member, Unit::Connection(connection)));
                     snapshots.push((member.to_bits(), snapshot.bytes));
                 }
                 Err(reason) => {
+                    (self.transfers).measure_states(self.core, self.now, &members[index + 1..]);
                     self.resume_group(key, frozen, Duration::ZERO);
                     return Err(reason);
                 }
@@ -364,8 +348,6 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         } else if matches!(bundle.content, Content::Group(_)) && !groups.directory.can_hold_groups()
         {
             return Err(Refusal::NotEnrolled);
-        } else if bundle.parts.len() > self.get_free_capacity() {
-            return Err(Refusal::TargetFull);
         }
         let unit = self.restore_bundle(key, &bundle, |host, member, bytes| {
             host.prepare_connection(member, bytes).map(Unit::Connection)
@@ -417,11 +399,12 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
                 Ok(connection) => members.push((member, connection)),
                 Err(_) if Mutation::MoveGroupPartly.is_active() => {}
                 Err(reason) => {
-                    for (_, connection) in members {
+                    for (member, connection) in members {
                         if let Unit::Connection(restored) = connection {
-                            restored.transport.release(&mut self.core.transport.buffers);
+                            self.core.drop_restored(member, restored);
                         }
                     }
+                    self.core.count_panic(key, |_| drop(group));
                     return Err(reason);
                 }
             }
