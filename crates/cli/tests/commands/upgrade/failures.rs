@@ -77,7 +77,10 @@ fn unusable_interim_node_takes_no_new_client() {
     let mut upgrade = site.start_first_upgrade();
     upgrade.wait_for_log("InterimNodeReady");
     while !upgrade.has_ended() && clients.len() < 4 {
-        clients.push(site.site.connect_clients(20));
+        let mut options = create_client_options(&site.site.describe(), 20);
+        // Their handshakes would succeed on the interim node, whose connections the old one refuses.
+        options.accepts_any_reply_source = true;
+        clients.push(connect_clients(options));
     }
     (upgrade.wait_for_outcome()).expect_failure(1, &["cannot reply from the service address"]);
     assert_eq!(site.list_new_pids(), [0; 0]);
