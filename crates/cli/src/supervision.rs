@@ -6,7 +6,6 @@
 //! process until only one of them is left.
 
 use std::ffi::OsString;
-use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, Stdio};
 use std::sync::Arc;
@@ -14,10 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quic_handoff_io::notify_supervisor;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use quic_handoff_io::{WatchedProcess, notify_supervisor};
 use signal_hook::consts::SIGTERM;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,40 +25,6 @@ const REAP_DELAY: Duration = Duration::from_millis(200);
 pub struct Arguments {
     old_pid: u32,
     new_pid: u32,
-}
-
-/// A process that need not be a child of this one.
-pub struct WatchedProcess {
-    pub pid: u32,
-    /// `None` if it had already ended.
-    descriptor: Option<OwnedFd>,
-}
-
-impl WatchedProcess {
-    fn open(pid: u32) -> Result<Self> {
-        let process = i32::try_from(pid).ok().and_then(Pid::from_raw);
-        let process = process.with_context(|| format!("{pid} is not a process ID"))?;
-        let descriptor = match pidfd_open(process, PidfdFlags::empty()) {
-            Err(Errno::SRCH) => None,
-            result => Some(result.with_context(|| format!("cannot watch process {pid}"))?),
-        };
-        Ok(Self { pid, descriptor })
-    }
-
-    /// Returns whether the process has ended, after waiting up to `timeout` for that.
-    pub fn wait_for_exit(&self, timeout: Duration) -> Result<bool> {
-        let Some(descriptor) = &self.descriptor else {
-            return Ok(true);
-        };
-        let timeout = Timespec::try_from(timeout)?;
-        match poll(
-            &mut [PollFd::new(descriptor, PollFlags::IN)],
-            Some(&timeout),
-        ) {
-            Err(Errno::INTR) => Ok(false),
-            result => Ok(result? > 0),
-        }
-    }
 }
 
 /// The unit's main process, which systemd passes to its `ExecReload` command.
@@ -82,7 +44,8 @@ pub fn spawn_orphan(arguments: &[OsString]) -> Result<WatchedProcess> {
         .output()
         .context("cannot start /bin/sh")?;
     ensure!(output.status.success(), "/bin/sh: {}", output.status);
-    WatchedProcess::open(String::from_utf8(output.stdout)?.trim().parse()?)
+    let pid = String::from_utf8(output.stdout)?.trim().parse()?;
+    Ok(WatchedProcess::open(pid)?)
 }
 
 /// Starts `watch-upgrade`.
@@ -98,17 +61,17 @@ pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {
     let new = WatchedProcess::open(arguments.new_pid)?;
     notify_supervisor(&format!("MAINPID={}", std::process::id()));
     let survivor = loop {
-        if old.wait_for_exit(Duration::ZERO)? {
+        if old.wait_for_exit(Duration::ZERO) {
             break new;
         }
-        if new.wait_for_exit(POLL_INTERVAL)? {
-            old.wait_for_exit(REAP_DELAY)?;
+        if new.wait_for_exit(POLL_INTERVAL) {
+            old.wait_for_exit(REAP_DELAY);
             break old;
         }
     };
     // systemd accepts no new main process while it stops a unit, and kills what outlives this one.
     if is_stopping.load(Ordering::Relaxed) {
-        while !survivor.wait_for_exit(POLL_INTERVAL)? {}
+        while !survivor.wait_for_exit(POLL_INTERVAL) {}
         return Ok(ExitCode::SUCCESS);
     }
     notify_supervisor(&format!("MAINPID={}", survivor.pid));

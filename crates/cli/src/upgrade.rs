@@ -11,7 +11,7 @@ use quic_handoff_admin::ProcessStatus;
 use quic_handoff_config::{AnyConfig, RouterConfig, RoutingKeyrings};
 use quic_handoff_gateway::ConnectorConfig;
 use quic_handoff_gateway::connector::{ConnectorRequest, call_connector};
-use quic_handoff_io::is_supervised;
+use quic_handoff_io::{WatchedProcess, is_supervised};
 use quic_handoff_router::RunningRouter;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -19,7 +19,7 @@ use crate::drain::{EXIT_LOST, describe_drain};
 use crate::logging::read_log_options;
 use crate::output::{print_progress, print_result};
 use crate::site::NodeSelection;
-use crate::supervision::{WatchedProcess, read_main_pid, spawn_orphan, spawn_watcher};
+use crate::supervision::{read_main_pid, spawn_orphan, spawn_watcher};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -191,7 +191,7 @@ impl NewProcess {
     fn check_running(&mut self, role: &'static str) -> Result<()> {
         let (has_ended, status) = match self {
             Self::Child(child) => child.try_wait().map(|it| (it.is_some(), it))?,
-            Self::Orphan(process) => (process.wait_for_exit(Duration::ZERO)?, None),
+            Self::Orphan(process) => (process.wait_for_exit(Duration::ZERO), None),
         };
         ensure!(!has_ended, EarlyExit { role, status });
         Ok(())
@@ -231,7 +231,7 @@ fn replace_process<T>(
         );
     };
     if let Some(watcher) = watcher {
-        watcher.wait_for_exit(WATCHER_TIMEOUT)?;
+        watcher.wait_for_exit(WATCHER_TIMEOUT);
     }
     let value = result?;
     print_result(format_args!("the {role} now runs as process {pid}"))?;

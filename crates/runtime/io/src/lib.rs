@@ -19,6 +19,7 @@ mod system;
 mod tcp_info;
 mod tcp_server;
 mod timer;
+mod watched_process;
 mod xdp;
 
 pub use clock::{read_clock, read_thread_cpu_time};
@@ -37,4 +38,5 @@ pub use socket::{SocketOptions, UdpSocket, count_receive_drops};
 pub use tcp_info::{count_received_segments, count_unacknowledged_bytes};
 pub use tcp_server::{ConnectionSlot, TcpServer, bind_listener};
 pub use timer::Timer;
+pub use watched_process::WatchedProcess;
 pub use xdp::XdpSender;

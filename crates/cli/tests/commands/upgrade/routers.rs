@@ -50,7 +50,6 @@ fn old_router_stays_if_the_new_one_could_not_serve() {
 #[test]
 fn new_router_exits_after_a_sigterm_that_arrives_while_the_old_one_leaves() {
     let site = UpgradableSite::start(1, |_| {});
-    // Traffic keeps the old router for 2 s.
     let _clients = site.site.connect_clients(10);
     let _upgrade = start_router_upgrade(&site);
     wait_until("the old router has been asked to leave", || {
@@ -60,6 +59,37 @@ fn new_router_exits_after_a_sigterm_that_arrives_while_the_old_one_leaves() {
     wait_until("the new process has exited", || {
         site.list_new_pids().is_empty()
     });
+}
+
+#[test]
+fn old_router_serves_again_if_the_new_process_dies_while_it_leaves() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    let clients = site.site.connect_clients(CLIENT_COUNT as usize);
+    let router = &mut site.site.routers[0];
+    // The old router leaves within 300 ms, which a busy machine can miss.
+    let has_stayed = (0..5).any(|_| {
+        let mut successor = router.prepare_successor();
+        successor.start().unwrap();
+        wait_until("the old router has been asked to leave", || {
+            has_logged(router, "another process takes over")
+        });
+        successor.kill().unwrap();
+        wait_until("the old router has decided", || {
+            !router.is_running() || has_logged(router, "so this one stays")
+        });
+        let is_running = router.is_running();
+        if !is_running {
+            std::fs::remove_file(router.log_path()).unwrap();
+            router.start().unwrap();
+            wait_until("the router has started", || {
+                has_logged(router, "router started")
+            });
+        }
+        is_running
+    });
+    assert!(has_stayed);
+    verify_clients(site.site.connect_clients(10));
+    verify_clients(clients);
 }
 
 #[test]

@@ -110,6 +110,7 @@ impl<'a> ControlThread<'a> {
                 self.reload_keyrings();
             }
             if has_worker_exited() || self.advance_stop(now) {
+                self.shared.lifecycle.announce_successor();
                 return Ok(());
             }
             let previous_table = self.membership.table().clone();
@@ -229,7 +230,11 @@ impl<'a> ControlThread<'a> {
     /// Returns true when the process should exit.
     fn advance_stop(&mut self, now: Instant) -> bool {
         let lifecycle = &self.shared.lifecycle;
+        lifecycle.check_successor();
         if !lifecycle.is_stop_requested.load(Ordering::Relaxed) && !self.shared.is_replaced() {
+            if self.stop.take().is_some() {
+                self.membership.set_state(MemberState::Serving);
+            }
             return false;
         }
         let stop = self.stop.get_or_insert_with(|| {

@@ -6,14 +6,16 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use quic_handoff_config::RouterConfig;
-use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener, is_supervised};
+use quic_handoff_io::{
+    SocketOptions, UdpSocket, WatchedProcess, bind_listener, is_supervised, notify_supervisor,
+};
 use quic_handoff_routing::{Channel, MemberInfo};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -42,6 +44,43 @@ pub(super) struct Lifecycle {
     pub is_stop_requested: Arc<AtomicBool>,
     /// For an interim router, the site address of the old one.
     pub predecessor_address: Option<SocketAddr>,
+    /// The ID of the process that has asked it to leave, and that process if it can be watched.
+    pub successor: Mutex<Option<(u32, Option<WatchedProcess>)>>,
+}
+
+impl Lifecycle {
+    /// Makes the router leave for process `pid`.
+    pub fn accept_successor(&self, pid: u32) {
+        tracing::info!(pid, "another process takes over");
+        let mut successor = self.lock_successor();
+        *successor = Some((pid, WatchedProcess::open(pid).ok()));
+        self.is_replaced.store(true, Ordering::Relaxed);
+    }
+
+    /// Makes the router stay if its successor has ended.
+    pub fn check_successor(&self) {
+        let mut successor = self.lock_successor();
+        if let Some((pid, Some(process))) = &*successor
+            && process.wait_for_exit(Duration::ZERO)
+        {
+            tracing::warn!(pid, "the new process has ended, so this one stays");
+            *successor = None;
+            self.is_replaced.store(false, Ordering::Relaxed);
+        }
+    }
+
+    /// Names the successor, if there is one, to systemd as the main process.
+    pub fn announce_successor(&self) {
+        if let Some((pid, _)) = *self.lock_successor() {
+            notify_supervisor(&format!("MAINPID={pid}"));
+        }
+    }
+
+    fn lock_successor(&self) -> MutexGuard<'_, Option<(u32, Option<WatchedProcess>)>> {
+        self.successor
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// Returns the flag for [`Lifecycle::is_stop_requested`].

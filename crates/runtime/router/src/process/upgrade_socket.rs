@@ -9,13 +9,12 @@ use std::io::{self, Read, Write};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use quic_handoff_config::RouterConfig;
-use quic_handoff_io::{is_supervised, notify_supervisor, read_program_id};
+use quic_handoff_io::{is_supervised, read_program_id};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -192,9 +191,7 @@ fn start_listener(name: &str, greeting: Vec<u8>, lifecycle: Arc<Lifecycle>) -> i
                 continue;
             };
             if let Ok(pid) = receive_request(stream, &greeting) {
-                tracing::info!(pid, "another process takes over");
-                notify_supervisor(&format!("MAINPID={pid}"));
-                return lifecycle.is_replaced.store(true, Ordering::Relaxed);
+                lifecycle.accept_successor(pid);
             }
         }
     };
@@ -203,7 +200,7 @@ fn start_listener(name: &str, greeting: Vec<u8>, lifecycle: Arc<Lifecycle>) -> i
 }
 
 /// Returns the ID of the process that asks the router to leave.
-fn receive_request(mut stream: UnixStream, greeting: &[u8]) -> io::Result<i32> {
+fn receive_request(mut stream: UnixStream, greeting: &[u8]) -> io::Result<u32> {
     let peer = socket_peercred(&stream)?;
     if peer.uid != geteuid() {
         return Err(io::ErrorKind::PermissionDenied.into());
@@ -211,7 +208,7 @@ fn receive_request(mut stream: UnixStream, greeting: &[u8]) -> io::Result<i32> {
     stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
     stream.write_all(greeting)?;
     stream.read_exact(&mut [0])?;
-    Ok(peer.pid.as_raw_pid())
+    Ok(peer.pid.as_raw_pid() as u32)
 }
 
 fn get_plain_name(config: &RouterConfig) -> String {
