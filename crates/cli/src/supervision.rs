@@ -32,17 +32,21 @@ pub fn read_main_pid() -> Option<u32> {
     std::env::var("MAINPID").ok()?.parse().ok()
 }
 
-/// Runs this program with `arguments` in a process whose parent has exited when this returns.
+/// Runs this program with `arguments`, in a process whose parent has exited by then.
 pub fn spawn_orphan(arguments: &[OsString]) -> Result<WatchedProcess> {
-    let output = Command::new("/bin/sh")
-        .args(["-c", r#""$@" >/dev/null & echo $!"#, "sh"])
+    // The background process waits for the end of the shell's standard input.
+    let script = r#"exec 3<&0; (read -r _ <&3; exec "$@" 3<&-) >/dev/null & echo $!"#;
+    let mut shell = Command::new("/bin/sh")
+        .args(["-c", script, "sh"])
         .arg(std::env::current_exe()?)
         .args(arguments)
-        .stdin(Stdio::null())
-        .stderr(Stdio::inherit())
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
         .process_group(0)
-        .output()
+        .spawn()
         .context("cannot start /bin/sh")?;
+    let _input = shell.stdin.take();
+    let output = shell.wait_with_output()?;
     ensure!(output.status.success(), "/bin/sh: {}", output.status);
     let pid = String::from_utf8(output.stdout)?.trim().parse()?;
     Ok(WatchedProcess::open(pid)?)

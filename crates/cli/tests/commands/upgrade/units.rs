@@ -105,11 +105,15 @@ fn main_process_is_never_a_child_of_the_reload_command() {
         site.site.wait_until_serving().unwrap();
         let clients = site.site.connect_clients(10);
         let reload = site.start_upgrade(supervisor.create_reload_command(&site.copy_program()));
-        let reload_pid = reload.child.id();
         reload.wait_for_outcome().expect_success();
         supervisor.wait_for_main_pid(site.list_new_pids()[0]);
+        // The process that has adopted it stands for systemd.
+        let reaper_pid = read_parent_pid(site.list_new_pids()[0]).unwrap();
         for process in supervisor.main_processes.lock().unwrap().iter() {
-            assert_ne!(process.parent_pid, Some(reload_pid), "{role}: {process:?}");
+            assert!(
+                process.parent_pid.is_none_or(|pid| pid == reaper_pid),
+                "{role}: {process:?}"
+            );
         }
         verify_clients(clients);
     }
