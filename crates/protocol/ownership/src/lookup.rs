@@ -5,6 +5,7 @@
 //! The directory is only a cache of redirects, so losing it costs time, never a connection.
 
 mod failures;
+mod last_packets;
 mod message;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use crate::context::Context;
 use crate::redirect::{Redirect, Redirects};
 use crate::{Host, Route};
 use failures::Failures;
+use last_packets::LastPackets;
 pub(crate) use message::answer_query;
 pub use message::encode_registrations;
 use message::{
@@ -84,6 +86,7 @@ pub struct Member {
 struct Lookup<P> {
     packets: Vec<P>,
     cost: usize,
+    last_packet_cost: usize,
     search: Search,
     query_count: u8,
     expires_at: Instant,
@@ -100,6 +103,9 @@ pub(crate) struct Lookups<P> {
     /// The pending keys by `due_at`. That is 0 for a new key, so it precedes all repetitions.
     schedule: BTreeSet<(Instant, ConnectionKey)>,
     failures: Failures,
+    last_packets: LastPackets<P>,
+    /// A node has joined or returned since the keys of `last_packets` were looked up.
+    has_new_member: bool,
     /// The pending keys of [`Search::is_unlikely`] that wait for a round.
     unlikely_keys: BTreeSet<ConnectionKey>,
     last_unlikely_key: ConnectionKey,
@@ -115,6 +121,8 @@ impl<P> Lookups<P> {
             pending: BTreeMap::new(),
             schedule: BTreeSet::new(),
             failures: Failures::default(),
+            last_packets: LastPackets::new(),
+            has_new_member: false,
             unlikely_keys: BTreeSet::new(),
             last_unlikely_key: ConnectionKey::from_bits(0),
             next_unlikely_round_at: Instant::default(),
@@ -148,6 +156,7 @@ impl<P> Lookups<P> {
     fn restart_queries(&mut self) {
         self.schedule.clear();
         self.failures.end_backoffs();
+        self.has_new_member = true;
         for (&key, lookup) in &mut self.pending {
             (lookup.query_count, lookup.due_at) = (0, Instant::default());
             self.schedule.insert((lookup.due_at, key));
@@ -205,6 +214,9 @@ impl<P> Lookups<P> {
             false => max_bytes,
         };
         if self.total_cost + cost > max_bytes || self.failures.is_backed_off(now, key) {
+            if let Some(packet) = packet.filter(|_| !search.is_reset) {
+                self.last_packets.insert(now, (key, search), packet, cost);
+            }
             return None;
         }
         let is_new = !self.pending.contains_key(&key);
@@ -216,6 +228,7 @@ impl<P> Lookups<P> {
             Lookup {
                 packets: Vec::new(),
                 cost: 0,
+                last_packet_cost: 0,
                 search,
                 query_count: 0,
                 expires_at: now + LOOKUP_TIMEOUT,
@@ -228,6 +241,7 @@ impl<P> Lookups<P> {
         }
         lookup.search = search;
         lookup.packets.extend(packet);
+        lookup.last_packet_cost = cost;
         lookup.cost += cost;
         self.total_cost += cost;
         Some(is_new)
@@ -236,6 +250,13 @@ impl<P> Lookups<P> {
     /// Sends one round of queries, if it is due.
     pub fn poll<H: Host<Packet = P>>(&mut self, context: &mut Context<'_, H>) {
         let now = context.now;
+        if std::mem::take(&mut self.has_new_member) {
+            // The other half of the buffer stays free for new packets.
+            let max_bytes = context.shared.config.max_lookup_bytes / 2;
+            for search in self.last_packets.list_searches(now) {
+                self.hold(now, search, None, 0, max_bytes);
+            }
+        }
         if now < self.next_timeout() {
             return;
         }
@@ -370,7 +391,7 @@ impl<P> Lookups<P> {
         key: ConnectionKey,
         owner: Option<WorkerId>,
     ) {
-        let Some(lookup) = self.pending.remove(&key) else {
+        let Some(mut lookup) = self.pending.remove(&key) else {
             return;
         };
         self.schedule.remove(&(lookup.due_at, key));
@@ -378,7 +399,8 @@ impl<P> Lookups<P> {
         self.total_cost -= lookup.cost;
         if let Some(owner) = owner {
             self.failures.remove(key);
-            for packet in lookup.packets {
+            let last_packet = (self.last_packets.remove(key)).filter(|_| lookup.packets.is_empty());
+            for packet in lookup.packets.into_iter().chain(last_packet) {
                 context.host.forward_packet(key, owner, packet);
             }
         } else {
@@ -386,6 +408,10 @@ impl<P> Lookups<P> {
             if !lookup.search.is_reset {
                 context.shared.statistics.failed_lookup_count += 1;
                 context.shared.statistics.dropped_packet_count += lookup.packets.len() as u64;
+                if let Some(packet) = lookup.packets.pop() {
+                    let (search, cost) = ((key, lookup.search), lookup.last_packet_cost);
+                    self.last_packets.insert(context.now, search, packet, cost);
+                }
             }
         }
     }

@@ -83,6 +83,25 @@ fn lookup_finds_owner_that_rejoins_after_its_last_query() {
 }
 
 #[test]
+fn owner_that_returns_after_the_lookups_have_failed_gets_the_newest_packet() {
+    for packet_count in 1..20 {
+        let mut network = Network::new(2, WORKER_COUNT, 1);
+        let key = network.add_connections(1, 1, 300)[0];
+        network.get_process(0, 0).endpoint.set_members(&[]);
+        for number in 0..packet_count {
+            let now = network.now;
+            (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, number, 100);
+            network.run_for(milliseconds(300));
+        }
+        network.run_for(milliseconds(10_000));
+        network.publish_members();
+        network.run_for(milliseconds(400));
+        let forwarded_packets = &network.get_process(0, 0).worker.forwarded_packets;
+        assert_eq!(*forwarded_packets, [(get_owner(1, key), packet_count - 1)]);
+    }
+}
+
+#[test]
 fn lookup_is_relayed_around_a_cut_link() {
     let mut network = Network::new(3, WORKER_COUNT, 1);
     let keys = network.add_connections(1, 10, 300);
