@@ -5,3 +5,4 @@ mod limits;
 mod messages;
 mod support;
 mod targets;
+mod unread_input;

@@ -14,6 +14,7 @@ use quic_handoff_probe::{Probe, ProbeState};
 use tempfile::TempDir;
 
 use crate::messages::MessageLog;
+use crate::unread_input::HeldInput;
 
 /// The limit of every wait. It bounds a failing test, and asserts no speed.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -26,6 +27,8 @@ pub struct Controls {
     /// The calls of `can_freeze`, `save` and `activate`.
     pub handoff_call_count: AtomicU64,
     pub closes_on_activation: AtomicBool,
+    /// With it, connections hold their input until the test lets this node read it.
+    pub held_input: Option<HeldInput>,
     /// The only ALPN protocol, in place of the probe's.
     pub protocol: Option<&'static [u8]>,
     /// What the application's connections depend on, and the only thing that it reaches.
@@ -76,6 +79,9 @@ impl Application for ControlledProbe {
         self.1.enter("accept");
         self.1
             .update_messages(|log| log.keys.push(connection.key()));
+        if self.1.held_input.is_some() {
+            HeldInput::hold_connection(connection);
+        }
         self.0.accept(connection)
     }
 
@@ -86,7 +92,10 @@ impl Application for ControlledProbe {
         event: Event<'_>,
     ) {
         self.1.update_messages(|log| log.send_number(connection));
-        self.0.handle_event(state, connection, event);
+        match &self.1.held_input {
+            Some(input) => input.handle_event(connection, event),
+            None => self.0.handle_event(state, connection, event),
+        }
     }
 
     fn uses_groups(&self) -> bool {
@@ -139,7 +148,7 @@ impl Application for ControlledProbe {
 /// Nodes in this process, behind a router process.
 pub struct Site {
     pub nodes: Vec<(Node, Arc<Controls>)>,
-    cluster: Cluster,
+    pub cluster: Cluster,
     _directory: TempDir,
 }
 

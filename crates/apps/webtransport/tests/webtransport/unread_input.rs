@@ -6,6 +6,7 @@ use quic_handoff_application::{CloseReason, Incoming, Removal};
 use quic_handoff_harness::Handoffs;
 
 use crate::reader::{CLOSE_CAPSULE, Mode, Protocol, REQUEST};
+use crate::{CONNECT_FIELDS, CONTROL_PREFACE, encode_headers};
 
 const UPLOAD_SIZE: usize = 150_000;
 
@@ -152,15 +153,15 @@ fn input_that_shares_a_packet_with_the_close_capsule_is_delivered() {
 }
 
 #[test]
-fn stream_that_shares_a_packet_with_a_held_request_is_delivered() {
+fn stream_that_precedes_a_held_request_is_delivered() {
     let protocol = Protocol::Http3;
     let (mut client, log) = protocol.connect(Mode::Held, Handoffs::Never);
-    client.run_in_one_step(|client| {
-        protocol.open_session(client);
-        let stream = protocol.open_stream(client);
-        client.write(stream, b"early words");
-        client.finish(stream);
-    });
+    let (control, request) = (client.open_unidirectional_stream(), client.open_stream());
+    let stream = protocol.open_stream(&mut client);
+    client.write(stream, b"early words");
+    client.finish(stream);
+    client.write(control, CONTROL_PREFACE);
+    client.write(request, &encode_headers(&CONNECT_FIELDS));
     assert!(log.borrow().bytes.is_empty());
     client.run_for(Duration::from_secs(3));
     assert_eq!(

@@ -1,0 +1,108 @@
+//! A node drains while a client that has closed still has acknowledged input there.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use quic_handoff::admin::DrainPhase;
+use quic_handoff::{Connection, Event, Incoming};
+use quic_handoff_cluster::SERVER_NAME;
+use quinn::crypto::rustls::QuicClientConfig;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::support::{Controls, Site, wait_until};
+
+const UPLOAD_SIZE: usize = 200_000;
+const UPLOAD_COUNT: usize = 5;
+
+/// Whether one node reads, and what it has read.
+#[derive(Default)]
+pub struct HeldInput {
+    is_reading: AtomicBool,
+    byte_count: AtomicUsize,
+    end_count: AtomicUsize,
+}
+
+impl HeldInput {
+    pub fn hold_connection(connection: &mut dyn Connection) {
+        connection.hold_input();
+        connection.set_timer(Some(connection.age() + Duration::from_millis(20)));
+    }
+
+    pub fn handle_event(&self, connection: &mut dyn Connection, event: Event<'_>) {
+        match event {
+            Event::Timer if self.is_reading.load(Ordering::Relaxed) => connection.admit(),
+            Event::Timer => Self::hold_connection(connection),
+            Event::Readable(stream) => loop {
+                let length = match connection.peek(stream) {
+                    Incoming::Data(bytes) => bytes.len(),
+                    end => {
+                        let count = usize::from(end == Incoming::Finished);
+                        self.end_count.fetch_add(count, Ordering::Relaxed);
+                        return;
+                    }
+                };
+                connection.consume(stream, length);
+                self.byte_count.fetch_add(length, Ordering::Relaxed);
+            },
+            _ => {}
+        }
+    }
+}
+
+/// Each client closes once its whole stream is acknowledged.
+async fn upload_and_close(site: &Site) {
+    let mut roots = rustls::RootCertStore::empty();
+    let certificate = CertificateDer::from_pem_file(site.cluster.ca_certificate()).unwrap();
+    roots.add(certificate).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut tls = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    tls.alpn_protocols = vec![quic_handoff_probe::PROTOCOL.to_vec()];
+    let mut endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
+    let tls = Arc::new(QuicClientConfig::try_from(tls).unwrap());
+    endpoint.set_default_client_config(quinn::ClientConfig::new(tls));
+    for _ in 0..UPLOAD_COUNT {
+        let connecting = endpoint.connect(site.cluster.service_address(), SERVER_NAME);
+        let connection = connecting.unwrap().await.unwrap();
+        let mut stream = connection.open_uni().await.unwrap();
+        stream.write_all(&vec![1; UPLOAD_SIZE]).await.unwrap();
+        stream.finish().unwrap();
+        assert_eq!(stream.stopped().await, Ok(None));
+        connection.close(0_u8.into(), b"");
+    }
+    endpoint.wait_idle().await;
+}
+
+#[test]
+fn drain_moves_the_unread_input_of_closed_connections() {
+    let create_controls = |_| Controls {
+        held_input: Some(HeldInput::default()),
+        ..Controls::default()
+    };
+    let site = Site::start_with_controls(2, 1, |_| {}, create_controls);
+    site.cluster.cordon(1).unwrap();
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    (runtime.enable_all().build().unwrap()).block_on(upload_and_close(&site));
+    site.cluster.undrain(1).unwrap();
+
+    let progress = site.drain(0);
+    assert_eq!(progress.phase, DrainPhase::SafeToStop, "{progress:?}");
+    assert_eq!(
+        (progress.lost, progress.unrecovered),
+        (0, 0),
+        "{progress:?}"
+    );
+    let input = site.nodes[1].1.held_input.as_ref().unwrap();
+    input.is_reading.store(true, Ordering::Relaxed);
+    wait_until(|| site.get_status(1).connections == 0);
+    assert_eq!(
+        input.byte_count.load(Ordering::Relaxed),
+        UPLOAD_COUNT * UPLOAD_SIZE
+    );
+    assert_eq!(input.end_count.load(Ordering::Relaxed), UPLOAD_COUNT);
+}
