@@ -29,5 +29,7 @@ it, because the client has abandoned it.
 reader, with and without a handoff at every step. For the checker, `bytes_that_are_undelivered_at_the_clients_close_violate_p1` and
 `router_fault_that_ends_a_connection_excuses_no_undelivered_bytes`.
 
+`embedded::unread_input` drains real nodes that hold such connections.
+
 **Cost.** An application that neither reads nor stops a stream gets `remove` 20 s late, and each handoff restarts that time. One snapshot
 field and one state format of the layer are new, and only nodes that announce the bit get them. Speed is not measured.
