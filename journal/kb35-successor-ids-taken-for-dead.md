@@ -11,12 +11,15 @@ candidate. Worse, `classify_packet` let that inference override the redirect and
 
 **Fix.**
 
-- The death table is rebuilt whenever the roster grows, and only a dead process's serials are bounded by its age.
+- The death table is rebuilt whenever the roster grows. A process that still runs prevents a reset whatever its listed age.
 - The inference can still be wrong: two processes' ranges of serials can overlap, and a member may never have heard the issuer. So it no
   longer decides where a packet goes. A redirect and a live issuer come first. A worker that sends a reset also holds the packet for one
   rate-limited lookup, and forwards it if an owner answers.
 - The resets from a worker's own range of serials, and from the range in `RUNTIME_DIRECTORY`, had the same flaw with a probability of the
   range's length over 2^32. They take the same path.
+
+**Failed attempt.** At first a running process could also be *named* as the issuer whatever its age. A restarted node that did not know
+its predecessor then reset committed connections with its own tokens, which failed 3 of 10,000 simulator seeds.
 
 **Rejected.** Fixing only the table leaves a loss whose probability grows with the number of issued IDs. Holding the reset until the
 lookup has failed would delay every crash's resets by 0.6 s.

@@ -518,10 +518,7 @@ impl Deaths {
             .filter_map(|record| Some((record.subject, record.verdict.clone()?)))
             .collect();
         let mut issuers: Vec<_> = (self.roster.iter().filter(|_| !verdicts.is_empty()))
-            .map(|it| {
-                let max_uptime = it.is_dead.then(|| it.compute_age(now));
-                (it.server_id, it.incarnation(), max_uptime)
-            })
+            .map(|it| (it.server_id, it.incarnation(), it.compute_age(now)))
             .collect();
         issuers.sort();
         let dead = self.roster.iter().filter(|process| process.is_dead);

@@ -21,9 +21,8 @@ pub struct DeathTable {
     pub(super) dead: Vec<Incarnation>,
     pub(super) verdicts: Vec<(Subject, Arc<Findings>)>,
     pub(super) predecessor: Option<Incarnation>,
-    /// Every known process, sorted by server ID, with a bound on its uptime if it is dead. Any other
-    /// may issue further IDs. It is empty without verdicts.
-    pub(super) issuers: Vec<(ServerId, Incarnation, Option<Duration>)>,
+    /// Every known process and its age, sorted by server ID. It is empty without verdicts.
+    pub(super) issuers: Vec<(ServerId, Incarnation, Duration)>,
 }
 
 impl DeathTable {
@@ -64,14 +63,20 @@ impl DeathTable {
     pub fn find_issuer_of_ended(&self, id: &DecodedId) -> Option<Incarnation> {
         let server_id = id.worker.server_id;
         let start = self.issuers.partition_point(|issuer| issuer.0 < server_id);
-        let (index, issuer) = (self.issuers[start..].iter())
+        let (index, issuer, is_plausible) = (self.issuers[start..].iter())
             .take_while(|issuer| issuer.0 == server_id)
-            .filter_map(|&(_, incarnation, max_uptime)| {
+            .map(|&(_, incarnation, age)| {
                 let index = compute_serial_index(incarnation, id.worker, id.serial);
-                let seconds = max_uptime.map_or(u64::MAX, |uptime| {
-                    uptime.as_secs().saturating_add(AGE_MARGIN_SECONDS)
-                });
-                (u64::from(index) / MAX_IDS_PER_SECOND < seconds).then_some((index, incarnation))
+                let seconds = age.as_secs().saturating_add(AGE_MARGIN_SECONDS);
+                (
+                    index,
+                    incarnation,
+                    u64::from(index) / MAX_IDS_PER_SECOND < seconds,
+                )
+            })
+            // A process that still runs may have issued any number of IDs since the table was built.
+            .filter(|&(_, incarnation, is_plausible)| {
+                is_plausible || !self.is_proven_dead(incarnation)
             })
             .min()?;
         let has_ended = self.verdicts.iter().any(|(subject, findings)| {
@@ -81,6 +86,6 @@ impl DeathTable {
                     && findings.committed_keys.binary_search(&id.key).is_ok())
                 && !findings.survivors.may_contain(id.key)
         });
-        has_ended.then_some(issuer)
+        (is_plausible && has_ended).then_some(issuer)
     }
 }
