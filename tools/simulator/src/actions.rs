@@ -34,6 +34,7 @@ impl Simulation<'_> {
                 self.send_request(node, ControlInput::Drain(targets))
             }
             Action::Undrain(node) => self.send_request(node, ControlInput::Undrain),
+            Action::Cordon(node) => self.send_request(node, ControlInput::Cordon),
             Action::Terminate(node) => self.send_request(node, ControlInput::Terminate),
             Action::Kill {
                 member,

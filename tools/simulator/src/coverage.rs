@@ -97,7 +97,7 @@ fn classify_action(action: &Action) -> String {
         }
         Action::Drain { .. } | Action::Terminate(_) => ("operator", "second drain"),
         Action::DeclareDead(_) => ("operator", "declaration of a death"),
-        Action::Undrain(_) => ("operator", "cancellation"),
+        Action::Undrain(_) | Action::Cordon(_) => ("operator", "cancellation"),
         Action::ActivateNewIdConfig(_) | Action::RemoveOldIdConfig => ("operator", "ID rotation"),
         Action::UpdateServerKeys(_) => ("server", "key update"),
         Action::UpdateClientKeys(_) => ("client", "key update"),

@@ -230,6 +230,8 @@ pub enum Action {
     Drain { node: u16, targets: Vec<u16> },
     /// Cancels or ends the node's drain.
     Undrain(u16),
+    /// Cordons a node.
+    Cordon(u16),
     /// SIGTERM: the node drains, and then exits.
     Terminate(u16),
     /// Power-off. It is a fault unless the member is a node that is safe to stop.

@@ -97,21 +97,25 @@ fn router_keeps_the_tunnel_when_only_another_routers_frames_arrive() {
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn router_returns_to_the_tunnel_when_the_network_starts_to_drop_forwarded_frames() {
-    for is_restarted in [false, true] {
-        run_in_new_namespace(|| {
-            let (mut site, _namespaces) = start_site(get_ipv4_address, ReplyMode::Direct);
-            let clients = connect_both_families(&site);
-            wait_until("the kernel forwards packets", || {
-                count_router_packets("routed_in_kernel") > 100
-            });
-            drop_forwarded_frames(SITE_SIZE);
-            if is_restarted {
-                site.routers[0].restart().unwrap();
-            }
-            for clients in clients {
-                verify_clients(clients);
-            }
-        });
+    run_in_new_namespace(|| check_late_refusal(|_| {}));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn restarted_router_does_not_trust_the_frames_of_its_predecessor() {
+    run_in_new_namespace(|| check_late_refusal(|site| site.routers[0].restart().unwrap()));
+}
+
+fn check_late_refusal(after_refusal: impl FnOnce(&mut TestSite)) {
+    let (mut site, _namespaces) = start_site(get_ipv4_address, ReplyMode::Direct);
+    let clients = connect_both_families(&site);
+    wait_until("the kernel forwards most packets", || {
+        count_router_packets("routed_in_kernel") > count_router_packets("routed_by_id")
+    });
+    drop_forwarded_frames(SITE_SIZE);
+    after_refusal(&mut site);
+    for clients in clients {
+        verify_clients(clients);
     }
 }
 

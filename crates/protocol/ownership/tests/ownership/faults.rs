@@ -2,7 +2,7 @@
 
 use quic_handoff_ownership::Step;
 
-use crate::network::{Fault, Network, milliseconds};
+use crate::network::{Fault, Network, get_worker_id, milliseconds};
 
 /// The steps of a successful handoff.
 fn list_steps() -> impl Iterator<Item = Step> {
@@ -235,4 +235,25 @@ fn lost_done_does_not_count_as_freeze_time() {
     let (status, _) = network.finish_drain(0);
     let reported_micros = u128::from(status.freeze_times.0.max());
     assert!((network.get_max_stall().as_micros()..5_000).contains(&reported_micros));
+}
+
+#[test]
+fn commit_to_a_worker_of_the_same_node_leaves_after_the_removal() {
+    for (target_node, expected) in [(1, true), (0, false)] {
+        let mut network = Network::new(2, 2, 1);
+        let key = network.add_connections(0, 1, 100_000)[0];
+        let (now, source) = (network.now, network.find_owner(0, key));
+        for process in network.iter_node(0) {
+            (process.endpoint).add_link(now, source.server_id, 2, &[9; 32]);
+        }
+        let target = get_worker_id(target_node, 1 - source.index);
+        for _ in 0..10 {
+            let (now, process) = (network.now, network.get_process(0, source.index));
+            (process.endpoint).move_connections(now, target, &[key], &mut process.worker);
+            network.run_for(milliseconds(50));
+        }
+        assert_eq!(network.find_owner(target_node, key), target);
+        let worker = &network.get_process(0, source.index).worker;
+        assert_eq!(worker.has_flushed_before_removal, expected);
+    }
 }

@@ -49,6 +49,8 @@ pub struct Worker {
     pub outbox: Vec<(WorkerId, Route, Vec<u8>)>,
     /// Each step, with the length of `outbox` at that moment.
     pub steps: Vec<(Step, usize)>,
+    /// Whether a COMMIT was flushed while a connection was still frozen.
+    pub has_flushed_before_removal: bool,
     pub transitions: Vec<(ConnectionKey, Transition)>,
     pub forwarded_packets: Vec<(WorkerId, u32)>,
     /// What a pass of a copy reads. With 0, nothing is copied.
@@ -105,7 +107,11 @@ impl Host for Worker {
         self.outbox.push((destination, route, message.to_vec()));
     }
 
-    fn flush_messages(&mut self) {}
+    fn flush_messages(&mut self) {
+        let is_committing = matches!(self.steps.last(), Some((Step::Committed, _)));
+        self.has_flushed_before_removal |=
+            is_committing && self.entries.values().any(|it| it.role == Role::Frozen);
+    }
 
     fn reach_step(&mut self, step: Step) {
         self.steps.push((step, self.outbox.len()));

@@ -129,9 +129,9 @@ pub(super) struct Announcement {
     reads_ingress: bool,
     #[prost(bytes = "vec", repeated, tag = "31")]
     service_addresses: Vec<Vec<u8>>,
-    /// A router of f22cd66 reads a count here. It never rises, so that router keeps the tunnel.
-    #[prost(uint64, optional, tag = "32")]
-    fast_path_marker: Option<u64>,
+    /// Tag 32 had this role in f22cd66. Between the releases, packets take only the tunnel.
+    #[prost(bool, tag = "38")]
+    has_fast_path: bool,
     #[prost(uint64, repeated, tag = "39")]
     forwarder_macs: Vec<u64>,
     #[prost(bool, tag = "40")]
@@ -181,7 +181,7 @@ impl Announcement {
             uptime_millis: info.uptime.as_millis() as u64,
             acknowledges_forwarding: true,
             reads_ingress: info.reads_ingress,
-            fast_path_marker: info.forwarder_macs.as_ref().map(|_| 0),
+            has_fast_path: info.forwarder_macs.is_some(),
             forwarder_macs: info.forwarder_macs.clone().unwrap_or_default(),
             uses_feed: info.uses_feed,
             publishes_as_node: info.publishes_as_node,
@@ -237,7 +237,7 @@ impl Announcement {
             },
             uptime: std::time::Duration::from_millis(self.uptime_millis),
             reads_ingress: self.reads_ingress,
-            forwarder_macs: self.fast_path_marker.map(|_| self.forwarder_macs),
+            forwarder_macs: self.has_fast_path.then_some(self.forwarder_macs),
             uses_feed: self.uses_feed,
             publishes_as_node: self.publishes_as_node,
             drained_id_limit: self.drained_id_limit,
@@ -262,4 +262,24 @@ pub(super) fn decode_address(bytes: &[u8]) -> Option<SocketAddr> {
         .map(IpAddr::from)
         .or_else(|_| <[u8; 16]>::try_from(ip).map(IpAddr::from));
     Some(SocketAddr::new(ip.ok()?, u16::from_be_bytes(*port)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_of_f22cd66_is_no_target_of_kernel_forwarding() {
+        let endpoint = Endpoint {
+            site_address: ([192, 0, 2, 1], 7000).into(),
+            incarnation: Incarnation(1),
+            worker_count: 1,
+        };
+        let info = MemberInfo::new(Role::Node(ServerId(1)), endpoint);
+        let mut bytes = prost::Message::encode_to_vec(&Announcement::new(&info, 1));
+        // That release announces its count of steered packets, here 5, with tag 32.
+        bytes.extend([0x80, 0x02, 5]);
+        let announcement: Announcement = prost::Message::decode(&bytes[..]).unwrap();
+        assert_eq!(announcement.into_info().unwrap().forwarder_macs, None);
+    }
 }
