@@ -11,6 +11,8 @@ use super::linger::Linger;
 use super::{BackendStream, Readiness, SocketId};
 use crate::protocol::{Confirmation, ErrorCode, Frame, Output, Pipe};
 
+pub(super) const BUFFER_COUNT: usize = 3;
+
 /// Its serialized form has no socket.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -149,6 +151,14 @@ impl<S: BackendStream> Channel<S> {
             Ok::<_, Infallible>(length)
         });
         stored_size
+    }
+
+    /// Its queues, each with the offset of its first byte. The byte at an offset never changes.
+    pub fn get_buffers(&mut self) -> [(u64, &mut VecDeque<u8>); BUFFER_COUNT] {
+        let [output, input] = self.pipe.get_buffers();
+        // The PROXY header precedes offset 0, so this one can wrap.
+        let stored_offset = input.0.wrapping_sub(self.stored_input.len() as u64);
+        [output, input, (stored_offset, &mut self.stored_input)]
     }
 
     pub fn count_stored_bytes(&self) -> usize {

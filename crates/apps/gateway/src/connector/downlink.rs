@@ -1,7 +1,8 @@
 //! The backend's datagrams on their way to one client, in order across a handoff.
 //!
-//! The previous owner returns the datagrams that reached it too late. Newer ones wait until it has
-//! answered a barrier that follows the last of those.
+//! The previous owner returns the datagrams that reached it too late. Those and newer ones wait until
+//! it has answered a barrier that follows the last of them. So only one node at a time has
+//! datagrams to return, however soon the next handoff follows.
 
 use quic_handoff_application::{ConnectionKey, Instant};
 use serde::{Deserialize, Serialize};
@@ -44,7 +45,7 @@ impl Downlink {
     ) {
         if let Some((link, output)) = attached
             && !self.is_frozen
-            && (is_returned || self.barrier_link.is_none())
+            && self.barrier_link.is_none()
         {
             self.used_link = Some(link);
             return output.push(key, Frame::Datagram(payload));
@@ -55,23 +56,17 @@ impl Downlink {
         drops.add(DropReason::QueueFull, dropped_count);
     }
 
-    /// Sends the held datagrams that need not wait any longer.
+    /// Sends the held datagrams unless they must wait longer.
     pub fn release_datagrams(&mut self, key: ConnectionKey, attached: Attached<'_>) {
-        let (Some((link, output)), Some(queues), false) =
-            (attached, &mut self.queues, self.is_frozen)
-        else {
-            return;
-        };
-        let newer = (self.barrier_link.is_none()).then(|| queues.newer.take_all());
-        for payload in queues
-            .returned
-            .take_all()
-            .chain(newer.into_iter().flatten())
+        let is_ready = !self.is_frozen && self.barrier_link.is_none();
+        if let Some((link, output)) = attached
+            && let Some(mut queues) = self.queues.take_if(|_| is_ready)
         {
-            self.used_link = Some(link);
-            output.push(key, Frame::Datagram(&payload));
+            for payload in queues.returned.take_all().chain(queues.newer.take_all()) {
+                self.used_link = Some(link);
+                output.push(key, Frame::Datagram(&payload));
+            }
         }
-        self.queues.take_if(|queues| queues.newer.len() == 0);
     }
 
     pub fn count_held_datagrams(&self) -> usize {

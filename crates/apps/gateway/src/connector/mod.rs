@@ -3,6 +3,7 @@
 mod admin;
 mod backend;
 mod channel;
+mod copies;
 mod descriptors;
 mod downlink;
 mod handover;
@@ -27,6 +28,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 pub use admin::{ConnectorRequest, ConnectorState, ConnectorStatus, call_connector};
+pub use copies::{BufferCopy, CopyProgress, OmittedBytes};
 pub use handover::HandoverStep;
 pub use process::{RunningConnector, raise_open_file_limit, run_connector, take_over_connector};
 pub use state::SessionSocket;

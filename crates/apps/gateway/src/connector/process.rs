@@ -133,7 +133,8 @@ impl RunningConnector {
                 .map(|(takeover, ports)| (Some(takeover), ports))?,
             Start::Fresh => (None, Ports::bind(config)?),
         };
-        let mut channels = (takeover.iter_mut()).flat_map(|it| std::mem::take(&mut it.channels));
+        let mut channels = (takeover.iter_mut())
+            .flat_map(|it| it.channels.drain(..).zip(std::iter::repeat(it.has_copies)));
         let quarantine = Arc::new(PortQuarantine::default());
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
             .map(|ports| {
@@ -241,12 +242,13 @@ impl Drop for RunningConnector {
 }
 
 /// Starts a thread that takes its state from `channel`, if there is one, and then waits.
+/// The flag beside it tells whether copies of the buffers come first.
 fn start_worker(
     config: &ConnectorConfig,
     ports: &WorkerPorts,
     budget: Arc<DescriptorBudget>,
     quarantine: Arc<PortQuarantine>,
-    channel: Option<UnixStream>,
+    channel: Option<(UnixStream, bool)>,
 ) -> Result<(MailboxSender<Message>, StartingWorker)> {
     let epoll = Epoll::new()?;
     let mailbox = Mailbox::new(&epoll, MAILBOX_TOKEN)?;
@@ -262,8 +264,8 @@ fn start_worker(
         let report = |result| _ = result_sender.send(result);
         let create_worker = || {
             let mut worker = Worker::new(&config, epoll, mailbox, socket, budget, quarantine)?;
-            if let Some(channel) = channel {
-                let sockets = worker.receive_sockets(&channel)?;
+            if let Some((channel, has_copies)) = channel {
+                let sockets = worker.receive_sockets(&channel, has_copies)?;
                 report(Ok(()));
                 worker.receive_state(&channel, sockets)?;
             }

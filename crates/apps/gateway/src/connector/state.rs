@@ -92,14 +92,6 @@ impl<B: Backend> Connector<B> {
                     session.close();
                     self.lingering.keys.insert(session.key);
                 }
-                // The links' queues are not saved, so these channels join them again.
-                for channel in session
-                    .channels
-                    .iter_mut()
-                    .filter(|it| !it.pipe.is_output_sent())
-                {
-                    channel.schedule(session.key, &mut self.scheduled_channels);
-                }
                 self.sessions.insert(session.key, session);
             }
         }
@@ -118,8 +110,18 @@ impl<B: Backend> Connector<B> {
             let output = self.outputs.entry(*link).or_default();
             output.push(NO_SESSION, Frame::SupportsClosing);
         }
+        self.schedule_unsent_output();
         self.sweep_at = Default::default();
         Ok(links)
+    }
+
+    /// Makes the channels with unsent output join their links' queues, which are not saved.
+    pub(super) fn schedule_unsent_output(&mut self) {
+        for session in self.sessions.values_mut() {
+            for channel in (session.channels.iter_mut()).filter(|it| !it.pipe.is_output_sent()) {
+                channel.schedule(session.key, &mut self.scheduled_channels);
+            }
+        }
     }
 
     /// Gives a restored session the socket `id`.

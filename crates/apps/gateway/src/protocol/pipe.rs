@@ -106,6 +106,14 @@ impl Pipe {
         (self.unconfirmed.len().min(window_size)).saturating_sub(self.transient.sent_length)
     }
 
+    /// The unconfirmed output and the undelivered input, each with the offset of its first byte.
+    pub(crate) fn get_buffers(&mut self) -> [(u64, &mut VecDeque<u8>); 2] {
+        [
+            (self.confirmed_offset, &mut self.unconfirmed),
+            (self.delivered_offset, &mut self.transient.undelivered),
+        ]
+    }
+
     /// Returns the previous value.
     pub(super) fn set_deferred(&mut self, is_deferred: bool) -> bool {
         std::mem::replace(&mut self.transient.is_deferred, is_deferred)

@@ -8,6 +8,7 @@
 //!   │ ◄── format, address, workers ────────── │
 //!   │ ─── listeners, token ─────────────────► │  starts its workers
 //!   │ ─── each worker's backend sockets ────► │  registers them, while the old process serves
+//!   │ ─── copies of their buffers ──────────► │
 //!   │ ◄── freeze ──────────────────────────── │
 //!   │ ─── state, links and newer sockets ───► │  restores them, without reading or writing
 //!   │                                         │  takes the token, and serves
@@ -82,6 +83,8 @@ pub(super) fn reach_step(step: HandoverStep) {
     tracing::debug!(?step, "handover");
 }
 
+/// It is followed by whether the new process takes copies of the buffers, and the [`Offer`] by
+/// whether the old one sends them. Release f22cd66 sends neither, and ignores both.
 #[derive(Serialize, Deserialize)]
 struct Request {
     format: u32,
@@ -111,16 +114,22 @@ fn take_token(token: &OwnedFd) -> bool {
 pub(super) fn hand_over(shared: &Shared, is_cordoned: bool, control: &UnixStream) -> Result<()> {
     control.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
     control.set_write_timeout(Some(MESSAGE_TIMEOUT))?;
-    if let Err(error) = check_request(&shared.config, control) {
-        send_message(control, &Err::<Offer, _>(format!("{error:#}")), &[])?;
-        return Err(error);
-    }
+    let sends_copies = match check_request(&shared.config, control) {
+        Ok(takes_copies) => takes_copies,
+        Err(error) => {
+            send_message(control, &Err::<Offer, _>(format!("{error:#}")), &[])?;
+            return Err(error);
+        }
+    };
     let token = eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-    let channels = send_offer(shared, is_cordoned, control, &token)?;
+    let channels = send_offer(shared, is_cordoned, sends_copies, control, &token)?;
     reach_step(HandoverStep::Offered);
     for (worker, channel) in shared.workers.iter().zip(&channels) {
         channel.set_write_timeout(Some(FREEZE_TIMEOUT))?;
-        worker.send(Message::SendSockets(channel.clone()));
+        worker.send(Message::SendSockets {
+            channel: channel.clone(),
+            sends_copies,
+        });
     }
     receive_message::<()>(control)?;
     control.set_read_timeout(Some(FREEZE_TIMEOUT))?;
@@ -145,14 +154,15 @@ pub(super) fn hand_over(shared: &Shared, is_cordoned: bool, control: &UnixStream
     bail!("the new process did not take the token")
 }
 
-/// Only the same user and root may take the sockets and their keys.
-fn check_request(config: &ConnectorConfig, control: &UnixStream) -> Result<()> {
+/// Only the same user and root may take the sockets and their keys. Returns whether the new
+/// process takes copies.
+fn check_request(config: &ConnectorConfig, control: &UnixStream) -> Result<bool> {
     let (user, own_user) = (socket_peercred(control)?.uid, geteuid());
     ensure!(
         user == own_user || user.is_root(),
         "the new process has user ID {user}, but must run as {own_user} or root"
     );
-    let (request, _) = receive_message::<Request>(control)?;
+    let ((request, takes_copies), _) = receive_extended_message::<Request, _>(control)?;
     ensure!(
         request.format == FORMAT,
         "the new process needs state format {}, but the running one writes {FORMAT}",
@@ -170,13 +180,14 @@ fn check_request(config: &ConnectorConfig, control: &UnixStream) -> Result<()> {
         request.is_supervised || !is_supervised(),
         "systemd runs the connector, and would not know the new process; use `systemctl reload`"
     );
-    Ok(())
+    Ok(takes_copies)
 }
 
 /// Returns this process's end of each worker's channel.
 fn send_offer(
     shared: &Shared,
     is_cordoned: bool,
+    sends_copies: bool,
     control: &UnixStream,
     token: &OwnedFd,
 ) -> Result<Vec<Arc<UnixStream>>> {
@@ -197,7 +208,11 @@ fn send_offer(
         is_cordoned,
         metrics_address: shared.config.metrics_address,
     };
-    send_message(control, &Ok::<_, String>(offer), &descriptors)?;
+    send_message(
+        control,
+        &(Ok::<_, String>(offer), sends_copies),
+        &descriptors,
+    )?;
     Ok(pairs.into_iter().map(|(own, _)| Arc::new(own)).collect())
 }
 
@@ -207,6 +222,8 @@ pub(super) struct Takeover {
     pub is_cordoned: bool,
     /// Each worker's state arrives on one of these.
     pub channels: Vec<UnixStream>,
+    /// Copies of the buffers follow the early sockets.
+    pub has_copies: bool,
     control: UnixStream,
     token: OwnedFd,
     /// The old process's standard error, if this one is to log there.
@@ -228,8 +245,9 @@ impl Takeover {
             is_supervised: is_supervised(),
         };
         // A refusal can come first, and says more than the failed write.
-        let _ = send_message(&control, &request, &[]);
-        let (offer, descriptors): (Result<Offer, String>, _) = receive_message(&control)?;
+        let _ = send_message(&control, &(request, true), &[]);
+        let ((offer, has_copies), descriptors) =
+            receive_extended_message::<Result<Offer, String>, _>(&control)?;
         let offer = offer.map_err(anyhow::Error::msg)?;
         let mut descriptors = descriptors.into_iter();
         let mut take_descriptor = || descriptors.next().context("a socket is missing");
@@ -254,6 +272,7 @@ impl Takeover {
             id: offer.id,
             is_cordoned: offer.is_cordoned,
             channels,
+            has_copies,
             control,
             token,
             log: inherits_log.then_some(log),

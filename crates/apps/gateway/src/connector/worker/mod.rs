@@ -21,7 +21,7 @@ use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
 use super::descriptors::DescriptorBudget;
 use super::ports::PortQuarantine;
-use super::{Connector, LinkId, Readiness};
+use super::{Connector, CopyProgress, LinkId, Readiness};
 use crate::ConnectorConfig;
 use crate::link::{
     Epoll, LinkCounters, LinkEnd, Mailbox, READ_BUFFER_SIZE, REDIAL_TIME, get_link_id,
@@ -45,8 +45,11 @@ pub(super) enum Message {
     Link(Box<Link>),
     SetCordoned(bool),
     ReportMetrics(Sender<Metrics>),
-    /// Send copies of the backend sockets, and go on serving.
-    SendSockets(Arc<UnixStream>),
+    /// Send copies of the backend sockets and perhaps of their buffers, and go on serving.
+    SendSockets {
+        channel: Arc<UnixStream>,
+        sends_copies: bool,
+    },
     /// Stop serving, and send the rest on `channel`. Go on only if `resume` gets a message.
     HandOver {
         channel: Arc<UnixStream>,
@@ -83,6 +86,9 @@ pub(super) struct Worker {
     links: FxHashMap<LinkId, Box<Link>>,
     counters: LinkCounters,
     buffer: Vec<u8>,
+    /// The channel of a handover that has more copies to get.
+    copy_channel: Option<Arc<UnixStream>>,
+    copy_progress: CopyProgress,
 }
 
 impl Worker {
@@ -109,6 +115,8 @@ impl Worker {
             links: FxHashMap::default(),
             counters: LinkCounters::default(),
             buffer: vec![0; READ_BUFFER_SIZE],
+            copy_channel: None,
+            copy_progress: CopyProgress::default(),
         })
     }
 
@@ -121,7 +129,7 @@ impl Worker {
         let (mut now, mut core_share) = (read_clock(), CoreShare::default());
         let mut link_check_time = now;
         loop {
-            let batch_time = pacer.next_batch_time().min(self.connector.next_timeout());
+            let batch_time = pacer.next_batch_time().min(self.next_timeout());
             let end_time = read_clock();
             if core_share.record_pass(
                 end_time - now,
@@ -131,7 +139,7 @@ impl Worker {
                 let _ = move_to_another_core();
             }
             std::thread::sleep(batch_time - end_time);
-            let timeout = self.connector.next_timeout().min(link_check_time) - read_clock();
+            let timeout = self.next_timeout().min(link_check_time) - read_clock();
             self.registry.epoll.wait(&mut events, timeout);
             now = read_clock();
             let socket_ids = self.registry.socket_ids.borrow();
@@ -169,6 +177,14 @@ impl Worker {
             }
             self.connector.handle_timeout(now);
             self.flush(now);
+            self.send_copies();
+        }
+    }
+
+    fn next_timeout(&self) -> Instant {
+        match self.copy_channel {
+            Some(_) => Instant::default(),
+            None => self.connector.next_timeout(),
         }
     }
 
@@ -189,7 +205,10 @@ impl Worker {
                     // It fails only if the caller has stopped waiting.
                     let _ = reply.send(metrics);
                 }
-                Message::SendSockets(channel) => self.send_sockets(&channel),
+                Message::SendSockets {
+                    channel,
+                    sends_copies,
+                } => self.send_sockets(channel, sends_copies),
                 Message::HandOver { channel, resume } => {
                     self.flush(now);
                     self.registry.is_owner.set(false);

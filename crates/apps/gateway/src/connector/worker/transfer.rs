@@ -1,12 +1,13 @@
 //! A worker's part of a handover.
 //!
 //! Passing and registering a socket takes several microseconds, so the sockets go first, while the
-//! old worker serves. The freeze carries only the state, the links and the sockets opened since.
+//! old worker serves, and then copies of their buffers. The freeze carries only the state, the links and the sockets opened since.
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use quic_handoff_io::read_clock;
@@ -17,16 +18,16 @@ use crate::connector::backend::{BackendSocket, SocketBackend};
 use crate::connector::handover::{
     HandoverStep, reach_step, receive_extended_message, receive_message, send_message,
 };
-use crate::connector::{SessionSocket, SocketId};
+use crate::connector::{BufferCopy, Connector, OmittedBytes, SessionSocket, SocketId};
 use crate::link::LinkEnd;
 
 /// What follows the sessions: the links with their peers, and each backend socket with whether it was
 /// sent before. The descriptors of the links and of the other sockets go with it, in that order.
-/// The quarantined ports come after it.
+/// The quarantined ports and the [`OmittedBytes`] come after it.
 type SavedWorker<End, Peer> = (Vec<(End, Peer)>, Vec<(SocketId, bool)>);
 
-/// The sockets that arrived before the freeze. They are registered, and belong to no session yet.
-pub(in crate::connector) struct EarlySockets(BTreeMap<SocketId, BackendSocket>);
+/// What arrived before the freeze. The sockets are registered, and belong to no session yet.
+pub(in crate::connector) struct EarlySockets(BTreeMap<SocketId, BackendSocket>, Vec<BufferCopy>);
 
 /// The end of the channel ends the new process.
 fn close_on_error(channel: &UnixStream, result: Result<()>) {
@@ -39,59 +40,84 @@ fn close_on_error(channel: &UnixStream, result: Result<()>) {
     }
 }
 
-impl Worker {
-    fn list_sockets(&self) -> impl Iterator<Item = (SocketId, &BackendSocket)> {
-        (self.connector.list_sockets()).map(
-            |(id, SessionSocket::Stream(socket) | SessionSocket::Datagram(socket))| (id, socket),
-        )
-    }
+fn list_sockets(
+    connector: &Connector<SocketBackend>,
+) -> impl Iterator<Item = (SocketId, &BackendSocket)> {
+    (connector.list_sockets())
+        .map(|(id, SessionSocket::Stream(socket) | SessionSocket::Datagram(socket))| (id, socket))
+}
 
-    pub(super) fn send_sockets(&self, channel: &UnixStream) {
-        let (ids, descriptors): (Vec<_>, Vec<_>) = (self.list_sockets())
+impl Worker {
+    pub(super) fn send_sockets(&mut self, channel: Arc<UnixStream>, sends_copies: bool) {
+        let (ids, descriptors): (Vec<_>, Vec<_>) = list_sockets(&self.connector)
             .inspect(|(_, socket)| socket.is_sent.set(true))
             .map(|(id, socket)| (id, socket.as_fd()))
             .unzip();
-        close_on_error(channel, send_message(channel, &ids, &descriptors));
+        close_on_error(&channel, send_message(&channel, &ids, &descriptors));
+        self.copy_progress = self.connector.start_copy();
+        self.copy_channel = sends_copies.then_some(channel);
+    }
+
+    /// Sends the next batch of copies, if a handover waits for one.
+    pub(super) fn send_copies(&mut self) {
+        if let Some(channel) = self.copy_channel.take() {
+            let copies = self.connector.copy_buffers(&mut self.copy_progress);
+            let result = send_message(&channel, &copies, &[]);
+            let has_more = result.is_ok() && !copies.is_empty();
+            close_on_error(&channel, result);
+            self.copy_channel = has_more.then_some(channel);
+        }
     }
 
     /// A link of version 1 stays, and its node dials again.
-    pub(super) fn send_state(&self, channel: &UnixStream) {
+    pub(super) fn send_state(&mut self, channel: &UnixStream) {
         reach_step(HandoverStep::Frozen);
-        let (links, mut descriptors): (Vec<_>, Vec<_>) = (self.links.values())
-            .filter(|link| link.end.stream.is_movable())
-            .map(|link| ((&link.end, &link.peer), link.socket.as_fd()))
-            .unzip();
-        let mut sockets = Vec::new();
-        for (id, socket) in self.list_sockets() {
-            sockets.push((id, socket.is_sent.get()));
-            descriptors.extend((!socket.is_sent.get()).then(|| socket.as_fd()));
-        }
-        let saved: SavedWorker<_, _> = (links, sockets);
-        let ports = self.registry.quarantine.save();
-        let result = (self.connector.save_sessions())
-            .try_for_each(|part| send_message(channel, &ByteBuf::from(part), &[]))
-            .and_then(|()| send_message(channel, &(saved, ports), &descriptors));
+        let progress = std::mem::take(&mut self.copy_progress);
+        let result = (self.connector).omit_copied_bytes(&progress, |connector, omitted| {
+            let (links, mut descriptors): (Vec<_>, Vec<_>) = (self.links.values())
+                .filter(|link| link.end.stream.is_movable())
+                .map(|link| ((&link.end, &link.peer), link.socket.as_fd()))
+                .unzip();
+            let mut sockets = Vec::new();
+            for (id, socket) in list_sockets(connector) {
+                sockets.push((id, socket.is_sent.get()));
+                descriptors.extend((!socket.is_sent.get()).then(|| socket.as_fd()));
+            }
+            let saved: SavedWorker<_, _> = (links, sockets);
+            let extension = (self.registry.quarantine.save(), omitted);
+            (connector.save_sessions())
+                .try_for_each(|part| send_message(channel, &ByteBuf::from(part), &[]))?;
+            send_message(channel, &(saved, extension), &descriptors)
+        });
         close_on_error(channel, result);
         reach_step(HandoverStep::Sent);
     }
 
     /// Neither this nor [`receive_state`](Self::receive_state) reads or writes any of the sockets,
     /// because the old process serves them or may resume.
-    pub fn receive_sockets(&self, channel: &UnixStream) -> Result<EarlySockets> {
+    pub fn receive_sockets(&self, channel: &UnixStream, has_copies: bool) -> Result<EarlySockets> {
         let (ids, descriptors): (Vec<SocketId>, _) = receive_message(channel)?;
         let backend = SocketBackend(self.registry.clone());
         let sockets = (ids.into_iter().zip(descriptors))
             .map(|(id, descriptor)| Ok((id, backend.adopt(id, descriptor.into())?)));
-        sockets.collect::<Result<_>>().map(EarlySockets)
+        let mut early = EarlySockets(sockets.collect::<Result<_>>()?, Vec::new());
+        while has_copies
+            && let (batch, _) = receive_message::<Vec<BufferCopy>>(channel)?
+            && !batch.is_empty()
+        {
+            early.1.extend(batch);
+        }
+        Ok(early)
     }
 
     /// The early sockets that the old process has closed since are dropped.
     pub fn receive_state(&mut self, channel: &UnixStream, mut early: EarlySockets) -> Result<()> {
         let read_part = || Ok(receive_message::<ByteBuf>(channel)?.0.into_vec());
         let link_ids = self.connector.restore_sessions(read_part)?;
-        let (((links, sockets), ports), descriptors): ((SavedWorker<LinkEnd, String>, _), _) =
-            receive_extended_message(channel)?;
+        let (((links, sockets), (ports, omitted)), descriptors) =
+            receive_extended_message::<SavedWorker<LinkEnd, String>, (_, OmittedBytes)>(channel)?;
         self.registry.quarantine.restore(ports);
+        self.connector.insert_copies(early.1, omitted)?;
         reach_step(HandoverStep::Received);
         let mut descriptors = descriptors.into_iter();
         let mut take_descriptor = || descriptors.next().context("a socket is missing");

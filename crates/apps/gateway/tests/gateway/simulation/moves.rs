@@ -1,6 +1,6 @@
 //! A connector that moves to another process, and datagrams in flight during a handoff.
 
-use quic_handoff_gateway::connector::SessionSocket;
+use quic_handoff_gateway::connector::{BufferCopy, CopyProgress, SessionSocket};
 use quic_handoff_gateway::protocol::Frame;
 
 use super::*;
@@ -9,9 +9,30 @@ const KEY: ConnectionKey = ConnectionKey::from_bits(0);
 
 impl Simulation {
     pub(super) fn hand_over_connector(&mut self) {
+        self.hand_over_after_copy(CopyProgress::default(), Vec::new());
+    }
+
+    fn copy_buffers(&mut self) -> (CopyProgress, Vec<BufferCopy>) {
+        let (mut progress, mut copies) = (self.connector.start_copy(), Vec::new());
+        while let batch = self.connector.copy_buffers(&mut progress)
+            && !batch.is_empty()
+        {
+            copies.extend(batch);
+        }
+        (progress, copies)
+    }
+
+    /// Returns the size of the state in the freeze.
+    fn hand_over_after_copy(&mut self, progress: CopyProgress, copies: Vec<BufferCopy>) -> usize {
         let mut next = Connector::new(self.backend.clone(), vec![ADDRESS.into()], RESUME_TIMEOUT);
-        let mut parts = self.connector.save_sessions();
+        let (parts, omitted) = (self.connector)
+            .omit_copied_bytes(&progress, |connector, omitted| {
+                (connector.save_sessions().collect::<Vec<_>>(), omitted)
+            });
+        let size = parts.iter().map(Vec::len).sum();
+        let mut parts = parts.into_iter();
         (next.restore_sessions(move || Ok(parts.next().unwrap()))).unwrap();
+        next.insert_copies(copies, omitted).unwrap();
         for (id, _) in self.connector.list_sockets() {
             let handle = self.backend.adopt_socket(id);
             let socket = match id.channel {
@@ -22,6 +43,7 @@ impl Simulation {
         }
         // The old process exits without an effect on the sockets.
         std::mem::forget(std::mem::replace(&mut self.connector, next));
+        size
     }
 
     /// Makes the backend send `payload` to client 0.
@@ -41,21 +63,26 @@ impl Simulation {
         simulation.act_as_client(0, |_| Some(Event::Datagram(&[0])));
         simulation.run_until_idle();
         simulation.send_from_backend(1);
-        let (nodes, client) = (&mut simulation.nodes, &mut simulation.clients[0]);
-        let (state, mut snapshot) = (client.state.take().unwrap(), Vec::new());
-        nodes[0].gateway.save(&state, &mut snapshot);
-        let next_state = client
-            .state
-            .insert(nodes[1].gateway.restore(1, &snapshot).unwrap());
-        nodes[0].gateway.remove(KEY, state, Removal::Moved);
-        (client.node, client.connection.epoch) = (1, 1);
-        nodes[1]
-            .gateway
-            .activate(next_state, &mut client.connection);
-        simulation.exchange_frames(1);
+        simulation.move_client(1);
         simulation.send_from_backend(2);
         simulation.exchange_frames(1);
         simulation
+    }
+
+    /// Moves client 0 to `target`, which attaches.
+    fn move_client(&mut self, target: usize) {
+        let (nodes, client) = (&mut self.nodes, &mut self.clients[0]);
+        let (state, mut snapshot) = (client.state.take().unwrap(), Vec::new());
+        nodes[client.node].gateway.save(&state, &mut snapshot);
+        let next_state =
+            (client.state).insert(nodes[target].gateway.restore(1, &snapshot).unwrap());
+        nodes[client.node]
+            .gateway
+            .remove(KEY, state, Removal::Moved);
+        client.node = target;
+        client.connection.epoch += 1;
+        (nodes[target].gateway).activate(next_state, &mut client.connection);
+        self.exchange_frames(target);
     }
 
     pub(super) fn exchange_frames(&mut self, node: usize) {
@@ -148,4 +175,72 @@ fn backlog_of_writes_does_not_delay_a_ping_and_survives_a_handover() {
         simulation.flush_connector();
     }
     assert_eq!(count_complete_sockets(&simulation), CHANNEL_COUNT);
+}
+
+#[test]
+fn streams_are_exact_if_their_buffers_change_between_the_copy_and_the_freeze() {
+    for seed in 0..10 {
+        let mut simulation = Simulation::start_traffic(seed);
+        for round in 0..100 {
+            let (progress, copies) = simulation.copy_buffers();
+            (0..30).for_each(|_| simulation.take_random_step(false));
+            if round % 3 == 0 {
+                // The handover fails, and the old process resumes.
+                (simulation.connector).omit_copied_bytes(&progress, |_, _| {});
+            } else {
+                simulation.hand_over_after_copy(progress, copies);
+            }
+        }
+        simulation.run_until_idle();
+        simulation.check_streams();
+    }
+}
+
+#[test]
+fn freeze_carries_no_buffered_bytes_of_slow_readers_and_slow_backends() {
+    let mut simulation = Simulation::start_traffic(0);
+    for client in 0..CLIENT_COUNT {
+        let (key, channel) = (ConnectionKey::from_bits(client as u64), Some(0));
+        simulation.grant_credit(client, StreamId(0), 0);
+        simulation.send_on_stream(client, StreamId(0), &[1; 300_000], None);
+        for _ in 0..3 {
+            simulation.run_backend(SocketId { key, channel }, 50_000);
+            simulation.exchange_frames(0);
+        }
+    }
+    let whole_size: usize = simulation
+        .connector
+        .save_sessions()
+        .map(|it| it.len())
+        .sum();
+    let (progress, copies) = simulation.copy_buffers();
+    let size = simulation.hand_over_after_copy(progress, copies);
+    assert!(
+        whole_size > 500_000 && size < 1_000,
+        "{size} of {whole_size}"
+    );
+    simulation.run_until_idle();
+    simulation.check_streams();
+}
+
+#[test]
+fn datagrams_stay_in_order_across_two_handoffs_within_one_round_trip_of_the_source() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.act_as_client(0, |_| Some(Event::Datagram(&[0])));
+    simulation.run_until_idle();
+    (1..=2).for_each(|payload| simulation.send_from_backend(payload));
+    simulation.move_client(1);
+    simulation.send_from_backend(3);
+    // Node 0 returns only the first datagram before the second handoff.
+    while simulation.links[0].to_connector.len() < 2 {
+        simulation.deliver_to_node(0);
+    }
+    (0..2).for_each(|_| simulation.deliver_to_connector(0));
+    simulation.move_client(2);
+    (1..=2).for_each(|node| simulation.exchange_frames(node));
+    simulation.run_until_idle();
+    assert_eq!(
+        simulation.clients[0].connection.datagrams,
+        [[0], [1], [2], [3]]
+    );
 }
