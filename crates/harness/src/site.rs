@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_directory::{Process, SiteNode};
-use quic_handoff_node::{Command, Output, ReplyMode, Worker, WorkerConfig, WorkerLimits};
+use quic_handoff_node::{
+    Command, JoinTarget, Output, ReplyMode, Worker, WorkerConfig, WorkerLimits,
+};
 use quic_handoff_ownership::Step;
 use quic_handoff_routing::{
     Channel, DEFAULT_SITE_MTU, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation, MemberState,
@@ -170,6 +172,7 @@ impl<A: Application> Site<A> {
 
     /// Runs the nodes until they are quiet, and passes each reply and its client's index to `deliver`.
     pub(crate) fn run(&mut self, mut deliver: impl FnMut(usize, &[u8])) {
+        self.check_join_targets();
         self.poll_workers();
         for (client_index, datagram) in self.network.to_client.drain(..) {
             deliver(client_index, &datagram);
@@ -197,6 +200,27 @@ impl<A: Application> Site<A> {
 
     pub(crate) fn cancel_drain(&mut self, node_index: usize) {
         self.workers[node_index].handle_command(self.network.now, Command::CancelDrain);
+    }
+
+    /// Does for joins what the nodes' controllers do when they set up a link.
+    fn check_join_targets(&mut self) {
+        let now = self.network.now;
+        for (source, target) in [(0, 1), (1, 0)] {
+            let application = self.workers[source].application();
+            let mut dependencies = application.list_dependencies();
+            if application.uses_groups() && !dependencies.is_empty() {
+                if !(self.workers[target].check_dependencies(&dependencies)).is_empty() {
+                    dependencies.clear();
+                }
+                let join_target = JoinTarget {
+                    is_incompatible: false,
+                    met_dependencies: dependencies,
+                    checked_at: now,
+                };
+                let command = Command::SetJoinTarget(ServerId(target as u16 + 1), join_target);
+                self.workers[source].handle_command(now, command);
+            }
+        }
     }
 
     fn poll_workers(&mut self) {

@@ -447,7 +447,7 @@ impl Simulation<'_> {
                     hello,
                     key: simulation.random.random::<[u8; 32]>().into(),
                 };
-                return listener.send_to_control(simulation, ControlInput::AcceptLink(link));
+                return listener.send_to_control(simulation, ControlInput::AcceptLink(link.into()));
             }
             None if !is_cut => "connection refused",
             _ if now >= deadline => "timed out",

@@ -171,3 +171,37 @@ fn room_above_a_workers_share_of_the_limit_gets_its_joins_and_moves() {
     assert_eq!(site.drain(0).unwrap().moved, 50);
     assert_eq!(verify_clients(members).counters.failed_joins, 0);
 }
+
+#[test]
+fn upgrade_in_place_that_removes_an_absent_seed_lets_rooms_be_created() {
+    let mut site = TestSite::start_with(1, select_rooms, |layout| {
+        let seeds = &mut layout.nodes[0].site.seeds;
+        seeds.push("127.0.0.99:9".parse().unwrap());
+    });
+    site.layout.nodes[0].site.seeds.pop();
+    site.layout.write_configs().unwrap();
+    let mut successor = site.nodes[0].prepare_successor();
+    successor.start().unwrap();
+    wait_until("the successor has taken over", || {
+        successor.check_running().unwrap();
+        let process = site.get_status(0).ok().and_then(|status| status.process);
+        process.is_some_and(|it| Some(it.pid) == successor.pid() && !it.is_taking_over)
+    });
+    site.nodes[0] = successor;
+    verify_clients(connect_fixed_members(&site));
+}
+
+#[test]
+fn seed_whose_host_name_has_another_address_of_the_node_blocks_no_room() {
+    let site = TestSite::start_with(1, select_rooms, |layout| {
+        let site = &mut layout.nodes[0].site;
+        site.address.set_ip([127, 0, 0, 2].into());
+        site.seeds = vec![
+            format!("localhost:{}", site.address.port())
+                .parse()
+                .unwrap(),
+        ];
+        layout.routers[0].site.seeds = vec![site.address.into()];
+    });
+    verify_clients(connect_fixed_members(&site));
+}

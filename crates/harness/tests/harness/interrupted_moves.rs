@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quic_handoff_harness::{Handoffs, Session};
+
 use crate::match_server::{MatchServer, connect_session, run_commands};
 
 #[test]
@@ -68,4 +70,20 @@ fn panic_in_can_freeze_ends_the_group() {
     session.start_drain(0);
     session.step();
     assert!(session.transcript().transport_error.is_some());
+}
+
+#[test]
+fn join_moves_a_connection_only_to_a_node_that_meets_its_dependencies() {
+    for (first_database, expected_node) in [("players", 1), ("other", 2)] {
+        let mut databases = [first_database, "players"].into_iter();
+        let create_server = |_| MatchServer {
+            database: databases.next(),
+            ..MatchServer::default()
+        };
+        let session = &mut Session::connect(create_server, Handoffs::Never);
+        run_commands(session, 0, &["join a"]);
+        session.add_client();
+        let reply = run_commands(session, 1, &["join a", "check"]);
+        assert_eq!(reply, format!("0 bytes on node {expected_node}"));
+    }
 }

@@ -22,6 +22,8 @@ pub struct MatchServer {
     pub save_count: Cell<usize>,
     pub copied_count: Cell<usize>,
     pub uncopied_count: Cell<usize>,
+    /// What its connections depend on, and the only thing that it reaches.
+    pub database: Option<&'static str>,
     pub deliveries: Vec<Delivery>,
 }
 
@@ -59,6 +61,14 @@ impl Application for MatchServer {
 
     fn describe(&self) -> Descriptor {
         Descriptor::new("match", b"match/1")
+    }
+
+    fn list_dependencies(&self) -> Vec<String> {
+        Vec::from_iter(self.database.map(str::to_owned))
+    }
+
+    fn check_dependency(&mut self, dependency: &str) -> Result<(), String> {
+        ((self.database == Some(dependency)).then_some(())).ok_or("unreachable".into())
     }
 
     fn accept(&mut self, _: &mut dyn Connection) -> Player {

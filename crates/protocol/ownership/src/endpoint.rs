@@ -109,6 +109,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
+    /// When each node last sent a message under a link key that this worker lacks. An interrupted
+    /// dial leaves its new key at one end only, and the link then works again only after another.
+    pub fn get_unknown_link_times(&self) -> &std::collections::BTreeMap<ServerId, Instant> {
+        &self.shared.links.unknown_link_times
+    }
+
     /// Sets whether the worker takes connections. `false` also revokes the credit that it has
     /// granted, but batches that are already prepared can still be activated.
     pub fn set_accepting(&mut self, is_accepting: bool) {
@@ -290,7 +296,7 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         let (peer, plaintext) = match Kind::split_prefix(message)? {
             (Kind::Query, body) => return answer_query(context, origin, body),
             (Kind::Answer, body) => return lookups.handle_answer(context, origin, body),
-            (Kind::Sealed, body) => context.shared.links.open(origin, body)?,
+            (Kind::Sealed, body) => context.shared.links.open(now, origin, body)?,
         };
         match Message::decode(&plaintext)? {
             Message::Request(request) => target.handle_request(context, peer, request),

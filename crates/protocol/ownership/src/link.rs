@@ -43,6 +43,8 @@ pub(crate) struct Links {
     /// The link that new handoffs to each node use.
     current: BTreeMap<ServerId, u64>,
     next_expiry: Instant,
+    /// When each node last used a link whose key this worker lacks.
+    pub unknown_link_times: BTreeMap<ServerId, Instant>,
     /// It is shared by all links, so it does not restart when a key is added again.
     counter: u64,
     buffer: Vec<u8>,
@@ -55,6 +57,7 @@ impl Links {
             links: BTreeMap::new(),
             current: BTreeMap::new(),
             next_expiry: Instant::NEVER,
+            unknown_link_times: BTreeMap::new(),
             counter: 0,
             // Plaintext is encrypted in place, and a reallocation would leave a copy of it.
             buffer: Vec::with_capacity(max_message_size),
@@ -141,10 +144,18 @@ impl Links {
     }
 
     /// Authenticates and decrypts the bytes after the prefix of a sealed message.
-    pub fn open(&self, origin: WorkerId, mut sealed: &[u8]) -> Option<(Peer, SecretBytes)> {
+    pub fn open(
+        &mut self,
+        now: Instant,
+        origin: WorkerId,
+        mut sealed: &[u8],
+    ) -> Option<(Peer, SecretBytes)> {
         let link_id = sealed.try_get_u64().ok()?;
         let counter = sealed.try_get_u64().ok()?;
-        let link = self.links.get(&link_id)?;
+        let Some(link) = self.links.get(&link_id) else {
+            self.unknown_link_times.insert(origin.server_id, now);
+            return None;
+        };
         if link.server_id != origin.server_id {
             return None;
         }

@@ -1,7 +1,7 @@
 //! The sections that nodes and routers have in common.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use quic_handoff_types::ReplyMode;
 use serde::{Deserialize, Serialize};
@@ -126,6 +126,22 @@ impl SiteConfig {
         Ok(addresses)
     }
 
+    /// The addresses at which a host name in `seeds` names this member, although it does not bind them:
+    /// those of this machine with the port of `address`, at which no other process listens. A machine's
+    /// name often has several, or 127.0.1.1.
+    pub fn list_seed_aliases(&self) -> Vec<SocketAddr> {
+        let names = (self.seeds.iter()).filter(|seed| matches!(seed, HostAddress::Name(..)));
+        // `resolve_seeds` reports the failures.
+        let addresses = names.flat_map(|name| name.resolve().unwrap_or_default());
+        let is_alias = |seed: &SocketAddr| {
+            seed.port() == self.address.port()
+                && *seed != self.address
+                && is_local_address(*seed).unwrap_or(false)
+                && (self.address.ip().is_unspecified() || UdpSocket::bind(seed).is_ok())
+        };
+        addresses.filter(is_alias).collect()
+    }
+
     /// The largest UDP payload that fits in `mtu`.
     pub fn max_datagram_size(&self) -> usize {
         let ip_header_size = if self.address.is_ipv4() { 20 } else { 40 };
@@ -170,6 +186,17 @@ impl SiteConfig {
         }
         require_range("site.mtu", self.mtu, 1280, 65535)
     }
+}
+
+/// Whether `address` is on this machine. Binding it proves nothing under `ip_nonlocal_bind`, but the
+/// kernel chooses a local address as the source of the route to itself. No packet is sent.
+fn is_local_address(address: SocketAddr) -> io::Result<bool> {
+    let socket = match address {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+    }?;
+    socket.connect(address)?;
+    Ok(address.ip().is_loopback() || socket.local_addr()?.ip() == address.ip())
 }
 
 /// A site name is one DNS label, because certificates carry it in a DNS name.

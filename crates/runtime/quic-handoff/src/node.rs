@@ -113,7 +113,10 @@ impl Node {
         workers.configure(|index| settings.create_worker_config(index, incarnation));
         let mut controller_config = settings.create_controller_config(incarnation, &application)?;
         controller_config.capabilities.uses_groups = uses_groups;
-        let controller = Controller::new(controller_config, read_clock(), &mut random);
+        let mut controller = Controller::new(controller_config, read_clock(), &mut random);
+        if uses_groups {
+            controller.set_seed_aliases(settings.list_seed_aliases());
+        }
         let shared = Arc::new(Shared {
             config_path: std::path::absolute(config_path)?,
             application,

@@ -129,6 +129,16 @@ impl Settings {
         })
     }
 
+    /// The addresses among the seeds at which the directory of groups must expect no other member.
+    pub(crate) fn list_seed_aliases(&self) -> Vec<std::net::SocketAddr> {
+        let site = &self.config.site;
+        // After an upgrade in place the seeds include the interim node, which exists only meanwhile.
+        let interim_site = site.create_interim(self.config.workers);
+        let mut aliases = site.list_seed_aliases();
+        aliases.extend(interim_site.map(|site| site.reachable_address()));
+        aliases
+    }
+
     pub(crate) fn create_worker_config(&self, index: u8, incarnation: Incarnation) -> WorkerConfig {
         let config = &self.config;
         let mut handoff = quic_handoff_ownership::Config {

@@ -54,8 +54,8 @@ pub(crate) enum ControlInput {
         status: Box<Status>,
     },
     /// Another node has dialled this one.
-    AcceptLink(Link),
-    FinishDial(u16, Result<Link, String>),
+    AcceptLink(Box<Link>),
+    FinishDial(u16, Result<Box<Link>, String>),
     Drain(Vec<u16>),
     Cordon,
     DeclareDead(u16),
@@ -307,7 +307,7 @@ impl NodeProcess {
                     hello: self.controller.create_hello(),
                     key: link.key,
                 };
-                let input = ControlInput::FinishDial(self.server_id, Ok(answer));
+                let input = ControlInput::FinishDial(self.server_id, Ok(answer.into()));
                 let event = Event::Control(link.peer.0, link.hello.endpoint.incarnation, input);
                 simulation
                     .queue

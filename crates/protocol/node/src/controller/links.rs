@@ -38,6 +38,18 @@ pub struct Hello {
     /// Whether the sender runs under the interim ID of its certificate's node.
     #[serde(default)]
     pub is_interim: bool,
+    /// See [`Controller::set_seed_aliases`](super::Controller::set_seed_aliases).
+    #[serde(default)]
+    pub seed_aliases: Vec<std::net::SocketAddr>,
+}
+
+impl Hello {
+    /// Whether `target` reads the sender's snapshots, and itself refuses the connections that it
+    /// cannot serve.
+    pub(super) fn can_move_to(&self, target: &Self) -> bool {
+        self.capabilities.check_target(&target.capabilities).is_ok()
+            && (list_mismatches(self, target).iter()).all(Mismatch::is_checked_by_target)
+    }
 }
 
 /// The result of a mutual TLS session with another node.

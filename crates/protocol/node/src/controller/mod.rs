@@ -149,6 +149,14 @@ impl Controller {
         self.site.membership.set_forwarder_macs(macs);
     }
 
+    /// Sets the addresses among the seeds that stand for this node's own machine, and that no other
+    /// member has. The directory of groups waits for no member there.
+    pub fn set_seed_aliases(&mut self, addresses: Vec<std::net::SocketAddr>) {
+        if let Some(groups) = &mut self.groups {
+            groups.seed_aliases = addresses;
+        }
+    }
+
     /// Handles one datagram from the heartbeat socket.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> Result<(), OpenError> {
         self.site.membership.handle_datagram(now, datagram)
@@ -172,6 +180,7 @@ impl Controller {
             dependencies: self.workers.list_dependencies(),
             dependency_errors: Vec::new(),
             is_interim: false,
+            seed_aliases: (self.groups.iter().flat_map(|it| it.seed_aliases.clone())).collect(),
             endpoint: self.site.membership.local().endpoint,
             capabilities: self.site.capabilities.clone(),
         }
@@ -180,8 +189,9 @@ impl Controller {
     /// Gives the workers the key of a new link.
     pub fn add_link(&mut self, now: Instant, link: &Link) {
         self.site.links.record_key(now, link);
-        if let Some(groups) = &mut self.groups {
-            groups.record_link(now, link);
+        let local = self.groups.is_some().then(|| self.create_hello());
+        if let (Some(groups), Some(local)) = (&mut self.groups, local) {
+            groups.record_link(now, link, &local, &mut self.workers);
         }
         self.workers.broadcast(&Command::AddLink {
             peer: link.peer,
@@ -211,6 +221,9 @@ impl Controller {
     /// Ends an [`Action::Dial`] with the peer's [`Hello`], or with the reason for the failure.
     pub fn finish_dial(&mut self, now: Instant, peer: ServerId, result: Result<&Hello, String>) {
         let local = self.create_hello();
+        if let Some(groups) = &mut self.groups {
+            groups.finish_dial(now, peer, result.as_ref().ok().copied(), &mut self.workers);
+        }
         self.site.links.finish_dial(now, peer, result, &local);
         if self.site.links.take_survey_request() {
             self.workers.start_survey();
@@ -372,7 +385,7 @@ impl Controller {
         self.site.start_path_checks(now, &mut self.workers);
         self.link_local_workers();
         if let Some(groups) = &mut self.groups {
-            for command in groups.poll(now, &mut self.site, has_new_table) {
+            for command in groups.poll(now, &mut self.site, &self.workers, has_new_table) {
                 self.workers.broadcast(&command);
             }
         }

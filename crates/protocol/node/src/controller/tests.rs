@@ -1,6 +1,7 @@
 //! Controllers on a perfect network with virtual time. Each has one stub worker, which moves
 //! all its connections at once unless it is told to refuse.
 
+mod groups;
 mod load;
 
 use std::net::SocketAddr;
@@ -21,6 +22,8 @@ struct Site {
     nodes: Vec<TestNode>,
     router: Membership,
     dial_count: usize,
+    /// Whether a dial also gives both ends a link.
+    exchanges_keys: bool,
 }
 
 struct TestNode {
@@ -30,6 +33,7 @@ struct TestNode {
     /// Whether its drains make no progress.
     is_stalled: bool,
     commands: Vec<Command>,
+    dependency_errors: Vec<String>,
 }
 
 fn get_address(index: usize) -> SocketAddr {
@@ -39,6 +43,13 @@ fn get_address(index: usize) -> SocketAddr {
 impl Site {
     /// Nodes with these connection counts, and one router.
     fn start(connection_counts: &[usize], adjust: impl Fn(usize, &mut ControllerConfig)) -> Self {
+        let mut site = Self::create(connection_counts, adjust);
+        site.run_for(Duration::from_secs(2));
+        site
+    }
+
+    /// Like [`Self::start`], before any time has passed.
+    fn create(connection_counts: &[usize], adjust: impl Fn(usize, &mut ControllerConfig)) -> Self {
         let (now, mut random) = (Instant::from_micros(1), Random::seed_from_u64(1));
         let keyring = Arc::new(SiteKeyring::new(SiteKey::new(0, &[7; 32]), Vec::new()).unwrap());
         let create_config = |index: usize, role, routing_lag| {
@@ -93,16 +104,16 @@ impl Site {
                     refuses_handoffs: false,
                     is_stalled: false,
                     commands: Vec::new(),
+                    dependency_errors: Vec::new(),
                 }
             });
-        let mut site = Self {
+        Self {
             now,
             nodes: nodes.collect(),
             router,
             dial_count: 0,
-        };
-        site.run_for(Duration::from_secs(2));
-        site
+            exchanges_keys: false,
+        }
     }
 
     fn start_drain(&mut self, index: usize, options: DrainOptions) {
@@ -167,6 +178,15 @@ impl Site {
         }
     }
 
+    fn add_link(&mut self, index: usize, peer_index: usize) {
+        let link = Link {
+            peer: ServerId(peer_index as u16 + 1),
+            hello: self.nodes[peer_index].controller.create_hello(),
+            key: Zeroizing::new([1; 32]),
+        };
+        self.nodes[index].controller.add_link(self.now, &link);
+    }
+
     fn perform_action(&mut self, index: usize, action: Action) {
         let node = &mut self.nodes[index];
         match action {
@@ -177,10 +197,15 @@ impl Site {
             Action::SendCommand { command, .. } => node.apply_command(command),
             Action::Dial { peer, .. } => {
                 self.dial_count += 1;
-                let hello = (self.nodes.iter().map(|node| &node.controller))
-                    .find(|controller| controller.site.membership.local().role == Role::Node(peer))
-                    .unwrap()
-                    .create_hello();
+                let peer_index = usize::from(peer.0) - 1;
+                let hello = Hello {
+                    dependency_errors: self.nodes[peer_index].dependency_errors.clone(),
+                    ..self.nodes[peer_index].controller.create_hello()
+                };
+                if self.exchanges_keys {
+                    self.add_link(peer_index, index);
+                    self.add_link(index, peer_index);
+                }
                 self.nodes[index]
                     .controller
                     .finish_dial(self.now, peer, Ok(&hello));

@@ -70,6 +70,9 @@ impl<A: Application> Worker<A> {
                 self.handoff.add_link(now, peer, worker_count, &key);
                 self.handoff.set_peer_process(peer, incarnation.0);
             }
+            Command::SetJoinTarget(peer, target) => {
+                self.groups.join_targets.targets.insert(peer, target);
+            }
             Command::RemoveLink(peer) => {
                 self.transfers.remove_link(peer);
                 self.handoff.remove_link(now, peer);
@@ -191,6 +194,10 @@ impl<A: Application> Worker<A> {
             confirmations: self.handoff.get_confirmation_status(),
             path_checks: self.core.forwarder.prober.list_results(),
             usage: self.usage.clone(),
+            dial_requests: (self.groups.join_targets.dial_requests.iter())
+                .chain(self.handoff.get_unknown_link_times())
+                .map(|(peer, time)| (*peer, *time))
+                .collect(),
             dependencies: (self.core.application.list_dependencies().into_iter())
                 .chain((self.groups.count_groups() > 0).then(|| ENROLLMENT_DEPENDENCY.into()))
                 .collect(),

@@ -144,6 +144,8 @@ pub enum Command {
         /// The snapshot features that it implements.
         features: u64,
     },
+    /// Sets whether connections may move to a node in order to join its groups.
+    SetJoinTarget(ServerId, super::JoinTarget),
     /// Forgets the peer link to a node. Batches in flight keep its key.
     RemoveLink(ServerId),
     /// Replaces the dead processes that [`Status::census_reports`](crate::Status) covers.

@@ -56,7 +56,7 @@ use rand::SeedableRng;
 use smallvec::SmallVec;
 
 pub(crate) use balancing::MIN_BALANCED_WORKER_COUNT;
-pub use groups::GroupSummary;
+pub use groups::{GroupSummary, JoinTarget};
 pub use interface::{Command, Output, WorkerConfig, WorkerLimits};
 pub use path_probes::{PathCheck, PathResult};
 pub use quic_handoff_types::ReplyMode;

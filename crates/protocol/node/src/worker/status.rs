@@ -60,6 +60,8 @@ pub struct Status {
     pub usage: super::Usage,
     /// What the application's connections need outside the node.
     pub dependencies: Vec<String>,
+    /// The nodes whose link the worker has needed to be set up again, each with the latest such time.
+    pub dial_requests: Vec<(quic_handoff_types::ServerId, Instant)>,
 }
 
 /// Totals since a worker started.

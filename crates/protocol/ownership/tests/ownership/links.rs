@@ -42,3 +42,14 @@ fn batch_in_doubt_outlives_the_key_of_its_replaced_link() {
     let (status, _) = network.finish_drain(0);
     assert_eq!((status.lost_count, network.count_running(1)), (0, 1));
 }
+
+#[test]
+fn message_under_a_key_that_only_its_sender_has_is_reported() {
+    let mut network = Network::new(2, 1, 1);
+    network.add_connections(0, 1, 1_000);
+    replace_link(&mut network, 0, 1);
+    network.start_drain(0, &[1]);
+    network.run_for(Duration::from_millis(10));
+    let times = network.get_process(1, 0).endpoint.get_unknown_link_times();
+    assert!(times.keys().eq(&[ServerId(0)]));
+}

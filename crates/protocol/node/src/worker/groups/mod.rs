@@ -2,6 +2,7 @@
 
 mod balance;
 mod delivery;
+mod join_targets;
 mod joins;
 mod members;
 mod requests;
@@ -19,6 +20,8 @@ use quic_handoff_types::{ConnectionKey, Instant, Random, WorkerId};
 use rand::SeedableRng;
 use rustc_hash::FxHashMap;
 
+pub use self::join_targets::JoinTarget;
+use self::join_targets::JoinTargets;
 use self::joins::Joins;
 use self::requests::Request;
 pub(crate) use self::requests::Requests;
@@ -40,6 +43,7 @@ pub(crate) struct Groups<A: Application> {
     keys_by_member: FxHashMap<ConnectionKey, ConnectionKey>,
     timers: BTreeSet<(Instant, ConnectionKey)>,
     joins: Joins,
+    pub(crate) join_targets: JoinTargets,
     /// When the worker next compares its load with that of the others.
     balance_at: Instant,
     /// The latest member table, for its proofs of death.
@@ -86,6 +90,7 @@ impl<A: Application> Groups<A> {
             keys_by_member: FxHashMap::default(),
             timers: BTreeSet::new(),
             joins: Joins::default(),
+            join_targets: JoinTargets::default(),
             balance_at: Instant::default(),
             members: Arc::default(),
         }
@@ -198,9 +203,16 @@ impl<A: Application> Worker<A> {
         self.balance_groups(now, output);
         self.groups.run_groups(&mut self.core, now);
         let mut moves = std::mem::take(&mut self.groups.joins.moves);
+        if moves.is_empty() {
+            return;
+        }
         let server_id = self.core.id.server_id;
+        let dependencies = self.core.application.list_dependencies();
         let (handoff, host) = &mut self.borrow_handoff(now, output);
-        moves.retain(|(worker, key)| worker.server_id != server_id || host.can_change_worker(*key));
+        moves.retain(|&(worker, key)| match worker.server_id {
+            peer if peer == server_id => host.can_change_worker(key),
+            peer => (host.groups.join_targets).check_target(now, peer, &dependencies),
+        });
         moves.sort_unstable();
         for moves in moves.chunk_by(|left, right| left.0 == right.0) {
             let keys: Vec<_> = moves.iter().map(|(_, key)| *key).collect();

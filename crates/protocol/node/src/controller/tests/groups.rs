@@ -1,0 +1,77 @@
+//! The links, the targets of joins and the seeds of a site that uses groups.
+
+use super::*;
+use crate::JoinTarget;
+
+fn start_group_site(adjust: impl Fn(usize, &mut ControllerConfig)) -> Site {
+    let mut site = Site::create(&[0, 0], |index, config| {
+        config.capabilities.uses_groups = true;
+        adjust(index, config);
+    });
+    site.exchanges_keys = true;
+    site.run_for(Duration::from_secs(2));
+    site
+}
+
+/// What node `index` has told its worker about the other node.
+fn get_join_target(site: &Site, index: usize) -> JoinTarget {
+    let mut commands = site.nodes[index].commands.iter().rev();
+    let target = commands.find_map(|command| match command {
+        Command::SetJoinTarget(_, target) => Some(target.clone()),
+        _ => None,
+    });
+    target.unwrap_or_default()
+}
+
+/// Lets the worker of node 2 ask once for a dial to node 1, and returns the number of dials.
+fn request_dial(site: &mut Site) -> usize {
+    let initial_count = site.dial_count;
+    site.nodes[1].status.dial_requests = vec![(ServerId(1), site.now)];
+    site.run_for(Duration::from_secs(2));
+    site.dial_count - initial_count
+}
+
+#[test]
+fn node_that_cannot_read_the_state_version_is_no_join_target_whichever_end_has_dialled() {
+    for newer_index in [0, 1] {
+        let site = start_group_site(|index, config| {
+            if index == newer_index {
+                config.capabilities.state_version += 1;
+                config.capabilities.readable_state_versions = 0..=u32::MAX;
+            }
+        });
+        assert!(get_join_target(&site, newer_index).is_incompatible);
+        assert!(!get_join_target(&site, 1 - newer_index).is_incompatible);
+    }
+}
+
+#[test]
+fn requested_dial_is_made_once_and_checks_the_dependencies() {
+    let site = &mut start_group_site(|_, _| {});
+    site.nodes[1].status.dependencies = vec!["database".into()];
+    assert_eq!(request_dial(site), 1);
+    assert_eq!(get_join_target(site, 1).met_dependencies, ["database"]);
+    site.nodes[0].dependency_errors = vec!["no database".into()];
+    assert_eq!(request_dial(site), 1);
+    assert!(get_join_target(site, 1).met_dependencies.is_empty());
+}
+
+#[test]
+fn seed_is_not_absent_if_a_live_node_has_it_as_an_alias() {
+    let alias = SocketAddr::from(([192, 168, 0, 1], 4000));
+    let site = &mut start_group_site(|_, config| config.membership.seeds.push(alias));
+    let list_absent_seeds = |site: &Site| {
+        let get_absent_seeds = |command: &Command| match command {
+            Command::SetGroupSite(site) => Some(site.absent_seeds.clone()),
+            _ => None,
+        };
+        [0, 1].map(|index| (site.nodes[index].commands.iter().rev()).find_map(get_absent_seeds))
+    };
+    assert_eq!(
+        list_absent_seeds(site),
+        [Some(vec![alias]), Some(vec![alias])]
+    );
+    site.nodes[0].controller.set_seed_aliases(vec![alias]);
+    request_dial(site);
+    assert_eq!(list_absent_seeds(site), [Some(vec![]), Some(vec![])]);
+}
