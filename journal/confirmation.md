@@ -67,7 +67,7 @@ case as an outage. Seeds then began to combine dropped replies with one other fa
 | Take it back whenever it sends without acknowledging | A client that only sends kept the drain from ending. It gets at most two tests, and stays on a node that reaches other clients |
 | Make a connection that has failed twice wait before any further move | With a firewall rule for an eighth of 200 clients, it often drew the same target again, and the drain took 22.9 s. It now avoids only that target |
 | Announce `drained` as soon as the last group has left | The source could not take a group back while a third node was silent (rooms seeds 4202463, 4215303). It first waits for one confirmation of each target |
-| Pad all packets until the confirmation, to notice a path that drops those over 600 bytes | Not built. The padding would fill the congestion window of every busy client. Instead, each connection of a target's first window gets one padded probe, and only its ACK counts, on the target and in the test on the source |
+| Pad all packets until the confirmation, to notice a path that drops those over 600 bytes | Not built. The padding would fill the congestion window of every busy client. Instead, each connection gets one padded probe, and only its ACK counts, on the target and in the test on the source |
 | Test the first silent clients for 1.5 s, to outlast the failure of a router or a third node (seeds 9584, 3065751) | A drain of only offline clients took over 1 s. The wait now applies only after a node's failure or a change of routers. Counting planned stops too added 1.5 s to the next drain |
 
 ## Connections in doubt

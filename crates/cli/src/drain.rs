@@ -227,3 +227,20 @@ fn describe_plan(plan: &DrainPlan) -> String {
     }
     text
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dry_run_says_that_connections_without_a_target_would_be_closed() {
+        let plan = DrainPlan {
+            connections: 400,
+            ..DrainPlan::default()
+        };
+        assert_eq!(
+            describe_plan(&plan),
+            "a drain would close 400 connections, and move 0"
+        );
+    }
+}

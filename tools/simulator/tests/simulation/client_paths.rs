@@ -75,11 +75,8 @@ fn target_with_a_blocked_tunnel_port_gets_no_connection() {
             scenario.add_action(START, block_tunnel(sender, first_worker));
             let progress = run_refused(&scenario);
             assert_eq!((progress.moved, progress.returned), (0, 0));
-            let expected = format!("do not reach its worker {}", 1);
-            assert!(
-                progress.reasons.concat().contains(&expected),
-                "{progress:?}"
-            );
+            let expected = "do not reach its worker 1";
+            assert!(progress.reasons.concat().contains(expected), "{progress:?}");
         }
     }
 }
@@ -153,5 +150,52 @@ fn source_at_its_connection_limit_takes_every_connection_back() {
         (scenario.worker_count, scenario.source_capacity) = (4, Some(60));
         scenario.add_action(START, Action::DropReplies(2));
         run_refused(&scenario);
+    }
+}
+
+/// Node 3 has no connection, but the balancer sends packets for those of node 1 to node 2.
+#[test]
+fn only_relay_of_a_cut_link_is_not_safe_to_stop() {
+    // The link is cut before the drain, or while it waits for the balancer.
+    for (cut_time, node_count, expected) in [
+        (0, 3, DrainPhase::Refused),
+        (2_100, 3, DrainPhase::TimedOut),
+        (0, 4, DrainPhase::SafeToStop),
+    ] {
+        let mut scenario = create_scenario(0, Ingress::Ecmp, node_count);
+        scenario.client_count = 12;
+        let cut = Action::ImpairLink {
+            members: [Member::Node(1), Member::Node(2)],
+            direction: Direction::Both,
+            conditions: LinkConditions::CUT,
+            duration: millis(40_000),
+        };
+        scenario.actions = vec![
+            (Trigger::Time(millis(cut_time)), cut),
+            (Trigger::Time(millis(2_000)), Action::drain(3)),
+            (Trigger::SafeToStop(3), Action::kill(3)),
+        ];
+        let outcome = run_passing(&scenario);
+        let progress = &outcome.drains[0].progress;
+        assert_eq!(progress.phase, expected, "{progress:?}");
+        assert_eq!(outcome.count_lost_connections(), 0);
+    }
+}
+
+#[test]
+fn cut_link_to_one_of_two_routers_does_not_delay_a_drain() {
+    for direction in Direction::ALL {
+        let mut scenario = create_scenario(0, Ingress::Direct, 2);
+        (scenario.router_count, scenario.client_count) = (2, 6);
+        scenario.actions[0].0 = Trigger::Time(millis(7_000));
+        let cut = Action::ImpairLink {
+            members: [Member::Node(1), ROUTER],
+            direction,
+            conditions: LinkConditions::CUT,
+            duration: millis(12_000),
+        };
+        scenario.add_action(START, cut);
+        let progress = run_lossless(&scenario).drains.remove(0).progress;
+        assert!(progress.elapsed_ms < 1_000.0, "{direction:?}: {progress:?}");
     }
 }

@@ -228,7 +228,9 @@ impl Drain {
                 }
             }
         }
-        if matches!(self.stage, Stage::Emptied) && workers.expect_returns() {
+        if matches!(self.stage, Stage::Emptied)
+            && (workers.expect_returns() || self.is_needed_as_relay(site))
+        {
             site.set_state(MemberState::Draining);
             self.stage = Stage::Moving { round_start: now };
         }
@@ -380,10 +382,10 @@ impl Drain {
         // the announcement must not wait for those.
         if self.is_full() && !workers.have_connections() && !workers.expect_returns() {
             // An unconfirmed client still uses this node's IDs, which routers would hash to that target.
-            if !self.is_closing
+            let has_client_at_risk = !self.is_closing
                 && self.health.has_client_at_risk(site, workers)
-                && now < workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT
-            {
+                && now < workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT;
+            if has_client_at_risk || self.is_needed_as_relay(site) {
                 return site.membership.set_bypassed(false);
             }
             // A drained node can take a group back only if no other node is silent.
@@ -465,6 +467,11 @@ impl Drain {
         }
     }
 
+    /// Members pass no client packets through a drained node.
+    fn is_needed_as_relay(&self, site: &SiteView) -> bool {
+        !self.is_closing && site.membership.find_dependent_link().is_some()
+    }
+
     fn is_last_node(&self, site: &SiteView) -> bool {
         !self.is_forced
             && site.policy.min_serving_nodes > 0
@@ -531,6 +538,7 @@ impl Drain {
                 vec!["the other nodes had not answered yet".to_owned()],
             ),
         };
+        reasons.extend(site.describe_dependent_link());
         reasons.insert(
             0,
             format!(

@@ -207,3 +207,71 @@ impl Holder {
 fn add_counts(totals: &mut [u64; 2], counts: [u64; 2]) {
     *totals = [totals[0] + counts[0], totals[1] + counts[1]];
 }
+
+#[cfg(test)]
+mod tests {
+    use MemberState::{Drained, Serving};
+    use quic_handoff_routing::Endpoint;
+
+    use super::*;
+
+    const TARGET: ServerId = ServerId(2);
+
+    /// A process on the one machine of these tests.
+    fn create_node(server_id: ServerId, incarnation: u64, state: MemberState) -> NodeEntry {
+        NodeEntry {
+            server_id,
+            endpoint: Endpoint {
+                site_address: ([10, 0, 0, 2], 7000).into(),
+                incarnation: Incarnation(incarnation),
+                worker_count: 1,
+            },
+            state,
+            capacity: 1,
+            is_reachable: true,
+        }
+    }
+
+    /// The losses of a drain that has moved `report` to process 1, after the site has gone through
+    /// `tables`, and every process has then died.
+    fn count_losses(report: TargetReport, tables: &[&[NodeEntry]]) -> (u64, bool) {
+        let mut holders = Holders::default();
+        holders.add_process(&create_node(TARGET, 1, Serving));
+        holders.set_report(Incarnation(1), report);
+        let mut now = Instant::default();
+        for nodes in tables.iter().chain(&[&[][..], &[]]) {
+            now += ABSENCE_TIMEOUT;
+            holders.update(
+                now,
+                ServerId(1),
+                &MemberTable::new(nodes.to_vec(), Vec::new()),
+            );
+        }
+        let losses = holders.count_losses();
+        (losses.connection_count, losses.is_uncertain)
+    }
+
+    #[test]
+    fn connections_follow_an_upgrade_in_place_to_the_new_process() {
+        let report = TargetReport {
+            confirmed_count: 50,
+            ..TargetReport::default()
+        };
+        let interim = |state| create_node(TARGET.toggle_interim(), 2, state);
+        let tables: [&[_]; 3] = [
+            &[create_node(TARGET, 1, Drained), interim(Serving)],
+            &[create_node(TARGET, 3, Serving), interim(Drained)],
+            &[create_node(TARGET, 3, Serving)],
+        ];
+        assert_eq!(count_losses(report, &tables), (50, false));
+    }
+
+    #[test]
+    fn connections_on_a_release_without_confirmations_are_counted() {
+        let report = TargetReport {
+            unreported_count: 50,
+            ..TargetReport::default()
+        };
+        assert_eq!(count_losses(report, &[]), (50, false));
+    }
+}

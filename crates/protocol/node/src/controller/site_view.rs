@@ -124,7 +124,17 @@ impl SiteView {
                 plan.reasons.clear();
             }
             plan.reasons.extend(self.check_serving_nodes().err());
+            plan.reasons.extend(self.describe_dependent_link());
         }
+    }
+
+    /// Describes a cut link whose client packets have no other way than through this node.
+    pub(super) fn describe_dependent_link(&self) -> Option<String> {
+        let (sender, node) = self.membership.find_dependent_link()?;
+        Some(format!(
+            "the member at {} reaches the node at {} only through this node; repair that link",
+            sender.endpoint.site_address, node.endpoint.site_address
+        ))
     }
 
     /// Checks that enough other nodes are serving for this one to leave.

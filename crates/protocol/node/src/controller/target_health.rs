@@ -407,6 +407,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn closes_after_input_fail_a_target_only_if_many_addresses_share_them() {
+        for (closing_client_mask, expected) in [(0x01, false), (0x7f, false), (0xff, true)] {
+            let mut record = Record::new(ServerId(1));
+            record.report = TargetReport {
+                closed_after_input_count: 700,
+                closing_client_mask,
+                ..TargetReport::default()
+            };
+            assert_eq!(record.find_failure(false).is_some(), expected);
+        }
+    }
+
+    #[test]
     fn three_failures_fail_a_confirmed_target_only_in_a_family_that_it_has_never_reached() {
         for (ipv6_counts, expected) in [((0, 3), true), ((0, 2), false), ((1, 3), false)] {
             let mut record = Record::new(ServerId(1));

@@ -402,6 +402,7 @@ impl Confirmations {
         let evidence = self.evidence.entry(target.worker.server_id).or_default();
         watch.unanswered_count = 0;
         watch.requires_full_size = is_full_size_required(report.body);
+        let mut entries_by_worker = BTreeMap::<_, Vec<_>>::new();
         // A confirmation changes the verdict of the other clients.
         let mut observations: Vec<_> = watch
             .entries
@@ -413,6 +414,11 @@ impl Confirmations {
             let was_confirmed = (self.confirmed_members).contains(&(*key, target.worker.server_id));
             let (mut next, is_confirmed) = match (observation, *state) {
                 (_, State::Settled) | (Observation::Suspended, _) => continue,
+                (Observation::OnWorker(index), _) => {
+                    let entry = (*key, std::mem::replace(state, State::Settled));
+                    entries_by_worker.entry(index).or_default().push(entry);
+                    continue;
+                }
                 (Observation::Running(response), State::Rechecked) if !response.is_confirmed => {
                     (State::Overdue, false)
                 }
@@ -482,6 +488,19 @@ impl Confirmations {
         // A target that answers, but never returns a connection, also has to time out.
         if !watch.has_recalled_entry() {
             (watch.progress_at, watch.attempt_count) = (now, 0);
+        }
+        for (index, entries) in entries_by_worker {
+            let mut watch = Watch::new(now, target, &[], State::Settled);
+            self.watch_count += 1;
+            let id = HandoffId(self.watch_count);
+            for (key, _) in &entries {
+                self.recalled
+                    .entry(*key)
+                    .and_modify(|watch_id| *watch_id = id);
+            }
+            (watch.target.worker.index, watch.entries) = (index, entries);
+            watch.query_at = now + SHORT_INTERVAL;
+            self.watches.insert(id, Watch { moved_at, ..watch });
         }
     }
 
@@ -583,7 +602,7 @@ impl Confirmations {
                 self.silent_keys.insert(key, may_repeat);
                 evidence.record_silence();
             }
-            Observation::Absent | Observation::Suspended | Observation::ClosedAfterInput(_) => {}
+            _ => {}
         }
         evidence.suspect_count -= 1;
         if needs_recheck {

@@ -3,7 +3,8 @@
 //! A QUERY has a key (8 bytes) and an [`Instruction`] (1) for each connection. Its REPORT has a
 //! byte of flags and the elapsed probe timeouts (1) for each, in the same order. If a client may have
 //! caused its connection's close, the flags are [`IS_CLOSED_BY_SERVER`] alone, which release `f22cd66`
-//! reads as absent, and the second byte is a hash of the client's address. One further byte, which
+//! reads as absent, and the second byte is a hash of the client's address. Likewise [`IS_RUNNING`] alone
+//! is followed by the index of another worker of the target, to which the connection has moved. One further byte, which
 //! that release omits, says that only a full-size packet has counted as a confirmation.
 
 use bytes::{Buf, BufMut};
@@ -37,8 +38,10 @@ pub(super) enum Instruction {
 /// What the target reports about one connection.
 #[derive(Clone, Copy)]
 pub(crate) enum Observation {
-    /// It has ended or moved on.
+    /// It has ended, or moved to another node.
     Absent,
+    /// It has moved to the target's worker with this index.
+    OnWorker(u8),
     /// It is in a handoff.
     Suspended,
     /// It was closed after a packet of the client with this [`ClientResponse::closing_client_hash`].
@@ -64,7 +67,13 @@ pub(crate) fn answer_confirmation_query<H: Host>(
     let (mut body, mut recalled_keys) = (Vec::new(), Vec::new());
     for mut entry in query.body.chunks_exact(9).take(MAX_QUERY_COUNT) {
         let (key, instruction) = (ConnectionKey::from_bits(entry.get_u64()), entry.get_u8());
-        let observation = observe_connection(context.host, key);
+        let mut observation = observe_connection(context.host, key);
+        if matches!(observation, Observation::Absent)
+            && let Some(redirect) = context.shared.redirects.get(context.now, key)
+            && redirect.owner.server_id == context.shared.local.server_id
+        {
+            observation = Observation::OnWorker(redirect.owner.index);
+        }
         if let Observation::Running(response) = observation
             && (instruction == Instruction::Return as u8
                 || instruction == Instruction::ReturnUnlessConfirmed as u8
@@ -107,7 +116,8 @@ pub(super) fn decode_report(body: &[u8]) -> impl Iterator<Item = Observation> + 
         let has_flag = |flag: u8| entry[0] & flag != 0;
         match (has_flag(IS_PRESENT), has_flag(IS_RUNNING)) {
             (false, _) if has_flag(IS_CLOSED_BY_SERVER) => Observation::ClosedAfterInput(entry[1]),
-            (false, _) => Observation::Absent,
+            (false, true) => Observation::OnWorker(entry[1]),
+            (false, false) => Observation::Absent,
             (true, false) => Observation::Suspended,
             (true, true) => Observation::Running(ClientResponse {
                 is_confirmed: has_flag(IS_CONFIRMED),
@@ -131,6 +141,7 @@ impl Observation {
     fn encode(self) -> [u8; 2] {
         let response = match self {
             Self::Absent => return [0, 0],
+            Self::OnWorker(index) => return [IS_RUNNING, index],
             Self::Suspended => return [IS_PRESENT, 0],
             Self::ClosedAfterInput(client_hash) => return [IS_CLOSED_BY_SERVER, client_hash],
             Self::Running(response) => response,

@@ -10,4 +10,5 @@ mod lookup;
 mod messages;
 mod model;
 mod network;
+mod recalls;
 mod worker;

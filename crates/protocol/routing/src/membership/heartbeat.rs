@@ -148,6 +148,7 @@ impl Membership {
         peer.acknowledged_version = peer.acknowledged_version.max(heartbeat.applied_version);
         self.is_table_stale |= peer.summarize() != summary;
 
+        self.record_cut_links(address, &heartbeat.suspects);
         let confirmed = self.handle_suspects(&heartbeat.suspects);
         let may_request_members = self.tick_count >= self.next_member_request_tick
             && !(self.local.is_follower() && self.has_member_list);

@@ -38,7 +38,7 @@ pub(super) struct LinkCheck {
     /// The result of the latest round, if it is below `site.mtu`.
     pub mtu_limit: Option<usize>,
     /// How long the peer has been heard without hearing the local member.
-    one_way_ticks: u32,
+    pub one_way_ticks: u32,
     has_compared_addresses: bool,
 }
 

@@ -14,6 +14,7 @@ mod member;
 mod message;
 mod peer;
 mod publication;
+mod relays;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -290,12 +291,14 @@ impl Membership {
 
     /// Like [`is_state_applied_by_routers`](Self::is_state_applied_by_routers), but it also waits for
     /// a serving router that has been silent for under 5 s. After a pause it routes by its old table.
+    /// It does not wait for one that has not heard the local member for 5 s, and so sends it nothing.
     pub fn is_state_applied_by_recent_routers(&self) -> bool {
-        self.is_state_applied_by_routers()
+        self.is_state_acknowledged(|peer| peer.info.role == Role::Router && !peer.is_long_one_way())
             && self.peers.values().all(|peer| {
                 let is_awaited = peer.info.role == Role::Router
                     && peer.info.state == MemberState::Serving
-                    && peer.was_recently_heard();
+                    && peer.was_recently_heard()
+                    && !peer.is_long_one_way();
                 !is_awaited || self.has_applied_state(peer)
             })
     }

@@ -5,6 +5,7 @@
 
 use super::feed::Follower;
 use super::link_check::LinkCheck;
+use super::relays::CutLinks;
 use super::{MemberInfo, Role};
 use crate::{Incarnation, MemberState};
 
@@ -18,8 +19,8 @@ const SUSPECT_TICKS: i32 = 3;
 const FAILURE_TICKS: i32 = 6;
 /// Overdue ticks after which probes become infrequent.
 const PROBE_LIMIT_TICKS: i32 = 20;
-/// Overdue ticks up to which a silent peer may only be paused.
-const PAUSE_LIMIT_TICKS: i32 = 50;
+/// Ticks after a missed heartbeat up to which a silent peer may only be paused.
+const PAUSE_LIMIT_TICKS: u32 = 50;
 /// Overdue ticks after which the peer is forgotten: one hour.
 const EXPIRY_TICKS: i32 = 36_000;
 /// How long another member's confirmation keeps an unreachable node in the table.
@@ -46,6 +47,7 @@ pub(super) struct Peer {
     pub is_monitored: bool,
     pub ticks_until_heartbeat: u32,
     pub link_check: LinkCheck,
+    pub cut_links: CutLinks,
     /// Set if the peer follows the local member's feed.
     pub follower: Option<Follower>,
     /// Whether the feed that the local node follows lists the peer as live.
@@ -90,6 +92,7 @@ impl Peer {
             is_monitored: false,
             ticks_until_heartbeat: 0,
             link_check: LinkCheck::default(),
+            cut_links: CutLinks::default(),
             follower: None,
             is_live_in_feed: false,
             interval_ticks: 1,
@@ -200,7 +203,13 @@ impl Peer {
 
     /// Whether the peer's heartbeats arrive, or did within the last 5 s.
     pub(super) fn was_recently_heard(&self) -> bool {
-        self.silent_ticks.is_some() && self.overdue_ticks < PAUSE_LIMIT_TICKS
+        // `overdue_ticks` falls again whenever another member lists the peer.
+        (self.silent_ticks).is_some_and(|ticks| ticks < self.interval_ticks + PAUSE_LIMIT_TICKS)
+    }
+
+    /// Whether the peer's heartbeats have said for 5 s that it does not hear the local member.
+    pub(super) fn is_long_one_way(&self) -> bool {
+        !self.hears_local && self.link_check.one_way_ticks >= PAUSE_LIMIT_TICKS
     }
 
     /// Whether heartbeats arrive in both directions.

@@ -204,6 +204,15 @@ impl Connection {
         })
     }
 
+    /// Whether the server has closed the connection for a transport error of the client.
+    pub(super) fn has_client_error(&self) -> bool {
+        self.closing.as_ref().is_some_and(|closing| {
+            closing.frame.frame_type.is_some()
+                && ![ErrorCode::NO_ERROR.0, ErrorCode::INTERNAL_ERROR.0]
+                    .contains(&closing.frame.error_code)
+        })
+    }
+
     /// Moves from the closing phase to the draining phase, with the same deadline.
     fn stop_closing(&mut self) {
         if let Some(closing) = &mut self.closing {

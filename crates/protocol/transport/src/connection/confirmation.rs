@@ -13,11 +13,12 @@ impl Connection {
         // A failed handshake, or a close by the client, says nothing about this node.
         let is_closed_by_server =
             self.keys.is_some() && (self.closing.as_ref()).is_some_and(|c| c.is_closed_by_server);
+        // A packet with an error does not count as received.
+        let has_input = self.recovery.has_received_since_restart() || self.has_client_error();
         ClientResponse {
             is_closed_by_server,
-            closing_client_hash: (is_closed_by_server
-                && self.recovery.has_received_since_restart())
-            .then(|| hash_prefix(self.client_address())),
+            closing_client_hash: (is_closed_by_server && has_input)
+                .then(|| hash_prefix(self.client_address())),
             was_silent: response.was_silent || self.is_closed(),
             is_ipv6: self.client_address().ip().to_canonical().is_ipv6(),
             ..response

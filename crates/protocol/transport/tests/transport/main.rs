@@ -11,6 +11,7 @@ mod traffic;
 mod ack_frequency;
 mod address_validation;
 mod closing;
+mod confirmation;
 mod connection_ids;
 mod datagram_queue;
 mod estimators;

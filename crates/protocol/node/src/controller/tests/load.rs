@@ -154,6 +154,35 @@ fn target_that_is_overloaded_repeatedly_gets_no_connections_for_a_doubling_time(
 }
 
 #[test]
+fn other_nodes_replace_a_preferred_target_that_is_in_its_backoff() {
+    let mut site = start_site(&[(0.3, 1.0), (0.3, 1.0), (0.3, 1.0)]);
+    site.nodes[0].is_stalled = true;
+    let options = DrainOptions {
+        preferred_targets: vec![ServerId(2)],
+        ..DrainOptions::default()
+    };
+    // With one connection left to move, the drain is not behind its pace, and keeps its preference.
+    site.start_drain(0, options);
+    site.run_for(Duration::from_millis(50));
+    let status = &mut site.nodes[0].status;
+    (status.statistics.moved_count, status.connection_count) = (99, 1);
+    let report = TargetReport {
+        confirmed_count: 99,
+        ..TargetReport::default()
+    };
+    (status.confirmations.targets).insert(ServerId(2), report);
+    for is_overloaded in [true, false, true, false] {
+        site.nodes[1].status.node_load = Some(NodeLoad {
+            is_overloaded,
+            ..create_load(0.3, 1.0)
+        });
+        site.run_for(Duration::from_millis(300));
+    }
+    let progress = site.nodes[0].controller.get_drain_progress(site.now);
+    assert_eq!(progress.unwrap().targets, [ServerId(3)]);
+}
+
+#[test]
 fn routing_lag_overlaps_the_transfer_and_routers_switch_only_after_it() {
     assert_routing_lag_overlaps_transfer(Site::start(&[400, 0], |_, _| {}));
 }
