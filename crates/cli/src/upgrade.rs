@@ -1,9 +1,9 @@
 //! `upgrade`: replaces a running process with this program, in place.
 
 use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitCode, Stdio};
+use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -44,7 +44,7 @@ pub struct Arguments {
 struct EarlyExit {
     role: &'static str,
     /// Unknown if systemd has collected it.
-    status: Option<std::process::ExitStatus>,
+    status: Option<ExitStatus>,
 }
 
 impl std::fmt::Display for EarlyExit {
@@ -133,9 +133,8 @@ fn upgrade_node(arguments: &Arguments) -> Result<ExitCode> {
     });
     match result {
         Ok(process) => report_takeover(&process),
-        // Status 1 is that of an upgrade that was undone without a loss.
         Err(error) => match error.downcast_ref().and_then(|it: &EarlyExit| it.status) {
-            Some(status) if !matches!(status.code(), Some(0 | 1)) => {
+            Some(status) if may_have_lost_connections(status) => {
                 print_progress(format_args!(
                     "error: {error}; the connections that it held are lost"
                 ));
@@ -144,6 +143,13 @@ fn upgrade_node(arguments: &Arguments) -> Result<ExitCode> {
             _ => Err(error),
         },
     }
+}
+
+/// Status 1 is that of an upgrade that was undone without a loss. A signal that a node handles ends
+/// the process only before its start.
+fn may_have_lost_connections(status: ExitStatus) -> bool {
+    let handled_signals = [Signal::TERM, Signal::INT, Signal::HUP].map(|it| Some(it.as_raw()));
+    !matches!(status.code(), Some(0 | 1)) && !handled_signals.contains(&status.signal())
 }
 
 fn report_takeover(process: &ProcessStatus) -> Result<ExitCode> {
