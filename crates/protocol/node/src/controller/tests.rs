@@ -3,6 +3,7 @@
 
 mod groups;
 mod load;
+mod shutdown;
 
 use std::net::SocketAddr;
 
@@ -197,7 +198,9 @@ impl Site {
             Action::SendCommand { command, .. } => node.apply_command(command),
             Action::Dial { peer, .. } => {
                 self.dial_count += 1;
-                let peer_index = usize::from(peer.0) - 1;
+                let peer_index = (self.nodes.iter())
+                    .position(|it| it.controller.site.membership.local().role == Role::Node(peer))
+                    .unwrap();
                 let hello = Hello {
                     dependency_errors: self.nodes[peer_index].dependency_errors.clone(),
                     ..self.nodes[peer_index].controller.create_hello()

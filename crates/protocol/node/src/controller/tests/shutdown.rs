@@ -1,0 +1,36 @@
+//! Drains that end by closing connections, and shutdowns that must avoid that.
+
+use super::*;
+
+#[test]
+fn highest_id_serves_for_the_shutdowns_of_a_cordoned_site() {
+    for delay in [0, 300].map(Duration::from_millis) {
+        let mut site = Site::start(&[100; 3], |_, _| {});
+        for node in &mut site.nodes {
+            node.controller.cordon(site.now).unwrap();
+        }
+        site.run_for(Duration::from_secs(1));
+        for index in 0..3 {
+            (site.nodes[index].controller).start_shutdown(site.now, Duration::from_secs(5));
+            site.run_for(delay);
+        }
+        for index in 0..2 {
+            let progress = site.wait_for_drain(index);
+            assert_eq!((progress.moved, progress.closed), (100, 0), "{delay:?}");
+        }
+        assert_eq!(site.get_state(2), NodeState::Serving);
+    }
+}
+
+#[test]
+fn connections_that_move_after_the_deadline_do_not_count_as_closed() {
+    let mut site = Site::start(&[100, 0], |_, _| {});
+    site.nodes[0].is_stalled = true;
+    site.start_drain(0, create_timeout_options(TimeoutAction::Close));
+    site.run_for(Duration::from_millis(999));
+    // The controller learns of this batch only after the deadline.
+    let status = &mut site.nodes[0].status;
+    (status.statistics.moved_count, status.connection_count) = (30, 70);
+    let progress = site.wait_for_drain(0);
+    assert_eq!((progress.moved, progress.closed), (30, 70));
+}
