@@ -8,6 +8,6 @@
 
 **Fix.** It serves. A cordoned node whose peers are not stopping stays `draining`, so it takes no clients, and a later shutdown sees it.
 
-**Tests.** `shutdown::highest_id_serves_for_the_shutdowns_of_a_cordoned_site`.
+**Tests.** `shutdown::one_node_serves_for_the_shutdowns_of_a_cordoned_site`.
 
 **Cost.** Such a node takes new clients despite its cordon, until a peer is back.

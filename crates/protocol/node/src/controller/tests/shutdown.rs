@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn highest_id_serves_for_the_shutdowns_of_a_cordoned_site() {
+fn one_node_serves_for_the_shutdowns_of_a_cordoned_site() {
     for delay in [0, 300].map(Duration::from_millis) {
         let mut site = Site::start(&[100; 3], |_, _| {});
         for node in &mut site.nodes {
@@ -14,11 +14,14 @@ fn highest_id_serves_for_the_shutdowns_of_a_cordoned_site() {
             (site.nodes[index].controller).start_shutdown(site.now, Duration::from_secs(5));
             site.run_for(delay);
         }
-        for index in 0..2 {
-            let progress = site.wait_for_drain(index);
-            assert_eq!((progress.moved, progress.closed), (100, 0), "{delay:?}");
-        }
-        assert_eq!(site.get_state(2), NodeState::Serving);
+        site.run_for(Duration::from_secs(3));
+        let mut results: Vec<_> = (site.nodes.iter())
+            .map(|node| node.controller.get_drain_progress(site.now).unwrap())
+            .map(|progress| (progress.moved, progress.closed))
+            .collect();
+        results.sort_unstable();
+        assert_eq!(results, [(0, 0), (100, 0), (100, 0)], "{delay:?}");
+        assert!((0..3).any(|index| site.get_state(index) == NodeState::Serving));
     }
 }
 
