@@ -15,6 +15,7 @@ mod gateway;
 mod generator;
 mod id_rotation;
 mod invariants;
+mod matches;
 mod network;
 mod node;
 mod outcome;
@@ -28,6 +29,7 @@ mod simulation_state;
 pub use command::{Arguments, run_simulate};
 pub use coverage::Coverage;
 pub use generator::{create_mixed_workload, generate_scenario};
+pub use matches::MatchSettings;
 pub use outcome::{DrainOutcome, Outcome, Totals};
 pub use rooms::create_rooms_workload;
 pub use scenario::{

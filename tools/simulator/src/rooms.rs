@@ -6,9 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_load::{RoomLifetimes, Workload};
+use quic_handoff_ownership::Step;
+use quic_handoff_types::Random;
+use rand::{RngExt, SeedableRng};
 
 use crate::simulation::Simulation;
-use crate::{Action, Member, Scenario, Trigger};
+use crate::{Action, Direction, LinkConditions, MatchSettings, Member, Scenario, Trigger};
 
 /// It outlasts every other fault, so that all nodes learn of a repair.
 const REPAIR_DELAY: Duration = Duration::from_secs(7);
@@ -25,6 +28,43 @@ impl Scenario {
         self.workload.connection = previous.connection;
         self.client_count += 4;
         self.repair_crashes();
+        // The other seeds include those of the regression tests, which keep their scenarios.
+        if self.seed >= 100 && self.seed % 13 == 8 {
+            self.draw_matches();
+        }
+    }
+
+    /// Draws states that need a copy, rooms that outlive their members, a peer round trip of several
+    /// milliseconds, and a COMMIT that comes so late that its target answers with RELEASE.
+    fn draw_matches(&mut self) {
+        let mut random = Random::seed_from_u64(self.seed.rotate_left(23) ^ 0x3a7c);
+        self.matches = MatchSettings {
+            padding_length: random.random_range(8 << 10..80 << 10),
+            has_estimate: random.random_bool(0.7),
+            has_pages: random.random_bool(0.5),
+            empty_lifetime: Some(Duration::from_millis(random.random_range(100..2_000))),
+        };
+        let distance = Action::ImpairLink {
+            members: [Member::Node(1), Member::Node(2)],
+            direction: Direction::Both,
+            conditions: LinkConditions {
+                delay: Duration::from_micros(random.random_range(1_000..5_000)),
+                ..LinkConditions::default()
+            },
+            duration: Duration::from_secs(3),
+        };
+        let node = random.random_range(1..=2);
+        let commit = Trigger::Step {
+            node,
+            step: Step::Committed,
+            skip_count: random.random_range(0..3),
+        };
+        let pause = Action::Pause {
+            member: Member::Node(node),
+            duration: Duration::from_millis(random.random_range(160..300)),
+        };
+        self.add_action(Trigger::Time(Duration::ZERO), distance)
+            .add_action(commit, pause);
     }
 
     /// After a crash, joins fail until its death is proven. If no node has kept its memory, they also

@@ -41,6 +41,8 @@ pub struct Scenario {
     pub retry_threshold: usize,
     /// Whether the nodes run the gateway. [`Self::enable_gateway`] sets it.
     pub has_gateway: bool,
+    /// What the nodes add to the rooms application.
+    pub matches: crate::MatchSettings,
     /// Whether a node's [`GenerationStore`](quic_handoff_routing::GenerationStore) outlives its
     /// process, as in a crash and unlike in a power loss.
     pub keeps_generations: bool,
@@ -79,6 +81,7 @@ impl Scenario {
             min_dropped_length: 0,
             retry_threshold: 1024,
             has_gateway: false,
+            matches: Default::default(),
             keeps_generations: false,
             workload,
             client_count,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Application, Connection, ConnectionKey, Connections, Descriptor, Event, Group, Instant, Notice,
-    Removal, RestoreError, Unavailable,
+    Application, Bytes, Connection, ConnectionKey, Connections, Descriptor, Event, Group, Instant,
+    Notice, Removal, RestoreError, Unavailable,
 };
 use quic_handoff_gateway::Gateway;
 use quic_handoff_gateway::application::GatewayState;
@@ -12,6 +12,7 @@ use quic_handoff_probe::{Probe, ProbeState};
 use quic_handoff_rooms::{Client, Room, Rooms};
 
 use super::WorkerLink;
+use crate::matches::Matches;
 
 pub(crate) enum Either<P, G, R> {
     Probe(P),
@@ -19,7 +20,7 @@ pub(crate) enum Either<P, G, R> {
     Rooms(R),
 }
 
-pub(crate) type NodeApplication = Either<Probe, Gateway<WorkerLink>, Rooms>;
+pub(crate) type NodeApplication = Either<Probe, Gateway<WorkerLink>, Matches>;
 type State = Either<ProbeState, GatewayState, Client>;
 
 /// Evaluates `$body` with the application and the state unwrapped.
@@ -60,6 +61,13 @@ impl Application for NodeApplication {
 
     fn save(&self, state: &State, output: &mut Vec<u8>) {
         dispatch!(self, application, state => application.save(state, output));
+    }
+
+    fn save_pages(&self, state: &State) -> Option<Vec<Bytes>> {
+        match (self, state) {
+            (Self::Rooms(matches), Either::Rooms(client)) => matches.save_pages(client),
+            _ => None,
+        }
     }
 
     fn restore(&self, version: u32, bytes: &[u8]) -> Result<State, RestoreError> {
@@ -107,11 +115,11 @@ impl Application for NodeApplication {
     }
 
     fn create_group(&mut self, _name: &str) -> Result<Box<dyn Group<State>>, String> {
-        Ok(Box::<Room>::default())
+        Ok(Box::new(self.get_matches().create_match(Room::default())))
     }
 
     fn restore_group(&self, _: u32, bytes: &[u8]) -> Result<Box<dyn Group<State>>, RestoreError> {
-        Ok(Box::new(Room::restore(bytes)?))
+        Ok(Box::new(self.get_matches().restore_match(bytes)?))
     }
 
     fn handle_notice(
@@ -127,6 +135,15 @@ impl Application for NodeApplication {
         match self {
             Self::Probe(_) | Self::Rooms(_) => Instant::NEVER,
             Self::Gateway(gateway) => gateway.poll(&mut GatewayConnections(connections)),
+        }
+    }
+}
+
+impl NodeApplication {
+    fn get_matches(&self) -> &Matches {
+        match self {
+            Self::Rooms(matches) => matches,
+            _ => unreachable!("only the rooms application has groups"),
         }
     }
 }

@@ -30,6 +30,7 @@ pub(crate) use self::generations::MemoryStore;
 use crate::credentials::CREDENTIALS;
 use crate::events::{Event, Thread, Timer};
 use crate::gateway::{NodeApplication, WorkerLink, create_gateway, describe_application};
+use crate::matches::Matches;
 use crate::network::{LINK_DELAY, SERVICE_ADDRESS};
 use crate::simulation_state::SimulationState;
 use crate::{Action, DrainOutcome, Ingress, Member, Scenario, TargetDefect, Trigger};
@@ -437,7 +438,9 @@ fn start_worker(
         .then(|| WorkerLink::new(id, config.incarnation, &mut simulation.random));
     let application = match &link {
         Some(link) => create_gateway(id, link),
-        None if simulation.scenario.has_rooms() => NodeApplication::Rooms(Rooms { history }),
+        None if simulation.scenario.has_rooms() => {
+            NodeApplication::Rooms(Matches::new(Rooms { history }, simulation.scenario.matches))
+        }
         None => NodeApplication::Probe(Probe::from(history)),
     };
     let worker = Worker::new(

@@ -14,6 +14,7 @@ mod large_drains;
 mod links;
 mod load;
 mod losses;
+mod matches;
 #[cfg(debug_assertions)]
 mod mutations;
 mod precopy;

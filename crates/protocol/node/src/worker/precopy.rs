@@ -55,6 +55,7 @@ pub(crate) struct Copies {
 }
 
 struct OutgoingCopy {
+    is_group: bool,
     /// The members whose keys have not been read.
     pending_members: Vec<ConnectionKey>,
     connections: Vec<(ConnectionKey, CopySource)>,
@@ -208,6 +209,7 @@ impl<A: Application> Transfers<A> {
             groups.count_connection_bytes(core, key) > 0 || core.table.has_many_streams(key)
         });
         let copy = OutgoingCopy {
+            is_group: groups.is_group(unit),
             pending_members,
             connections: keys
                 .into_iter()
@@ -308,8 +310,11 @@ impl<A: Application> Transfers<A> {
         result.map(|()| has_pass_ended)
     }
 
+    /// A group cannot slow its fan-out, and would take blocked members for slow readers. So its copy
+    /// is never throttled, and is refused if it does not catch up.
     pub(crate) fn set_copy_throttled(&mut self, core: &mut Core<A>, id: u64, is_throttled: bool) {
-        let connections = self.copies.outgoing.get(&id).map(|copy| &copy.connections);
+        let copy = self.copies.outgoing.get(&id).filter(|copy| !copy.is_group);
+        let connections = copy.map(|copy| &copy.connections);
         let slots = connections.into_iter().flatten();
         let slots: Vec<_> = slots
             .filter_map(|(key, _)| core.table.find_by_key(*key))

@@ -55,6 +55,9 @@ const MIN_ATTEMPT_COUNT: u16 = 20;
 const RECHECK_COUNT: usize = 16;
 /// How long a silent client that sends again has to acknowledge the target.
 const RESUMED_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// The least wait for a client that has joined a group. Its recall moves that whole group, so it
+/// must outlast an outage of 300 ms and the probe timeout that has grown meanwhile.
+const MIN_JOIN_WAIT: Duration = Duration::from_millis(700);
 /// How long a connection avoids a target after its second failure there. It doubles four times.
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
 /// A returned client is silent after this many probe timeouts, and [`MIN_TEST_DURATION`].
@@ -249,7 +252,14 @@ impl Confirmations {
             let watch = Watch::new(now, target, keys, State::Pending);
             self.watch_count += 1;
             let id = HandoffId(self.watch_count);
-            self.watches.insert(id, Watch { query_at, ..watch });
+            self.watches.insert(
+                id,
+                Watch {
+                    query_at,
+                    is_join: !self.is_drain_active,
+                    ..watch
+                },
+            );
         }
     }
 
@@ -452,6 +462,7 @@ impl Confirmations {
                     evidence.record_no_result();
                     (State::Silent, false)
                 }
+                (_, State::Pending) if watch.is_join && now - moved_at < MIN_JOIN_WAIT => continue,
                 (Observation::Running(response), State::Pending) => {
                     match evidence.classify_client(now, moved_at, &response) {
                         State::Overdue

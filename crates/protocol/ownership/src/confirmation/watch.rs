@@ -45,6 +45,8 @@ pub(super) struct Watch {
     pub moved_at: Instant,
     /// Whether the target's release sends each client a full-size packet, and counts only that.
     pub requires_full_size: bool,
+    /// Whether the connections have moved apart from a drain, in order to join a group.
+    pub is_join: bool,
     pub query_at: Instant,
     /// The time of the latest progress, and the queries sent since.
     pub progress_at: Instant,
@@ -60,6 +62,7 @@ impl Watch {
             entries: keys.iter().map(|key| (*key, state)).collect(),
             moved_at: now,
             requires_full_size: false,
+            is_join: false,
             query_at: now,
             progress_at: now,
             attempt_count: 0,

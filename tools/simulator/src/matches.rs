@@ -1,0 +1,139 @@
+//! The rooms application with what games add to it: states that need a copy, and groups that a timer
+//! keeps after their last member has left.
+
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use quic_handoff_application::{Application, Bytes, ConnectionKey, Group, Members, RestoreError};
+use quic_handoff_rooms::{Client, Room, Rooms};
+
+/// What a simulation adds to the rooms application. The default adds nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MatchSettings {
+    /// The further bytes of each connection's and each room's state.
+    pub padding_length: usize,
+    /// Whether `estimate_state_size` includes them.
+    pub has_estimate: bool,
+    /// Whether a connection's state has `save_pages`.
+    pub has_pages: bool,
+    /// For how long a room runs on without members.
+    pub empty_lifetime: Option<Duration>,
+}
+
+/// Precedes each saved state. A restore fails unless it finds every byte.
+#[derive(Clone)]
+struct Padding {
+    settings: MatchSettings,
+    bytes: Bytes,
+}
+
+impl Padding {
+    fn estimate_size(&self) -> usize {
+        self.bytes.len() * usize::from(self.settings.has_estimate)
+    }
+
+    fn strip_from<'a>(&self, state: &'a [u8]) -> &'a [u8] {
+        (state.strip_prefix(&self.bytes[..])).expect("a handoff has changed a state's padding")
+    }
+}
+
+/// [`Rooms`], whose methods it has unless it defines them itself.
+pub(crate) struct Matches {
+    rooms: Rooms,
+    padding: Padding,
+}
+
+impl Matches {
+    pub(crate) fn new(rooms: Rooms, settings: MatchSettings) -> Self {
+        let bytes = (0..settings.padding_length).map(|index| (index % 251) as u8);
+        let bytes = bytes.collect();
+        let padding = Padding { settings, bytes };
+        Self { rooms, padding }
+    }
+
+    pub(crate) fn estimate_state_size(&self, client: &Client) -> usize {
+        self.padding.estimate_size() + self.rooms.estimate_state_size(client)
+    }
+
+    pub(crate) fn save(&self, client: &Client, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.padding.bytes);
+        self.rooms.save(client, output);
+    }
+
+    pub(crate) fn save_pages(&self, client: &Client) -> Option<Vec<Bytes>> {
+        self.padding.settings.has_pages.then(|| {
+            let mut bytes = Vec::new();
+            self.rooms.save(client, &mut bytes);
+            vec![self.padding.bytes.clone(), bytes.into()]
+        })
+    }
+
+    pub(crate) fn restore(&self, version: u32, bytes: &[u8]) -> Result<Client, RestoreError> {
+        self.rooms.restore(version, self.padding.strip_from(bytes))
+    }
+
+    pub(crate) fn create_match(&self, room: Room) -> Match {
+        let padding = self.padding.clone();
+        Match { room, padding }
+    }
+
+    pub(crate) fn restore_match(&self, bytes: &[u8]) -> Result<Match, RestoreError> {
+        Ok(self.create_match(Room::restore(self.padding.strip_from(bytes))?))
+    }
+}
+
+impl Deref for Matches {
+    type Target = Rooms;
+
+    fn deref(&self) -> &Rooms {
+        &self.rooms
+    }
+}
+
+impl DerefMut for Matches {
+    fn deref_mut(&mut self) -> &mut Rooms {
+        &mut self.rooms
+    }
+}
+
+pub(crate) struct Match {
+    room: Room,
+    padding: Padding,
+}
+
+impl<State: AsMut<Client>> Group<State> for Match {
+    fn join(&mut self, members: &mut dyn Members<State>, key: ConnectionKey) -> Result<(), String> {
+        members.set_timer(None);
+        self.room.join(members, key)
+    }
+
+    fn leave(&mut self, members: &mut dyn Members<State>, key: ConnectionKey) {
+        self.room.leave(members, key);
+        if members.keys() == [key] {
+            let lifetime = self.padding.settings.empty_lifetime;
+            members.set_timer(lifetime.map(|lifetime| members.age() + lifetime));
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        members: &mut dyn Members<State>,
+        sender: Option<ConnectionKey>,
+        message: &[u8],
+    ) {
+        self.room.handle_message(members, sender, message);
+    }
+
+    fn handle_timer(&mut self, members: &mut dyn Members<State>) {
+        assert!(members.keys().is_empty(), "a cancelled timer has fired");
+    }
+
+    fn save(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.padding.bytes);
+        Group::<State>::save(&self.room, output);
+    }
+
+    fn estimate_state_size(&self) -> usize {
+        self.padding.estimate_size() + Group::<State>::estimate_state_size(&self.room)
+    }
+}
