@@ -6,6 +6,7 @@ mod closed_clients;
 mod connectors;
 #[path = "../earlier_release/mod.rs"]
 mod earlier_release;
+mod end_orders;
 mod failures;
 mod forward;
 mod handover;
