@@ -12,10 +12,16 @@ progress, and then a reset that is counted and logged. An unfinished stream of a
 
 **Rejected.** Keeping a stopped channel at the node until the backend's FIN: a cancelled endless download would cross the link forever.
 
-**Limit.** TCP does not show what the backend has read of its own buffer. The time that it gets for that is an estimate (30 s, and 10 kB/s).
+**Review.** A reviewing model broke the first version twice. An unfinished stream was reset once the backend's machine had it, so a backend that
+answers each request lost its unread ones. And beyond 256 lingering channels the oldest were closed unread. The connector now asks `sock_diag` what a local
+backend has not read. At 256 it withholds further confirmations, so the client's new streams wait.
+
+**Limit.** TCP does not show what a backend on another machine has read. The time that it gets is an estimate (`docs/gateway.md`).
 
 **Tests.** `stream_ends::stopped_stream_delivers_its_whole_upload_to_a_backend_that_answers`,
-`socket_stays_open_until_a_half_closed_backend_has_the_upload`, `upload_that_a_half_closed_backend_discards_is_counted`, and `simulation::linger`.
+`socket_stays_open_until_a_half_closed_backend_has_the_upload`, `upload_that_a_half_closed_backend_discards_is_counted`, `simulation::linger`, and in `closed_clients`
+`unfinished_stream_is_reset_only_after_a_backend_that_answers_has_read_it` and `hundreds_of_finished_streams_wait_for_a_backend_that_starts_late`.
 
-**Cost.** A backend that goes on writing to a cancelled stream gets its error after 30 s, not at once. Two more system calls for each event of a
+**Cost.** A backend learns of a client's close only once it has read that client's bytes. The connector's unit allows `AF_NETLINK`.
+A backend that goes on writing to a cancelled stream gets its error after 30 s, not at once. Two more system calls for each event of a
 half-closed stream; not measured. The handover state has a trailing list that `f22cd66` ignores.

@@ -102,3 +102,72 @@ async fn upload_of_a_webtransport_session_outlives_it() {
     wait_until(|| site.get_session_count(0) == 0).await;
     expect_end(&mut backend.accept_socket().await, &vec![1; size]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn unfinished_stream_is_reset_only_after_a_backend_that_answers_has_read_it() {
+    let site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, _receive, mut socket) = backend.open_stream(&client).await;
+    send.write_all(&[1; 20_000]).await.unwrap();
+    while wait_for(socket.peek(&mut [0; 20_000])).await.unwrap() < 20_000 {}
+    close_client(&client).await;
+    wait_until(|| site.get_session_count(0) == 0).await;
+    tokio::time::sleep(QUIET_TIME).await;
+    for _ in 0..200 {
+        socket.write_all(b"+OK").await.unwrap();
+        expect_bytes(&mut socket, &[1; 100]).await;
+    }
+    expect_socket_reset(&mut socket).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn hundreds_of_finished_streams_wait_for_a_backend_that_starts_late() {
+    const STREAM_COUNT: usize = 300;
+    let site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let accepting = tokio::spawn(async move {
+        let mut sockets = Vec::new();
+        for _ in 0..STREAM_COUNT {
+            sockets.push(backend.accept_socket().await);
+        }
+        sockets
+    });
+    let mut acknowledgments = Vec::new();
+    for _ in 0..STREAM_COUNT {
+        let mut send = wait_for(client.open_uni()).await.unwrap();
+        acknowledgments.push(tokio::spawn(
+            async move { upload_bytes(&mut send, 100).await },
+        ));
+    }
+    for acknowledgment in acknowledgments {
+        acknowledgment.await.unwrap();
+    }
+    close_client(&client).await;
+    let sockets = accepting.await.unwrap();
+    tokio::time::sleep(QUIET_TIME).await;
+    for mut socket in sockets {
+        for _ in 0..2 {
+            socket.write_all(b"greeting").await.unwrap();
+        }
+        expect_end(&mut socket, &[1; 100]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn last_datagram_precedes_the_close_even_if_the_connector_finds_both_at_once() {
+    let mut site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    client.send_datagram("first".into()).unwrap();
+    backend.receive_datagram().await;
+    tokio::time::sleep(QUIET_TIME).await;
+    site.connector.member.pause().unwrap();
+    // A ping makes the link's TCP socket readable before its UDP socket.
+    tokio::time::sleep(QUIET_TIME / 2).await;
+    let frame_count = client.stats().frame_tx.datagram;
+    client.send_datagram("last".into()).unwrap();
+    wait_until(|| client.stats().frame_tx.datagram > frame_count).await;
+    close_client(&client).await;
+    tokio::time::sleep(QUIET_TIME).await;
+    site.connector.member.resume().unwrap();
+    assert_eq!(backend.receive_datagram().await.0, b"last");
+}

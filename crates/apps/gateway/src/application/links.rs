@@ -33,6 +33,7 @@ pub struct LinkAddress {
 struct Link {
     is_up: bool,
     has_echoed: bool,
+    has_frame: bool,
     supports_closing: bool,
     /// The pings sent since the latest echo.
     ping_count: u8,
@@ -60,9 +61,9 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
-    /// Whether it is known to ignore [`Frame::Closing`], which it would announce before any echo.
+    /// Whether it is known to ignore [`Frame::Closing`], whose support it would announce first.
     pub fn ignores_closing(&self) -> bool {
-        (self.links.iter()).all(|link| link.has_echoed && !link.supports_closing)
+        (self.links.iter()).any(|link| link.has_frame && !link.supports_closing)
     }
 
     /// Whether the links to all of its workers are up and answer pings.
@@ -235,7 +236,7 @@ impl Links {
     #[inline]
     pub fn record_frame(&mut self, link: LinkAddress) {
         if let Some(link) = self.get_mut(link) {
-            link.silent_count = 0;
+            (link.has_frame, link.silent_count) = (true, 0);
         }
     }
 

@@ -521,6 +521,7 @@ impl Relay {
                     }
                 }
             }
+            Frame::Closing => state.session.is_close_confirmed = true,
             Frame::Closed(code) => {
                 let reason = ErrorCode::describe(code).unwrap_or("the connector ended the session");
                 self.counters.close_connection(connection, code, reason);

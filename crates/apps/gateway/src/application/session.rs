@@ -49,6 +49,9 @@ pub(super) struct GatewaySession {
     waiting_streams: VecDeque<u64>,
     /// The connection's timer runs until the session is attached.
     pub is_awaiting_link: bool,
+    /// The connector has echoed [`Frame::Closing`].
+    #[serde(skip)]
+    pub is_close_confirmed: bool,
 }
 
 impl GatewaySession {
@@ -59,16 +62,20 @@ impl GatewaySession {
             .sum()
     }
 
-    /// The client's bytes and stream ends that the connector has not confirmed. Unless it
-    /// `confirms_all`, the last bytes that were sent of an unfinished stream do not count.
-    pub fn count_unconfirmed_input(&self, confirms_all: bool) -> usize {
+    /// The client's bytes and stream ends that the connector has not confirmed, and one more until
+    /// it knows of the close: it would otherwise take a lost link for this node's death, and reset.
+    /// Without `supports_closing`, it confirms neither that nor an unfinished stream's last bytes.
+    pub fn count_unconfirmed_input(&self, supports_closing: bool) -> usize {
+        let is_close_pending =
+            supports_closing && !self.is_close_confirmed && !self.channels.is_empty();
         (self.channels.iter().map(|channel| &channel.pipe))
-            .filter(|pipe| confirms_all || !pipe.is_below_confirmation_threshold())
+            .filter(|pipe| supports_closing || !pipe.is_below_confirmation_threshold())
             .map(|pipe| {
                 let has_unconfirmed_end = pipe.is_finished() && !pipe.is_finish_confirmed();
                 pipe.count_unconfirmed_bytes() + usize::from(has_unconfirmed_end)
             })
-            .sum()
+            .sum::<usize>()
+            + usize::from(is_close_pending)
     }
 
     fn find_stream(&self, stream: StreamId) -> Option<usize> {

@@ -16,6 +16,7 @@ use slab::Slab;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::descriptors::{DescriptorBudget, get_descriptor_limit};
+use super::peer_queue::count_queued_bytes;
 use super::ports::{PortPair, PortQuarantine};
 use super::{Backend, BackendDatagramSocket, BackendStream, SocketId};
 use crate::link::{Epoll, enlarge_receive_buffer};
@@ -27,8 +28,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// A socket that has overflowed holds at least this many datagrams of any size.
 const MIN_OVERFLOW_COUNT: u32 = 4;
-/// How often the kernel may choose a UDP port that is in quarantine, before the oldest is tried.
+/// How often the kernel may choose a UDP port that is in quarantine, before other addresses are tried.
 const MAX_PORT_ATTEMPT_COUNT: usize = 32;
+const PORT_SEARCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The worker's epoll instance, the sockets that its tokens stand for, and their failures.
 pub(super) struct Registry {
@@ -39,6 +41,7 @@ pub(super) struct Registry {
     pub is_owner: Cell<bool>,
     pub budget: Arc<DescriptorBudget>,
     pub quarantine: Arc<PortQuarantine>,
+    next_port_search_time: Cell<Instant>,
     failures: RefCell<Failures>,
 }
 
@@ -77,6 +80,7 @@ impl Registry {
             is_owner: Cell::new(false),
             budget,
             quarantine,
+            next_port_search_time: Cell::default(),
             failures: RefCell::default(),
         }
     }
@@ -137,7 +141,7 @@ impl SocketBackend {
     fn connect(&self, id: SocketId, address: SocketAddr) -> io::Result<BackendSocket> {
         let socket = match self.0.budget.has_room_for_socket() {
             true if id.channel.is_some() => open_tcp_socket(address),
-            true => open_udp_socket(address, &self.0.quarantine),
+            true => open_udp_socket(address, &self.0),
             false => Err(Errno::MFILE.into()),
         };
         (socket.and_then(|socket| self.register(id, socket)))
@@ -195,43 +199,69 @@ fn open_tcp_socket(address: SocketAddr) -> io::Result<Socket> {
     }
 }
 
-/// Opens a socket on a port that no recent client of this backend has had.
-fn open_udp_socket(address: SocketAddr, quarantine: &PortQuarantine) -> io::Result<Socket> {
-    let connect_from = |local_port| {
+/// Opens a socket from an address that no recent client of this backend has had.
+fn open_udp_socket(address: SocketAddr, registry: &Registry) -> io::Result<Socket> {
+    let connect_from = |local_address: SocketAddr| {
         let socket = Socket::new(
             Domain::for_address(address),
             Type::DGRAM.nonblocking(),
             None,
         )?;
-        let local_address = match address {
-            SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, local_port)),
-            SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, local_port)),
-        };
         socket.bind(&local_address.into())?;
         socket.connect(&address.into())?;
         enlarge_receive_buffer(SockRef::from(&socket))?;
         Ok::<_, io::Error>(socket)
     };
-    let now = read_clock();
-    for _ in 0..MAX_PORT_ATTEMPT_COUNT {
-        let socket = connect_from(0)?;
-        if get_port_pair(&socket).is_some_and(|pair| !quarantine.contains(now, pair)) {
+    let (now, quarantine) = (read_clock(), &registry.quarantine);
+    let is_usable =
+        |socket: &Socket| get_port_pair(socket).is_some_and(|pair| !quarantine.contains(now, pair));
+    let any_address = match address {
+        SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
+    };
+    // Each datagram of a client without a socket comes here, so a failed search is not repeated at once.
+    let attempt_count = match now < registry.next_port_search_time.get() {
+        true => 1,
+        false => MAX_PORT_ATTEMPT_COUNT,
+    };
+    for _ in 0..attempt_count {
+        match connect_from(any_address) {
+            Ok(socket) if is_usable(&socket) => return Ok(socket),
+            Ok(_) => {}
+            Err(error) if error.kind() == ErrorKind::AddrInUse => break,
+            Err(error) => return Err(error),
+        }
+    }
+    if address.is_ipv4() && address.ip().is_loopback() {
+        // All of 127.0.0.0/8 is local, and each address has its own ports.
+        let host = Ipv4Addr::from_bits(rand::random_range(0x7f01_0000..0x7fff_0000));
+        if let Some(socket) = connect_from((host, 0).into()).ok().filter(is_usable) {
             return Ok(socket);
         }
     }
-    while let Some(port) = quarantine.take_oldest(now, address.port()) {
-        match connect_from(port) {
-            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
-            result => return result,
+    while let Some(local_address) = quarantine.take_oldest(now, address.port()) {
+        if let Ok(socket) = connect_from(local_address) {
+            return Ok(socket);
         }
+    }
+    if attempt_count > 1 {
+        (registry.next_port_search_time).set(now + PORT_SEARCH_INTERVAL);
     }
     Err(Errno::ADDRNOTAVAIL.into())
 }
 
+/// The backend's address, and the local one.
+fn get_addresses(socket: &Socket) -> Option<(SocketAddr, SocketAddr)> {
+    Some((
+        socket.peer_addr().ok()?.as_socket()?,
+        socket.local_addr().ok()?.as_socket()?,
+    ))
+}
+
 fn get_port_pair(socket: &Socket) -> Option<PortPair> {
-    Some(PortPair {
-        backend_port: socket.peer_addr().ok()?.as_socket()?.port(),
-        local_port: socket.local_addr().ok()?.as_socket()?.port(),
+    get_addresses(socket).map(|(backend, local_address)| PortPair {
+        backend_port: backend.port(),
+        local_address,
     })
 }
 
@@ -316,6 +346,11 @@ impl BackendStream for BackendSocket {
     fn count_unacknowledged_bytes(&self) -> usize {
         // It fails only on a listener.
         count_unacknowledged_bytes(&self.socket).unwrap_or(0)
+    }
+
+    fn count_unread_bytes(&self) -> Option<usize> {
+        let (backend, local) = get_addresses(&self.socket)?;
+        count_queued_bytes(backend, local)
     }
 
     fn close(mut self) {

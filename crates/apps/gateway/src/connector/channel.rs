@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::linger::Linger;
 use super::{BackendStream, Readiness, SocketId};
-use crate::protocol::{Confirmation, ErrorCode, Frame, Output, Pipe};
+use crate::protocol::{ErrorCode, Frame, Output, Pipe};
 
 pub(super) const BUFFER_COUNT: usize = 3;
 
@@ -165,14 +165,8 @@ impl<S: BackendStream> Channel<S> {
         self.stored_input.len()
     }
 
-    /// Queues the frames for the node. Unless the client `is_closing`, the end of its stream is
-    /// confirmed only when the backend's machine has it, so the node keeps the channel until then.
-    pub fn send_frames(&mut self, key: ConnectionKey, is_closing: bool, output: &mut Output) {
-        self.pipe.set_confirmation(match is_closing {
-            true => Confirmation::Immediate,
-            false if self.is_input_acknowledged => Confirmation::Batched,
-            false => Confirmation::WithoutEnd,
-        });
+    /// Queues the frames for the node.
+    pub fn send_frames(&mut self, key: ConnectionKey, output: &mut Output) {
         output.push_channel(key, self.number, &mut self.pipe);
         let Some(failure) = self.failure else {
             return;
@@ -209,6 +203,12 @@ impl<S: BackendStream> Channel<S> {
             None => self.count_unacknowledged_bytes(),
         };
         self.pipe.count_undelivered_bytes() + self.stored_input.len() + kernel_size
+    }
+
+    /// The client's bytes that the backend's machine has and the backend has not read, if known.
+    pub fn count_unread_bytes(&self) -> Option<usize> {
+        let count = (self.stream.as_ref()).map_or(Some(0), S::count_unread_bytes)?;
+        Some(count.saturating_sub(self.is_input_acknowledged.into()))
     }
 
     /// Closes the socket without a reset.

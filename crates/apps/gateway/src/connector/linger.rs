@@ -12,12 +12,17 @@ use super::channel::Channel;
 use super::{Backend, BackendStream, Connector, SWEEP_INTERVAL};
 use crate::protocol::DELIVERY_TIMEOUT;
 
-/// How long the backend has to close its socket once its machine has the whole stream.
+/// How long the backend has to close its socket once it has read a finished stream.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
-/// That time grows by one second for this many bytes of the stream, which may still be unread.
+/// What a backend on another machine has read is unknown. It gets one more second for this many
+/// bytes of a finished stream.
 const MIN_READ_RATE: u64 = 10_000;
-/// A client with more completely delivered streams than this loses the sockets of the oldest.
-const MAX_DELIVERED_CHANNEL_COUNT: usize = 256;
+/// It gets the reset of an unfinished stream when it has been silent for this long, or at the latest
+/// after [`MAX_RESET_DELAY`].
+const SILENCE_TIME: Duration = Duration::from_secs(1);
+const MAX_RESET_DELAY: Duration = Duration::from_secs(10);
+/// With this many lingering channels, a client's further finished ones stay at its node.
+pub(super) const MAX_LINGERING_COUNT: usize = 256;
 /// The most bytes of closed clients that a worker stores ahead of their backends.
 const MAX_STORED_SIZE: usize = 128 << 20;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,15 +30,19 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// The progress of a channel that no node has.
 #[derive(Clone, Copy)]
 pub(super) struct Linger {
-    undelivered_size: usize,
+    /// The bytes that the backend is known not to have read.
+    remaining_size: usize,
     progress_time: Instant,
+    /// The latest progress, or output of the backend.
+    activity_time: Instant,
 }
 
 impl Linger {
     /// The first check counts as progress.
     pub const NEW: Self = Self {
-        undelivered_size: usize::MAX,
+        remaining_size: usize::MAX,
         progress_time: Instant::NEVER,
+        activity_time: Instant::NEVER,
     };
 }
 
@@ -78,45 +87,49 @@ impl Lingering {
         let Some(mut linger) = channel.linger else {
             return true;
         };
+        if channel.pipe.count_unconfirmed_bytes() > 0 {
+            linger.activity_time = now;
+        }
         channel.pipe.discard_unconfirmed();
         channel.transfer(buffer);
         let undelivered_size = channel.count_undelivered_bytes();
-        if undelivered_size < linger.undelivered_size {
-            linger = Linger {
-                undelivered_size,
-                progress_time: now,
-            };
-            channel.linger = Some(linger);
+        if channel.has_failed() || channel.stream.is_none() {
+            let cause = "the backend refused, closed or reset its connection";
+            self.record_loss(now, key, undelivered_size, cause);
+            return false;
         }
-        let idle_time = now - linger.progress_time;
-        if channel.has_failed() || channel.stream.is_none() || idle_time >= DELIVERY_TIMEOUT {
-            if undelivered_size > 0 {
-                self.record_loss(now, key, undelivered_size, channel.has_failed());
-            }
-        } else if undelivered_size > 0 || channel.pipe.has_end() && !channel.is_input_acknowledged()
-        {
+        let unread_size = channel.count_unread_bytes();
+        // A byte that has arrived and is not acknowledged yet counts twice.
+        let remaining_size = undelivered_size + unread_size.unwrap_or(0);
+        if std::mem::replace(&mut linger.remaining_size, remaining_size) > remaining_size {
+            (linger.progress_time, linger.activity_time) = (now, now);
+        }
+        channel.linger = Some(linger);
+        let (idle_time, has_end) = (now - linger.progress_time, channel.pipe.has_end());
+        let read_time = Duration::from_secs(channel.pipe.get_delivered_offset() / MIN_READ_RATE);
+        let is_pending = remaining_size > 0 || has_end && !channel.is_input_acknowledged();
+        let timeout = match (has_end, unread_size) {
+            _ if is_pending => DELIVERY_TIMEOUT,
+            (true, Some(_)) => CLOSE_TIMEOUT,
+            (true, None) => DELIVERY_TIMEOUT.min(CLOSE_TIMEOUT + read_time),
+            (false, None) if now - linger.activity_time < SILENCE_TIME => MAX_RESET_DELAY,
+            (false, _) => Duration::ZERO,
+        };
+        if idle_time < timeout {
             return true;
-        } else if channel.pipe.has_end() {
-            let read_time =
-                Duration::from_secs(channel.pipe.get_delivered_offset() / MIN_READ_RATE);
-            if idle_time < CLOSE_TIMEOUT + read_time {
-                return true;
-            }
         }
-        if channel.is_input_acknowledged() {
+        self.record_loss(now, key, remaining_size, "the backend has stopped reading");
+        if has_end && !is_pending {
             channel.close_socket();
         }
         false
     }
 
-    fn record_loss(&mut self, now: Instant, key: ConnectionKey, size: usize, has_failed: bool) {
-        self.undelivered_count += 1;
-        if now >= self.next_warning_time {
+    /// Counts and logs a stream of which `size` bytes are lost, unless that is 0.
+    pub fn record_loss(&mut self, now: Instant, key: ConnectionKey, size: usize, cause: &str) {
+        self.undelivered_count += u64::from(size > 0);
+        if size > 0 && now >= self.next_warning_time {
             self.next_warning_time = now + WARNING_INTERVAL;
-            let cause = match has_failed {
-                true => "the backend refused, closed or reset its connection".to_owned(),
-                false => format!("the backend took nothing for {DELIVERY_TIMEOUT:?}"),
-            };
             tracing::warn!(connection = %key, undelivered_bytes = size, cause, "cannot deliver the rest of a stream");
         }
     }
@@ -132,11 +145,12 @@ impl<B: Backend> Connector<B> {
         (session.channels).retain_mut(|channel| {
             (self.lingering).check_channel(now, key, channel, &mut self.buffer)
         });
-        let delivered_channels = (session.channels.iter_mut().rev())
-            .filter(|channel| channel.linger.is_some() && channel.is_input_acknowledged());
-        (delivered_channels.skip(MAX_DELIVERED_CHANNEL_COUNT)).for_each(Channel::close_socket);
-        let has_lingering_channel = session.channels.iter().any(|it| it.linger.is_some());
-        if has_lingering_channel || session.is_closing && !session.is_closed {
+        session.lingering_count = session
+            .channels
+            .iter()
+            .filter(|it| it.linger.is_some())
+            .count();
+        if session.lingering_count > 0 || session.is_closing && !session.is_closed {
             self.lingering.keys.insert(key);
             return;
         }
@@ -151,11 +165,15 @@ impl<B: Backend> Connector<B> {
         }
         self.lingering.check_at = now + SWEEP_INTERVAL;
         for key in self.lingering.keys.clone() {
-            if (self.sessions.get(&key)).is_some_and(|it| it.is_closing && !it.is_closed) {
-                // Other sessions may have freed storage.
+            // Its other channels may wait for storage, or for fewer to linger.
+            let is_waiting = (self.sessions.get(&key)).is_some_and(|session| {
+                !session.is_closed
+                    && (session.is_closing || session.lingering_count >= MAX_LINGERING_COUNT)
+            });
+            self.check_lingering_session(now, key);
+            if is_waiting {
                 self.serve_channels(key);
             }
-            self.check_lingering_session(now, key);
         }
         let sessions = (self.lingering.keys.iter()).filter_map(|key| self.sessions.get(key));
         let channels = sessions.flat_map(|session| &session.channels);

@@ -8,6 +8,7 @@ mod descriptors;
 mod downlink;
 mod handover;
 mod linger;
+mod peer_queue;
 mod ports;
 mod process;
 mod proxy;
@@ -35,13 +36,14 @@ pub use state::SessionSocket;
 
 use self::channel::Channel;
 use self::downlink::Attached;
-use self::linger::Lingering;
+use self::linger::{Lingering, MAX_LINGERING_COUNT};
 use self::session::BackendSession;
 use crate::BackendRange;
 use crate::config::is_allowed;
 use crate::link::READ_BUFFER_SIZE;
 use crate::protocol::{
-    Attachment, DropCounts, DropReason, ErrorCode, Fence, Frame, NO_SESSION, Output, SessionInfo,
+    Attachment, Confirmation, DropCounts, DropReason, ErrorCode, Fence, Frame, NO_SESSION, Output,
+    SessionInfo,
 };
 
 /// How long newer datagrams wait for a previous owner. It is within the stall limit of a drain.
@@ -110,6 +112,11 @@ pub trait BackendStream: io::Read + io::Write {
     /// and its acknowledgment is a readiness event.
     fn count_unacknowledged_bytes(&self) -> usize {
         0
+    }
+
+    /// The acknowledged bytes that the backend has not read, if that is known. The FIN counts as one.
+    fn count_unread_bytes(&self) -> Option<usize> {
+        Some(0)
     }
 
     /// Closes the socket without a reset, after [`finish`](Self::finish).
@@ -326,6 +333,7 @@ impl<B: Backend> Connector<B> {
             }
             Frame::Closing => {
                 session.is_closing = true;
+                output.push(key, Frame::Closing);
                 self.lingering.keys.insert(key);
                 self.serve_channels(key);
             }
@@ -454,10 +462,7 @@ impl<B: Backend> Connector<B> {
         let channel = &mut session.channels[index];
         prepare(channel);
         if channel.linger.is_some() {
-            // Later, only the periodic check discards, so that endless output costs little.
-            if !channel.is_input_acknowledged() {
-                channel.pipe.discard_unconfirmed();
-            }
+            // Only the periodic check discards output, so that endless output costs little.
             channel.transfer(&mut self.buffer);
             if channel.is_complete() {
                 session.channels.remove(index);
@@ -470,7 +475,14 @@ impl<B: Backend> Connector<B> {
             self.lingering.store_input(channel);
         }
         if let Some((_, output)) = attached {
-            channel.send_frames(id.key, session.is_closing, output);
+            // The node then keeps its finished channels, whose limit makes new streams wait.
+            let is_full = session.lingering_count >= MAX_LINGERING_COUNT && !channel.is_complete();
+            channel.pipe.set_confirmation(match session.is_closing {
+                true => Confirmation::Immediate,
+                false if channel.is_input_acknowledged() && !is_full => Confirmation::Batched,
+                false => Confirmation::WithoutEnd,
+            });
+            channel.send_frames(id.key, output);
         }
     }
 
@@ -524,7 +536,10 @@ impl<B: Backend> Connector<B> {
         if let Some(session) = self.sessions.get_mut(&key) {
             self.expired_count += 1;
             if !session.is_closing {
-                session.channels.retain(|channel| channel.linger.is_some());
+                for channel in session.channels.extract_if(.., |it| it.linger.is_none()) {
+                    let size = channel.count_undelivered_bytes();
+                    (self.lingering).record_loss(now, key, size, "its node has gone");
+                }
             }
             session.close();
             self.check_lingering_session(now, key);

@@ -4,6 +4,7 @@
 //! on the same port would continue its session, and get its datagrams.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -16,11 +17,11 @@ const QUARANTINE_TIME: Duration = Duration::from_secs(600);
 /// ([RFC 4787 §4.3](https://www.rfc-editor.org/rfc/rfc4787#section-4.3)).
 const MIN_QUARANTINE_TIME: Duration = Duration::from_secs(120);
 
-/// One use of a local port. A backend can listen on several addresses, so only its port counts.
+/// One use of a local address. A backend can listen on several addresses, so only its port counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct PortPair {
     pub backend_port: u16,
-    pub local_port: u16,
+    pub local_address: SocketAddr,
 }
 
 /// A pair, and when it was released, in microseconds.
@@ -65,8 +66,8 @@ impl PortQuarantine {
         release_time.is_some_and(|time| now < time + QUARANTINE_TIME)
     }
 
-    /// Removes the oldest local port of `backend_port`, if it has had its minimum time.
-    pub fn take_oldest(&self, now: Instant, backend_port: u16) -> Option<u16> {
+    /// Removes the oldest local address of `backend_port`, if it has had its minimum time.
+    pub fn take_oldest(&self, now: Instant, backend_port: u16) -> Option<SocketAddr> {
         let Entries {
             release_times,
             queue,
@@ -76,7 +77,7 @@ impl PortQuarantine {
             .find(|(_, pair)| pair.backend_port == backend_port)?;
         queue.remove(&entry);
         release_times.remove(&entry.1);
-        Some(entry.1.local_port)
+        Some(entry.1.local_address)
     }
 
     pub fn save(&self) -> Vec<SavedPort> {
@@ -101,7 +102,7 @@ mod tests {
         let (saved, start_time) = (PortQuarantine::default(), Instant::default());
         let create_pair = |local_port| PortPair {
             backend_port: 7,
-            local_port,
+            local_address: ([127, 0, 0, 1], local_port).into(),
         };
         saved.insert(start_time, create_pair(2));
         saved.insert(start_time + Duration::from_secs(1), create_pair(1));
@@ -109,7 +110,10 @@ mod tests {
         quarantine.restore(saved.save());
         let time = start_time + MIN_QUARANTINE_TIME;
         assert_eq!(quarantine.take_oldest(time, 8), None);
-        assert_eq!(quarantine.take_oldest(time, 7), Some(2));
+        assert_eq!(
+            quarantine.take_oldest(time, 7),
+            Some(create_pair(2).local_address)
+        );
         assert_eq!(quarantine.take_oldest(time, 7), None);
         assert!(quarantine.contains(start_time + QUARANTINE_TIME, create_pair(1)));
         assert!(!quarantine.contains(time + QUARANTINE_TIME, create_pair(1)));

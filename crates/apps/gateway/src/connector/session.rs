@@ -32,6 +32,9 @@ pub(super) struct BackendSession<B: Backend> {
     /// The client has gone, and its node sends the rest of its bytes.
     #[serde(skip)]
     pub is_closing: bool,
+    /// Of its channels that no node has, as of the latest removal or check.
+    #[serde(skip)]
+    pub lingering_count: usize,
     pub downlink: Downlink,
     next_channel_number: u64,
     #[serde(skip)]
@@ -50,6 +53,7 @@ impl<B: Backend> BackendSession<B> {
             expires_at: Instant::NEVER,
             is_closed: false,
             is_closing: false,
+            lingering_count: 0,
             downlink: Downlink::default(),
             next_channel_number: 0,
             datagram_socket: None,
@@ -108,6 +112,7 @@ impl<B: Backend> BackendSession<B> {
             }
             if !channel.is_complete() && (channel.pipe.has_end() || channel.has_failed()) {
                 (channel.linger, is_lingering) = (Some(Linger::NEW), true);
+                self.lingering_count += 1;
             }
             channel.linger.is_some()
         });

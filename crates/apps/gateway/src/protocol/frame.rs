@@ -68,7 +68,8 @@ pub enum Frame<'a> {
     /// Connector: whether it refuses new sessions.
     Cordoned(bool),
     /// Node: the client's connection has ended, and the rest of its bytes follow. The connector
-    /// confirms them as soon as it has stored them. Each attachment repeats it.
+    /// confirms them as soon as it has stored them. Each attachment repeats it, and the connector
+    /// echoes it.
     Closing,
     /// Connector: it handles [`Closing`](Self::Closing).
     SupportsClosing,

@@ -38,6 +38,7 @@ pub struct FakeConnection {
     pub streams: BTreeMap<StreamId, Stream>,
     pub datagrams: Vec<Vec<u8>>,
     pub close_code: Option<u64>,
+    pub is_closed: bool,
 }
 
 impl FakeConnection {
@@ -50,6 +51,7 @@ impl FakeConnection {
             streams: BTreeMap::new(),
             datagrams: Vec::new(),
             close_code: None,
+            is_closed: false,
         }
     }
 
@@ -163,6 +165,10 @@ impl Connection for FakeConnection {
     fn send_datagram(&mut self, parts: &[&[u8]]) -> Result<(), DatagramError> {
         self.datagrams.push(parts.concat());
         Ok(())
+    }
+
+    fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
     fn close(&mut self, error_code: u64, _reason: &str) {

@@ -237,13 +237,24 @@ impl Worker {
         let Some(Link { end, socket, .. }) = self.links.get_mut(&id).map(Box::as_mut) else {
             return;
         };
+        let mut closed_keys = Vec::new();
         let handle = |key, frame: Frame<'_>| match frame {
             Frame::PacketSize(size) => end.packet_size = size as usize,
+            Frame::Close => closed_keys.push(key),
             frame => self.connector.handle_frame(now, id, key, frame),
         };
         let epoll = &self.registry.epoll;
-        match (end.stream).handle_event(socket, epoll, &mut self.buffer, handle) {
-            Ok(()) => (self.connector).set_backlog_size(id, end.stream.count_unsent_bytes()),
+        let result = (end.stream).handle_event(socket, epoll, &mut self.buffer, handle);
+        let backlog_size = end.stream.count_unsent_bytes();
+        if !closed_keys.is_empty() {
+            // A client's last datagrams left its node before the close, but by UDP.
+            self.read_packets(now);
+        }
+        for key in closed_keys {
+            self.connector.handle_frame(now, id, key, Frame::Close);
+        }
+        match result {
+            Ok(()) => self.connector.set_backlog_size(id, backlog_size),
             Err(error) => self.remove_link(now, id, &error),
         }
     }

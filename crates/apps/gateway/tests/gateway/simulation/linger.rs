@@ -80,3 +80,25 @@ fn backend_that_takes_nothing_gets_a_reset_that_is_counted() {
     assert_eq!(simulation.count_undelivered_streams(), 1);
     assert_eq!(simulation.connector.count_sessions(), CLIENT_COUNT - 1);
 }
+
+#[test]
+fn closed_client_stays_on_its_node_until_the_connector_knows_of_the_close() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.send_on_stream(0, StreamId(4), &[1; 100_000], None);
+    simulation.run_until_idle();
+    let count_pending_input = |simulation: &Simulation| {
+        let state = simulation.clients[0].state.as_ref().unwrap();
+        simulation.nodes[0].gateway.count_pending_input(state)
+    };
+    // Its last bytes make the connector confirm all of them.
+    simulation.send_on_stream(0, StreamId(0), &[1; 3_000], None);
+    simulation.run_until_idle();
+    simulation.toggle_link(0);
+    let client = &mut simulation.clients[0];
+    client.connection.is_closed = true;
+    (simulation.nodes[0].gateway)
+        .handle_close(client.state.as_mut().unwrap(), &mut client.connection);
+    assert_eq!(count_pending_input(&simulation), 1);
+    simulation.run_until_idle();
+    assert_eq!(count_pending_input(&simulation), 0);
+}
