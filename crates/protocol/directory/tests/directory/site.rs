@@ -388,3 +388,44 @@ fn drained_node_that_is_cut_off_is_not_safe_to_stop() {
     world.set_side(2, 0);
     assert!(world.drain(2));
 }
+
+#[test]
+#[should_panic(expected = "two groups of one name")]
+fn known_issue_seeds_that_all_restart_while_cut_off_create_a_second_group() {
+    let mut world = SiteState::start(3, 11);
+    assert!(is_creation(world.join(2, "lobby")));
+    world.set_side(2, 1);
+    world.restart(0, true);
+    world.restart(1, true);
+    world.join(0, "lobby");
+    assert_eq!(world.duplicate_count, 0, "two groups of one name");
+}
+
+/// Node 0 holds a group, and its only peer, node 1, has restarted while node 2 was silent.
+fn restart_beside_a_silent_node() -> SiteState {
+    let mut world = SiteState::start(3, 12);
+    assert!(is_creation(world.join(0, "lobby")));
+    world.set_side(2, 1);
+    world.restart(1, true);
+    world.run_for(2_000);
+    world
+}
+
+#[test]
+#[should_panic(expected = "the only peer takes no groups")]
+fn known_issue_groups_cannot_leave_for_a_peer_that_started_beside_a_silent_node() {
+    let mut world = restart_beside_a_silent_node();
+    assert!(world.drain(0), "the only peer takes no groups");
+}
+
+#[test]
+fn enrollment_without_the_silent_nodes_acknowledgment_creates_a_second_group() {
+    set_active_mutation(Some(Mutation::EnrollUnacknowledged));
+    let mut world = restart_beside_a_silent_node();
+    assert!(world.drain(0));
+    // Node 2 returns, and learns of both deaths before it hears node 1.
+    world.restart(0, true);
+    world.set_side(0, 1);
+    world.join(2, "lobby");
+    assert_eq!(world.duplicate_count, 1);
+}

@@ -13,7 +13,7 @@ use super::links::DialState;
 use super::site_view::SiteView;
 use super::workers::Workers;
 use super::{ControllerConfig, Hello, Link};
-use crate::{Command, JoinTarget};
+use crate::{Command, JoinTarget, ReplyMode};
 
 /// Of two nodes, the one with the higher server ID dials only after this time without a link.
 const SECOND_DIAL_DELAY: Duration = Duration::from_millis(300);
@@ -220,6 +220,8 @@ impl GroupSite {
         let members = || view.membership.members().chain([local]);
         // A router has no roster of the directory, so as a seed it only passes on its memory.
         let (mut nodes, mut has_all_nodes) = (Vec::new(), view.membership.are_known_nodes_live());
+        // Without a router no client arrives in `relay` mode, so waiting for its memory costs nothing.
+        has_all_nodes &= view.reply_mode == ReplyMode::Direct || view.has_router();
         let mut seed_aliases = self.seed_aliases.clone();
         for member in members() {
             let Some(server_id) = member.role.server_id() else {

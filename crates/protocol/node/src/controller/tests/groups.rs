@@ -75,3 +75,29 @@ fn seed_is_not_absent_if_a_live_node_has_it_as_an_alias() {
     request_dial(site);
     assert_eq!(list_absent_seeds(site), [Some(vec![]), Some(vec![])]);
 }
+
+#[test]
+fn node_in_relay_mode_founds_no_directory_without_a_router() {
+    for (reply_mode, expected) in [(ReplyMode::Relay, false), (ReplyMode::Direct, true)] {
+        // Only the node runs, so it hears no router.
+        let mut site = Site::create(&[0], |_, config| {
+            config.capabilities.uses_groups = true;
+            config.reply_mode = reply_mode;
+        });
+        let controller = &mut site.nodes[0].controller;
+        let mut has_all_nodes = None;
+        for step in 0..10 {
+            controller.make_due_decisions(site.now + Duration::from_millis(100) * step);
+            while let Some(action) = controller.poll_action() {
+                if let Action::SendCommand {
+                    command: Command::SetGroupSite(site),
+                    ..
+                } = action
+                {
+                    has_all_nodes = Some(site.has_all_nodes);
+                }
+            }
+        }
+        assert_eq!(has_all_nodes, Some(expected));
+    }
+}
