@@ -40,7 +40,7 @@ mod transfer;
 pub use backoff::{Backoff, list_routes};
 pub use capacity::{
     Capacity, LoadBoard, LoadSample, MAX_CONNECTION_UTILIZATION, Machine, SAMPLE_INTERVAL, Usage,
-    compute_placement_weight,
+    compute_placement_weight, compute_spare_with_reserve,
 };
 pub use config::{Config, compute_cooldown};
 pub use confirmation::{ConfirmationStatus, TargetReport};

@@ -57,6 +57,9 @@ pub(crate) struct Request {
     /// Whether they can go to no other worker.
     pub is_directed: bool,
     pub has_group: bool,
+    /// Whether the source is about to close them, so that the target may use its reserve. An earlier
+    /// release ignores it.
+    pub needs_reserve: bool,
 }
 
 /// The CPU time that each worker of a target node can grant.
@@ -180,7 +183,9 @@ impl<'a> Message<'a> {
                 for amount in request.cost.into_iter().flat_map(Cost::to_array) {
                     buffer.put_u64(amount);
                 }
-                let flags = u8::from(request.is_directed) | u8::from(request.has_group) << 1;
+                let flags = u8::from(request.is_directed)
+                    | u8::from(request.has_group) << 1
+                    | u8::from(request.needs_reserve) << 2;
                 buffer.extend(request.cost.map(|_| flags));
             }
             Self::Credit(credit) => {
@@ -251,6 +256,7 @@ impl<'a> Message<'a> {
                 cost: decode_cost(&mut bytes),
                 is_directed: bytes.first().is_some_and(|flags| flags & 1 != 0),
                 has_group: bytes.first().is_some_and(|flags| flags & 1 << 1 != 0),
+                needs_reserve: bytes.first().is_some_and(|flags| flags & 1 << 2 != 0),
             }),
             2 => Self::Credit(Credit {
                 handoff_id,

@@ -176,7 +176,7 @@ impl<R> Target<R> {
         let added_cost = if is_upgrade { Cost::default() } else { cost };
         let carried_count = match is_return {
             true => request.connection_count,
-            false => (capacity.count_grantable(context.now, request.connection_count, added_cost))
+            false => (capacity.count_grantable(context.now, &request, added_cost))
                 .min(free_capacity.try_into().unwrap_or(u16::MAX)),
         };
         let grant = if self.is_refusing && !is_return {

@@ -10,6 +10,7 @@ mod crashes;
 mod fleet;
 mod gateway;
 mod handshakes;
+mod known_issues;
 mod large_drains;
 mod links;
 mod load;
@@ -17,6 +18,7 @@ mod losses;
 mod matches;
 #[cfg(debug_assertions)]
 mod mutations;
+mod overload;
 mod precopy;
 mod protocol_stall;
 mod regressions;

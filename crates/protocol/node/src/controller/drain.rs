@@ -34,7 +34,7 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const SLOWEST_PACE_DURATION: Duration = Duration::from_secs(5);
 const MAX_PACE_LAG: Duration = Duration::from_secs(1);
 /// For this long before it would close connections, a drain uses targets that only some client
-/// packets reach.
+/// packets reach, and the capacity that targets keep in reserve.
 const PARTIAL_PATH_PERIOD: Duration = Duration::from_secs(5);
 /// How long after its last commit a drain waits for unconfirmed clients, if client packets may not
 /// reach some target. A client that has tried that target answers only at its next probe timeout.
@@ -218,8 +218,10 @@ impl Drain {
             self.health.update(now, &self.targets, site, workers);
             // A connection that came back to a node that closes the rest would end.
             if !self.is_closing {
-                self.overload_recall
-                    .recall_from_overloaded(now, site, workers);
+                if !self.health.uses_reserve {
+                    self.overload_recall
+                        .recall_from_overloaded(now, site, workers);
+                }
                 if workers.have_started_drain()
                     && workers.are_settled()
                     && self.count_unmoved(workers) == 0
@@ -608,6 +610,16 @@ impl Drain {
         {
             self.options.preferred_targets.clear();
         }
+        if site.paths.allows_partial
+            && self.is_full()
+            && !self.health.uses_reserve
+            && self.count_unmoved(workers) > 0
+            && (!self.capacity_errors.is_empty() || self.is_behind_pace(now, site, workers))
+        {
+            tracing::warn!("the deadline is near, so the targets are asked for their reserve");
+            self.health.uses_reserve = true;
+            workers.broadcast(&Command::SetNeedsReserve(true));
+        }
         (self.health).set_backoffs(|id| self.overload_recall.is_in_backoff(now, id));
         let selection = self.select_targets(now, site, workers);
         self.capacity_errors = selection.plan.reasons;
@@ -669,6 +681,9 @@ impl Drain {
     ) {
         if self.phase() != DrainPhase::Starting {
             workers.broadcast(&Command::CancelDrain);
+        }
+        if self.health.uses_reserve {
+            workers.broadcast(&Command::SetNeedsReserve(false));
         }
         let mut progress = DrainProgress {
             phase,

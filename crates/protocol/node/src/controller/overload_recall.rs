@@ -52,7 +52,9 @@ impl OverloadRecall {
         site: &SiteView,
         workers: &mut Workers,
     ) {
-        if !workers.have_started_drain() {
+        // A source that is overloaded itself would serve them no better.
+        let own_load = site.membership.local().measured_load;
+        if !workers.have_started_drain() || own_load.is_some_and(|load| load.is_overloaded) {
             return;
         }
         for (target, node) in site.iter_peers() {

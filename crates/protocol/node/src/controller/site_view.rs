@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPlan, TimeoutAction};
+use quic_handoff_ownership::compute_spare_with_reserve;
 use quic_handoff_routing::{MemberInfo, MemberState, Membership, Role};
-use quic_handoff_types::{Cost, Instant, Random, ServerId};
+use quic_handoff_types::{Cost, Instant, NodeLoad, Random, ServerId};
 
 use super::bypass::RoutingLag;
 use super::demand::{Demand, get_spare};
@@ -245,11 +246,20 @@ impl SiteView {
         current_targets: &[ServerId],
         health: &TargetHealth,
     ) -> Selection {
+        let add_reserve = |load: NodeLoad| match health.uses_reserve {
+            true => NodeLoad {
+                spare: compute_spare_with_reserve(load),
+                ..load
+            },
+            false => load,
+        };
         let create_plan = |allows_partial| {
             let candidates = self.iter_peers().map(|(server_id, node)| Candidate {
                 server_id,
                 free_count: self.count_free_slots(server_id, node).into(),
-                load: (node.measured_load).filter(|_| !self.is_replacement(server_id)),
+                load: (node.measured_load)
+                    .filter(|_| !self.is_replacement(server_id))
+                    .map(add_reserve),
                 rejection_reason: (health.get_exclusion_reason(node.endpoint.incarnation))
                     .or_else(|| self.find_rejection_reason(now, server_id, node, allows_partial)),
                 is_current_target: current_targets.contains(&server_id),

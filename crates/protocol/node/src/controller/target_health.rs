@@ -39,6 +39,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct TargetHealth {
+    /// Whether the drain is about to close connections, so that the targets' reserve counts as spare
+    /// capacity and no backoff applies.
+    pub(super) uses_reserve: bool,
     records: BTreeMap<Incarnation, Record>,
     holders: Holders,
     /// The nodes whose latest path check has failed.
@@ -150,7 +153,7 @@ impl TargetHealth {
     /// Excludes the targets for which `is_in_backoff` is true, until the next call.
     pub(super) fn set_backoffs(&mut self, is_in_backoff: impl Fn(ServerId) -> bool) {
         for record in self.records.values_mut() {
-            record.is_in_backoff = is_in_backoff(record.server_id);
+            record.is_in_backoff = !self.uses_reserve && is_in_backoff(record.server_id);
         }
     }
 

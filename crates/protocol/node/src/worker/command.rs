@@ -88,6 +88,9 @@ impl<A: Application> Worker<A> {
             }
             Command::CheckPaths(check) => self.core.forwarder.prober.start_check(now, check),
             Command::SetDrainDuration(duration) => self.handoff.set_drain_duration(duration),
+            Command::SetNeedsReserve(is_needed) => {
+                self.handoff.capacity_mut().needs_reserve = is_needed
+            }
             Command::StartDrain { targets, limit } => {
                 if limit.is_none() {
                     self.transfers.shorten_handshakes(&mut self.core, now);

@@ -163,6 +163,8 @@ pub enum Command {
     CheckPaths(super::PathCheck),
     /// Sets the least time over which the next drain spreads thousands of handoffs.
     SetDrainDuration(Duration),
+    /// Sets whether the drain asks its targets for the capacity that they keep in reserve.
+    SetNeedsReserve(bool),
     /// Starts to move connections.
     StartDrain {
         /// The nodes that may take them.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quic_handoff_types::{Cost, NodeLoad};
 
-use super::MAX_UTILIZATION;
+use super::{MAX_RESERVE_UTILIZATION, MAX_UTILIZATION};
 
 /// What the operating system says about a node's machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +95,17 @@ impl LoadBoard {
     }
 }
 
+/// What a node with `load` can take on for connections that would otherwise be closed. It includes
+/// CPU time and bandwidth that placement keeps as slack, but no memory, whose lack ends the process.
+pub fn compute_spare_with_reserve(load: NodeLoad) -> Cost {
+    let spare = (load.total.scale(MAX_RESERVE_UTILIZATION)).saturating_sub(load.used);
+    Cost {
+        cpu: spare.cpu.max(load.spare.cpu),
+        bandwidth: spare.bandwidth,
+        memory: load.spare.memory,
+    }
+}
+
 impl Board {
     /// A link that limits a worker's output has the rate at which the node sends, whatever its
     /// interface reports.
@@ -132,6 +143,20 @@ impl Board {
             spare,
             total,
             is_overloaded: workers.iter().any(|worker| worker.is_overloaded),
+        }
+    }
+
+    /// What worker `index` can still grant to connections that would otherwise be closed.
+    pub fn compute_grantable_reserve(&self, index: usize) -> Cost {
+        let reserved = self.workers.iter().map(|worker| worker.reserved).sum();
+        let node = compute_spare_with_reserve(self.sum_node_load()).saturating_sub(reserved);
+        let worker = &self.workers[index];
+        let limit = worker.compute_total_cpu(&self.machine) as f64 * MAX_RESERVE_UTILIZATION;
+        let cpu = (limit as u64).saturating_sub(worker.used.cpu + worker.reserved.cpu)
+            * u64::from(!worker.is_closed && !worker.is_overloaded);
+        Cost {
+            cpu: self.machine.cpu_quota.map_or(cpu, |_| cpu.min(node.cpu)),
+            ..node
         }
     }
 

@@ -9,10 +9,15 @@ use std::time::Duration;
 use quic_handoff_types::{Cost, Instant, NodeLoad, timing};
 
 use self::board::WorkerLoad;
-pub use self::board::{LoadBoard, Machine};
+pub use self::board::{LoadBoard, Machine, compute_spare_with_reserve};
+use crate::message::Request;
 
 /// The part of each resource that placement may fill. Above it, a worker's p99.9 delay exceeds 10 ms.
 const MAX_UTILIZATION: f64 = 0.85;
+/// The part that connections may fill whose source is about to close them.
+const MAX_RESERVE_UTILIZATION: f64 = SATURATED_UTILIZATION;
+/// The part of a core that may be granted to an idle worker and not measured yet.
+const INITIAL_UNMEASURED_LIMIT: f64 = 0.1;
 /// A worker that stays behind while its load is this part of the CPU time that it can get is
 /// overloaded. With less, fewer connections would hardly help it.
 const MIN_OVERLOAD_UTILIZATION: f64 = 0.5;
@@ -127,6 +132,10 @@ pub struct Capacity {
     /// A decaying sum of the seconds spent on handoffs, and of their number.
     handoff_totals: (f64, f64),
     pub(crate) max_source_interval: Duration,
+    /// Whether the worker's own drain is about to close connections, and so asks for its targets' reserve.
+    pub needs_reserve: bool,
+    /// The CPU time of the credit that is not used yet.
+    credit_cpu: u64,
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
@@ -153,6 +162,8 @@ impl Capacity {
             bulk_factors: (1.0, 1.0),
             handoff_totals: (0.0, 0.0),
             max_source_interval: MAX_SOURCE_INTERVALS.0,
+            needs_reserve: false,
+            credit_cpu: 0,
             next_grant_at: Instant::default(),
             input_watermark: None,
             has_caught_up: true,
@@ -284,15 +295,32 @@ impl Capacity {
         self.get_input_delay(now) > MAX_INPUT_DELAY
     }
 
-    /// How many of `count` connections that together cost `cost` the worker can take now.
-    pub(crate) fn count_grantable(&self, now: Instant, count: u16, cost: Cost) -> u16 {
+    /// How many connections of `request`, which together cost `cost`, the worker can take now.
+    pub(crate) fn count_grantable(&self, now: Instant, request: &Request, cost: Cost) -> u16 {
         let (burst_time, burst_count) = MAX_GRANT_BURST;
         let interval = self.compute_interval(now, MAX_TARGET_INTERVAL);
         if self.next_grant_at > now + burst_time.max(interval * burst_count) {
             return 0;
         }
-        let grantable = self.board.lock().compute_grantable(self.worker_index);
-        (f64::from(count) / cost.compute_fraction_of(grantable).max(1.0)) as u16
+        let grantable = match request.needs_reserve {
+            true => (self.board.lock()).compute_grantable_reserve(self.worker_index),
+            false => self.board.lock().compute_grantable(self.worker_index),
+        };
+        let count = f64::from(request.connection_count);
+        let fitting_count = count / cost.compute_fraction_of(grantable).max(1.0);
+        if request.is_directed || cost.cpu == 0 {
+            return fitting_count as u16;
+        }
+        let step_count = count * self.compute_ramp_allowance() as f64 / cost.cpu as f64;
+        fitting_count.min(step_count.ceil()) as u16
+    }
+
+    /// The CPU time that drains may add before the next measurement. An idle worker hardly waits for
+    /// its core, so only load shows what part of the core it gets. That load therefore grows in steps.
+    fn compute_ramp_allowance(&self) -> u64 {
+        let initial_limit = (INITIAL_UNMEASURED_LIMIT * self.core_capacity as f64) as u64;
+        let unmeasured_cpu = (self.unmeasured + self.arrived).cpu + self.credit_cpu;
+        (self.measured.cpu.max(initial_limit)).saturating_sub(unmeasured_cpu)
     }
 
     /// The cost of `count` connections whose source reports none: that of the worker's own.
@@ -324,6 +352,7 @@ impl Capacity {
         // A rise that may be noise refuses no drain, but it delays credit.
         self.load.reserved = latest.saturating_sub(self.load.used) + estimated + credit + credit;
         self.load.is_closed = is_closed;
+        self.credit_cpu = credit.cpu;
         self.board.lock().workers[self.worker_index] = self.load;
     }
 

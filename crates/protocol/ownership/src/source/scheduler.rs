@@ -650,6 +650,7 @@ impl Plan {
             cost: Some(self.cost),
             is_directed: self.is_directed,
             has_group: (self.keys.iter()).any(|key| context.host.list_members(*key).is_some()),
+            needs_reserve: context.shared.capacity.needs_reserve && !self.is_directed,
             handoff_id: self.handoff_id,
             sent_at: context.now.as_micros(),
             connection_count: self.keys.len() as u16,

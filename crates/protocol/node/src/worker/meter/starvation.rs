@@ -13,6 +13,10 @@ const WAKE_UP_TIME: Duration = Duration::from_micros(30);
 const MIN_UTILIZATION: f64 = 0.1;
 /// The least share that is reported, so that a few idle connections fit any worker that runs at all.
 const MIN_SHARE: f64 = 0.1;
+/// A worker that has work for this fraction of the time measures its true share.
+const SATURATED_FRACTION: f64 = 0.7;
+/// How fast the estimate may exceed a share that was so measured, in cores a second.
+const SHARE_RECOVERY_RATE: f64 = 0.04;
 
 /// Clients and routers that have backed off from a starved worker return within this time.
 const RECOVERY_TIME: Duration = Duration::from_secs(2);
@@ -48,6 +52,9 @@ impl Schedule {
 pub(super) struct CoreShare {
     running_fraction: f64,
     withheld_fraction: f64,
+    /// The part of the core that the worker lacked when it was last saturated, less its recovery. A
+    /// lighter load hides that shortage, and the worker would then attract the same overload again.
+    known_shortage: f64,
 }
 
 impl CoreShare {
@@ -59,7 +66,17 @@ impl CoreShare {
         self.withheld_fraction +=
             weight * (schedule.compute_withheld_fraction() - self.withheld_fraction);
         let running = self.running_fraction.max(MIN_UTILIZATION);
-        (running / (running + self.withheld_fraction)).max(MIN_SHARE)
+        let share = running / (running + self.withheld_fraction);
+        let recovery = SHARE_RECOVERY_RATE * schedule.duration.as_secs_f64();
+        self.known_shortage =
+            if self.running_fraction + self.withheld_fraction >= SATURATED_FRACTION {
+                1.0 - share
+            } else {
+                (self.known_shortage - recovery)
+                    .min(1.0 - running / SATURATED_FRACTION)
+                    .max(0.0)
+            };
+        share.min(1.0 - self.known_shortage).max(MIN_SHARE)
     }
 }
 

@@ -1,0 +1,154 @@
+//! Promises that do not hold yet. Each test asserts the promise, and is expected to fail.
+
+use quic_handoff_load::Outcome::Completed;
+use quic_handoff_simulator::{Direction, LinkConditions, Member};
+
+use super::overload::{DRAIN_TIME, create_site, starve_node};
+use super::*;
+
+/// The source cannot know whether COMMIT arrived, so it must not resume the batch.
+#[test]
+#[should_panic(expected = "connections were lost although their source lives")]
+fn known_issue_target_that_dies_after_ready_takes_its_batch() {
+    let mut scenario = create_drain(0, create_echo_workload(), 20);
+    scenario.node_count = 3;
+    scenario.add_action(at_step(Step::ReadySent), Action::kill(2));
+    let lost_count = run_passing(&scenario).count_lost_connections();
+    assert!(
+        lost_count == 0,
+        "{lost_count} connections were lost although their source lives"
+    );
+}
+
+/// A source with 50 clients and two idle peers. It has a sixth of the CPU time that it needs, so one
+/// pass of its event loop outlasts the timeouts of a handoff.
+fn run_starved_source(request: Action) -> Outcome {
+    let mut scenario = create_site(0, 3, 50);
+    scenario
+        .add_action(DRAIN_TIME, starve_node(1, 10))
+        .add_action(DRAIN_TIME, request.delay_by(millis(600)));
+    run_scenario(&scenario)
+}
+
+#[test]
+#[should_panic(expected = "connections were closed although the peers are idle")]
+fn known_issue_sigterm_of_a_starved_source_closes_connections() {
+    let closed_count = run_starved_source(Action::Terminate(1)).drains[0]
+        .progress
+        .closed;
+    assert!(
+        closed_count == 0,
+        "{closed_count} connections were closed although the peers are idle"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the drain to idle peers took")]
+fn known_issue_drain_of_a_starved_source_exceeds_10_seconds() {
+    let elapsed_ms = run_starved_source(Action::drain(1)).drains[0]
+        .progress
+        .elapsed_ms;
+    assert!(
+        elapsed_ms <= 10_000.0,
+        "the drain to idle peers took {elapsed_ms} ms"
+    );
+}
+
+/// The only target is idle, and gets `percent` of its core. The clients need 65% of one.
+fn run_drain_to_starved_target(percent: u32) -> Outcome {
+    let mut scenario = create_site(0, 2, 50);
+    scenario
+        .add_action(START, starve_node(2, percent))
+        .add_action(DRAIN_TIME, Action::drain(1));
+    run_scenario(&scenario)
+}
+
+#[test]
+#[should_panic(expected = "connections moved to a target without room for the drain")]
+fn known_issue_idle_target_announces_more_than_its_share_of_a_core() {
+    let progress = &run_drain_to_starved_target(40).drains[0].progress;
+    let moved_count = progress.moved + progress.returned;
+    assert!(
+        moved_count == 0,
+        "{moved_count} connections moved to a target without room for the drain"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the starved target stalled a client")]
+fn known_issue_first_connections_on_a_starved_target_stall() {
+    let stall = compute_max_stall(&run_drain_to_starved_target(4));
+    assert!(
+        stall <= MAX_STALL,
+        "the starved target stalled a client for {stall:?}"
+    );
+}
+
+/// The two survivors have CPU time for about two thirds of the clients.
+#[test]
+#[should_panic(expected = "handshakes were neither completed nor refused")]
+fn known_issue_handshakes_time_out_after_a_crash_at_peak() {
+    const CLIENT_COUNT: usize = 210;
+    let mut scenario = create_site(0, 3, CLIENT_COUNT);
+    scenario.is_concentrated = false;
+    let crash = Action::Kill {
+        member: Member::Node(1),
+        restart_after: Some(millis(8_000)),
+    };
+    scenario.add_action(DRAIN_TIME, crash);
+    for delay in [millis(1_000), millis(3_000)] {
+        scenario.add_action(
+            DRAIN_TIME,
+            Action::Connect(CLIENT_COUNT / 3).delay_by(delay),
+        );
+    }
+    let outcome = run_scenario(&scenario);
+    let timeout = quic_handoff_load::Outcome::ConnectFailed("timed out".into());
+    let clients = outcome.clients.iter();
+    let timeout_count = clients.filter(|client| client.outcome == timeout).count();
+    assert!(
+        timeout_count == 0,
+        "{timeout_count} handshakes were neither completed nor refused"
+    );
+}
+
+/// The source's replies reach the router 480 ms late, until after the clients have closed.
+fn count_datagram_losses_behind_delay(is_drained: bool) -> u64 {
+    let mut workload = Workload::reference();
+    workload.classes.retain(|class| class.name == "competitive");
+    workload.connection.mean_lifetime = None;
+    let mut scenario = Scenario::new(0, workload, 100);
+    let delay = Action::ImpairLink {
+        members: [Member::Node(1), Member::Router(0)],
+        direction: Direction::Outbound,
+        conditions: LinkConditions {
+            delay: millis(480),
+            ..LinkConditions::default()
+        },
+        duration: millis(6_000),
+    };
+    let close = Action::Close {
+        clients: 0..100,
+        is_graceful: true,
+    };
+    scenario
+        .add_action(Trigger::Time(millis(1_900)), delay)
+        .add_action(Trigger::Time(millis(3_500)), close);
+    if is_drained {
+        scenario.add_action(Trigger::Time(millis(2_000)), Action::drain(1));
+    }
+    let clients = run_passing(&scenario).clients;
+    assert!(clients.iter().all(|client| client.outcome == Completed));
+    (clients.iter().map(|client| client.counters.datagrams_lost)).sum()
+}
+
+#[test]
+#[should_panic(expected = "DATAGRAM frames were lost only because of the drain")]
+fn known_issue_replies_that_the_target_overtakes_are_discarded() {
+    assert_eq!(count_datagram_losses_behind_delay(false), 0);
+    let lost_count = count_datagram_losses_behind_delay(true);
+    assert!(
+        lost_count == 0,
+        "{lost_count} DATAGRAM frames were lost only because of the drain"
+    );
+}

@@ -1,0 +1,120 @@
+//! Sites whose nodes are starved, or have more load than their slack allows.
+
+use quic_handoff_simulator::{Ingress, Member, create_rooms_workload};
+
+use super::*;
+
+/// With this CPU time for each datagram, a client of [`create_site`] takes about 1.3% of a core.
+const DATAGRAM_COST_US: u64 = 300;
+/// By this time every node has measured its load.
+pub(crate) const DRAIN_TIME: Trigger = Trigger::Time(millis(1_500));
+
+/// Nodes with one worker each, and clients that all connect to node 1.
+pub(crate) fn create_site(seed: u64, node_count: u16, client_count: usize) -> Scenario {
+    let mut workload = create_echo_workload();
+    workload.classes[0].echo.as_mut().unwrap().rate_hz = 20.0;
+    workload.connection.mean_lifetime = None;
+    let mut scenario = Scenario::new(seed, workload, client_count);
+    (scenario.node_count, scenario.routing_lag) = (node_count, millis(500));
+    (scenario.ingress, scenario.allows_refusal) = (Ingress::Direct, true);
+    for node in 1..=node_count {
+        scenario.add_action(START, slow_down_node(node, DATAGRAM_COST_US));
+    }
+    scenario
+}
+
+fn slow_down_node(node: u16, cost_us: u64) -> Action {
+    let cost = Duration::from_micros(cost_us);
+    Action::SlowDown { node, cost }
+}
+
+/// Leaves `node` only `percent` of its core for the rest of the scenario.
+pub(crate) fn starve_node(node: u16, percent: u32) -> Action {
+    let duration = millis(60_000);
+    Action::Starve {
+        node,
+        percent,
+        duration,
+    }
+}
+
+/// SIGTERM to a node with 50 clients, whose only peer needs `peer_cost_us` for each datagram.
+fn run_shutdown(seed: u64, peer_cost_us: u64) -> Outcome {
+    let mut scenario = create_site(seed, 2, 50);
+    scenario
+        .add_action(Trigger::Time(millis(1)), slow_down_node(2, peer_cost_us))
+        .add_action(DRAIN_TIME, Action::Terminate(1));
+    run_scenario(&scenario)
+}
+
+/// The clients take about 85% of the peer's core, which is where placement stops.
+#[test]
+fn sigterm_uses_the_reserve_of_its_peer_before_it_closes_connections() {
+    for seed in 0..4 {
+        let outcome = run_shutdown(seed, 385);
+        assert!(outcome.is_passed(), "{outcome}");
+        assert_eq!(outcome.count_lost_connections(), 0, "seed {seed}");
+    }
+}
+
+/// The peer has CPU time for about 36 clients, and each costs it twice the source's estimate.
+#[test]
+fn sigterm_fills_a_peer_that_was_overloaded_earlier_in_the_drain() {
+    for seed in 0..4 {
+        let closed_count = run_shutdown(seed, 600).count_lost_connections();
+        assert!(closed_count <= 20, "seed {seed}: {closed_count} closed");
+    }
+}
+
+#[test]
+fn source_that_is_paused_repeatedly_moves_nothing_to_a_peer_without_room() {
+    let mut scenario = create_site(0, 2, 100);
+    scenario.is_concentrated = false;
+    for index in 0..4 {
+        let pause = Action::Pause {
+            member: Member::Node(1),
+            duration: millis(900),
+        };
+        scenario.add_action(DRAIN_TIME, pause.delay_by(millis(920 * index)));
+    }
+    scenario.add_action(DRAIN_TIME, Action::drain(1).delay_by(millis(3_670)));
+    let progress = &run_passing(&scenario).drains[0].progress;
+    assert_eq!((progress.phase, progress.moved), (DrainPhase::Refused, 0));
+}
+
+#[test]
+fn joins_reach_rooms_on_a_worker_that_is_behind() {
+    let mut scenario = Scenario::new(0, create_rooms_workload(), 16);
+    scenario.is_concentrated = false;
+    scenario
+        .add_action(START, slow_down_node(2, 1_500))
+        .add_action(Trigger::Time(millis(8_000)), slow_down_node(2, 0));
+    let outcome = run_scenario(&scenario);
+    assert!(compute_max_stall(&outcome) > millis(20));
+    assert_eq!(outcome.count_lost_connections(), 0);
+    for client in &outcome.clients {
+        assert_eq!(client.counters.failed_joins, 0);
+    }
+}
+
+/// The sites are at about 45%, 70% and 95% of their CPU time, and one node has less than the others.
+#[test]
+fn rollout_of_a_site_with_a_starved_node_loses_no_connection() {
+    for client_count in [120, 190, 260] {
+        let mut scenario = create_site(0, 4, client_count);
+        scenario.is_concentrated = false;
+        scenario.add_action(START, starve_node(4, 60));
+        for node in 1..=4 {
+            let drain = Action::drain(node).delay_by(millis(2_500 * u64::from(node - 1)));
+            let restart = Action::Kill {
+                member: Member::Node(node),
+                restart_after: Some(millis(100)),
+            };
+            scenario
+                .add_action(DRAIN_TIME, drain)
+                .add_action(Trigger::SafeToStop(node), restart);
+        }
+        let outcome = run_scenario(&scenario);
+        assert_eq!(outcome.count_lost_connections(), 0, "{outcome}");
+    }
+}
