@@ -1,12 +1,10 @@
 //! The optional record of what the application got, which `quic-handoff check` reads.
 
-use std::io::Write;
+use std::io::{self, Write};
 
 use quic_handoff_application::{Connection, Incoming, StreamId};
 
 use crate::{ApplicationRecord, HistoryWriter};
-
-const WRITE_ERROR: &str = "a history with a gap cannot be checked";
 
 trait Sink: Send {
     fn add_record(&mut self, record: ApplicationRecord);
@@ -20,13 +18,31 @@ impl<F: FnMut(ApplicationRecord) + Send> Sink for F {
     }
 }
 
-impl<W: Write + Send> Sink for HistoryWriter<W> {
+/// Writes records until the first error, which only a flush reports. A panic in `add_record` would
+/// close the connection that is being read.
+struct WriterSink<W: Write> {
+    writer: Option<HistoryWriter<W>>,
+    error: Option<io::Error>,
+}
+
+impl<W: Write> WriterSink<W> {
+    fn write(&mut self, action: impl FnOnce(&mut HistoryWriter<W>) -> io::Result<()>) {
+        if let Some(Err(error)) = self.writer.as_mut().map(action) {
+            (self.writer, self.error) = (None, Some(error));
+        }
+    }
+}
+
+impl<W: Write + Send> Sink for WriterSink<W> {
     fn add_record(&mut self, record: ApplicationRecord) {
-        self.append(&record).expect(WRITE_ERROR);
+        self.write(|writer| writer.append(&record));
     }
 
     fn flush_records(&mut self) {
-        self.flush().expect(WRITE_ERROR);
+        self.write(HistoryWriter::flush);
+        if let Some(error) = self.error.take() {
+            panic!("a history with a gap cannot be checked: {error}");
+        }
     }
 }
 
@@ -42,10 +58,16 @@ impl ApplicationHistory {
 
     /// Appends each record to `writer`.
     pub fn from_writer(writer: HistoryWriter<impl Write + Send + 'static>) -> Self {
-        Self(Some(Box::new(writer)))
+        Self(Some(Box::new(WriterSink {
+            writer: Some(writer),
+            error: None,
+        })))
     }
 
     /// Writes any buffered records.
+    ///
+    /// # Panics
+    /// Once, if a write has failed. That makes a node drain and stop.
     pub fn flush(&mut self) {
         if let Some(sink) = &mut self.0 {
             sink.flush_records();

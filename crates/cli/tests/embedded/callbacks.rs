@@ -49,3 +49,17 @@ fn panic_in_any_method_is_counted_and_closes_at_most_its_connection() {
         assert_eq!(failure_count, closed_count, "{method}");
     }
 }
+
+#[test]
+fn panic_outside_any_connection_drains_the_node_before_it_stops() {
+    for method in ["poll", "flush"] {
+        let mut site = Site::start(2, 1, |_| {});
+        let clients = site.connect_clients(0, 5);
+        let (node, controls) = site.nodes.remove(0);
+        *controls.panicking_method.lock().unwrap() = Some(method);
+        let error = node.wait().unwrap_err();
+        assert_eq!(error.to_string(), "the worker thread panicked");
+        assert_eq!(site.get_status(1).connections, 5, "{method}");
+        clients.stop().unwrap().check_connections().unwrap();
+    }
+}

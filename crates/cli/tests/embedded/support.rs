@@ -143,6 +143,15 @@ impl Application for ControlledProbe {
     fn remove(&mut self, _: ConnectionKey, _: ProbeState, _: Removal) {
         self.1.enter("remove");
     }
+
+    fn poll(&mut self, _: &mut dyn quic_handoff::Connections<ProbeState>) -> quic_handoff::Instant {
+        self.1.enter("poll");
+        quic_handoff::Instant::NEVER
+    }
+
+    fn flush(&mut self) {
+        self.1.enter("flush");
+    }
 }
 
 /// Nodes in this process, behind a router process.

@@ -1,6 +1,7 @@
 //! Lets [`Application::poll`] and groups reach the worker's connections.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
 use quic_handoff_application::{
     Address, Application, Connection, Connections, GroupError, MessageId, Unavailable,
@@ -8,11 +9,14 @@ use quic_handoff_application::{
 use quic_handoff_transport::BufferPool;
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 
-use super::core::Core;
+use super::core::{Core, catch_method_panic};
 use super::groups::Requests;
 use super::handle::ConnectionHandle;
 use super::run_queue::RunQueue;
 use super::table::{ApplicationSession, ConnectionTable, Owner, Phase, Slot};
+
+/// When [`Application::poll`] is due after a panic, which has hidden its deadline.
+const POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 pub(super) struct Access<'a, State> {
     pub now: Instant,
@@ -42,7 +46,9 @@ impl<A: Application> Core<A> {
             requests: &mut self.requests,
             panicked_slots: Vec::new(),
         };
-        let deadline = self.application.poll(&mut access);
+        let poll = || self.application.poll(&mut access);
+        let deadline = catch_method_panic(&mut self.counters.poll_panics, poll)
+            .unwrap_or(now + POLL_RETRY_DELAY);
         for slot in access.panicked_slots {
             self.close_after_panic(now, slot);
         }

@@ -1,6 +1,8 @@
 //! What a worker needs to run its established connections. Admission, groups and transfers have
 //! their own state, and borrow this. It knows none of them.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use quic_handoff_application::Application;
 use quic_handoff_ownership::Route;
 use quic_handoff_transport::{BufferPool, Context, ServerConfig};
@@ -16,6 +18,9 @@ use super::packet::Packet;
 use super::run_queue::RunQueue;
 use super::table::ConnectionTable;
 use super::{Counters, Output};
+
+/// A method that has panicked this often is not called again, because each panic is logged.
+const MAX_PANIC_COUNT: u64 = 100;
 
 pub(crate) struct Core<A: Application> {
     pub(crate) id: WorkerId,
@@ -40,8 +45,13 @@ impl<A: Application> Core<A> {
     /// Passes the queued records to `output`, after the application has written what they
     /// acknowledge.
     pub(crate) fn flush_output(&mut self, now: Instant, output: &mut impl Output) {
-        self.application.flush();
+        self.flush_application();
         self.egress.flush(now, output);
+    }
+
+    #[inline]
+    pub(crate) fn flush_application(&mut self) {
+        catch_method_panic(&mut self.counters.flush_panics, || self.application.flush());
     }
 
     /// Sends a client datagram to `worker` until that acknowledges it, by `route` at first.
@@ -55,6 +65,21 @@ impl<A: Application> Core<A> {
         let (egress, counters) = (&mut self.egress, &mut self.counters);
         (self.forwarder).forward_packet(now, (worker, route), packet, egress, counters);
     }
+}
+
+/// Runs `method`, which belongs to no connection, and adds its panic to `panic_count`. The worker
+/// goes on, so that its connections can move before the node stops.
+#[inline]
+pub(crate) fn catch_method_panic<T>(
+    panic_count: &mut u64,
+    method: impl FnOnce() -> T,
+) -> Option<T> {
+    if *panic_count >= MAX_PANIC_COUNT {
+        return None;
+    }
+    let result = catch_unwind(AssertUnwindSafe(method));
+    *panic_count += u64::from(result.is_err());
+    result.ok()
 }
 
 /// What all of a worker's connections share.

@@ -171,7 +171,7 @@ impl<A: Application> Core<A> {
     #[inline]
     fn flush_before_replies(&mut self) {
         if self.egress.reply_mode == ReplyMode::Direct {
-            self.application.flush();
+            self.flush_application();
         }
     }
 

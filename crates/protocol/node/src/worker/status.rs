@@ -104,6 +104,10 @@ pub struct Counters {
     /// Panics of the application that had no connection to close: in `restore`, in `remove`, or
     /// while a state was dropped.
     pub application_panics: u64,
+    /// Panics in the application's `poll`, outside any connection. One makes the node drain and stop.
+    pub poll_panics: u64,
+    /// The same for its `flush`.
+    pub flush_panics: u64,
     /// Closed connections whose unread input was discarded after a timeout.
     pub abandoned_inputs: u64,
     /// Connections that ended, by reason.

@@ -85,6 +85,8 @@ pub(crate) struct ControlThread {
     rejected_heartbeat_count: u64,
     start_time: Instant,
     is_shutting_down: bool,
+    /// The application has panicked outside any connection, so the node drains and then fails.
+    has_application_panicked: bool,
     /// Whether the workers have stopped receiving on the service address for a handover.
     has_left_service_address: bool,
     reservation: Option<Reservation>,
@@ -130,6 +132,7 @@ impl ControlThread {
             rejected_heartbeat_count: 0,
             start_time: read_clock(),
             is_shutting_down: false,
+            has_application_panicked: false,
             reservation: None,
             interim_prover: InterimProver::default(),
             supervision,
@@ -182,6 +185,9 @@ impl ControlThread {
                     .is_some_and(DrainPhase::is_finished)
             {
                 tracing::info!("stopping");
+                if self.has_application_panicked {
+                    return Err(Error::Panic("worker"));
+                }
                 return Ok(());
             }
             let membership = self.controller.membership();
@@ -212,6 +218,13 @@ impl ControlThread {
     fn handle_event(&mut self, now: Instant, event: Event) -> ControlFlow<Result<(), Error>> {
         match event {
             Event::Status(report) => {
+                let counters = &report.status.counters;
+                if counters.poll_panics + counters.flush_panics > 0
+                    && !std::mem::replace(&mut self.has_application_panicked, true)
+                {
+                    tracing::error!("the application panicked in `poll` or `flush`");
+                    self.start_shutdown(now);
+                }
                 self.socket_counters[report.worker_index] = report.sockets;
                 if let Some(macs) = report.forwarder_macs {
                     let macs = self.forwarders.record_macs(now, macs);
