@@ -143,7 +143,7 @@ fn cordon_in_the_second_drain_does_not_block_the_upgrade() {
     let site = start_slow_node();
     let clients = site.site.connect_clients(CLIENT_COUNT as usize);
     let upgrade = site.start_first_upgrade();
-    wait_for_step(&site.site, true);
+    upgrade.wait_for_log("NewNodeReady");
     let cordon = site.site.run_on_node(0, "cordon");
     upgrade.wait_for_outcome().expect_success();
     let is_cordoned = get_state(&site) == NodeState::Cordoned;
