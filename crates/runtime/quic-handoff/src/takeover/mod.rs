@@ -212,7 +212,9 @@ impl Takeover<'_> {
             // The old process is paused or exiting. It may still carry out a request to exit.
             Err(error) if self.step < Step::Exiting && self.has_failed_for(FALLBACK_TIMEOUT) => {
                 self.failure.get_or_insert(error);
-                self.empty_interim()
+                self.empty_interim().inspect(|_| {
+                    self.record_loss("the old process is silent, so an unknown number of its connections may be lost".into())
+                })
             }
             Err(error) => Err(error),
         }
