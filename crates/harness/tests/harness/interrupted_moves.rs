@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_harness::{Handoffs, Session};
 
-use crate::match_server::{MatchServer, connect_session, run_commands};
+use crate::match_server::{FRAGILE_LENGTH, MatchServer, connect_session, run_commands};
 
 #[test]
 fn group_without_members_survives_an_outage_at_its_commit() {
@@ -86,4 +86,17 @@ fn join_moves_a_connection_only_to_a_node_that_meets_its_dependencies() {
         let reply = run_commands(session, 1, &["join a", "check"]);
         assert_eq!(reply, format!("0 bytes on node {expected_node}"));
     }
+}
+
+#[test]
+fn panic_in_the_drop_of_a_discarded_state_ends_nothing() {
+    let session = &mut connect_session(MatchServer::default());
+    run_commands(session, 0, &[&format!("grow {FRAGILE_LENGTH}")]);
+    session.cut_link_at_next_commit(Duration::from_millis(250));
+    session.start_drain(0);
+    session.step();
+    session.cancel_drain(0);
+    session.run_for(Duration::from_secs(1));
+    let reply = run_commands(session, 0, &["grow 1", "check"]);
+    assert_eq!(reply, "1 bytes on node 1");
 }

@@ -29,6 +29,15 @@ pub struct MatchServer {
 
 pub struct Player(Bytes);
 
+/// A state of this length panics when it is dropped.
+pub const FRAGILE_LENGTH: usize = 13;
+
+impl Drop for Player {
+    fn drop(&mut self) {
+        assert!(self.0.len() != FRAGILE_LENGTH, "requested");
+    }
+}
+
 /// Counts its timer's calls.
 struct Match {
     round_count: u8,
