@@ -143,13 +143,13 @@ async fn connector_refuses_a_backend_outside_its_own_allowlist() {
     expect_close(&site.connect_client().await, ErrorCode::BackendNotAllowed).await;
 }
 
-/// Whether the connector greets a peer that has `files` and offers `protocol`.
-fn is_link_accepted(
+/// Connects to the connector as a peer that has `files` and offers `protocol`.
+pub fn connect_link(
     site: &GatewaySite,
     files: &SiteCredentialFiles,
     role: Role,
     protocol: &[u8],
-) -> bool {
+) -> rustls::StreamOwned<rustls::ClientConnection, std::net::TcpStream> {
     let mut config = SiteCredentials::load_for_role(files, "local", role)
         .unwrap()
         .build_client_config();
@@ -163,8 +163,16 @@ fn is_link_accepted(
     let socket =
         std::net::TcpStream::connect(site.connector.settings.connectors[0].address).unwrap();
     rustls::StreamOwned::new(tls, socket)
-        .read_exact(&mut [0])
-        .is_ok()
+}
+
+/// Whether the connector greets such a peer.
+fn is_link_accepted(
+    site: &GatewaySite,
+    files: &SiteCredentialFiles,
+    role: Role,
+    protocol: &[u8],
+) -> bool {
+    (connect_link(site, files, role, protocol).read_exact(&mut [0])).is_ok()
 }
 
 /// Credentials from another CA with the same site name, whose owner trusts both CAs.

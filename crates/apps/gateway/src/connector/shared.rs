@@ -20,7 +20,8 @@ use super::worker::{Link, Message};
 use super::{ConnectorRequest, ConnectorState, ConnectorStatus};
 use crate::ConnectorConfig;
 use crate::link::{
-    ADMIN_PROTOCOL, Identity, MailboxSender, accept_link, accept_tls, bind_datagram_socket,
+    ADMIN_PROTOCOL, Identity, MailboxSender, TrafficSecrets, accept_link, accept_tls,
+    bind_datagram_socket,
 };
 use crate::protocol::ConnectorId;
 
@@ -96,7 +97,8 @@ impl Shared {
     }
 
     fn admit_peer(&self, worker: usize, socket: TcpStream) -> Result<()> {
-        let (stream, peer) = accept_tls(&self.identity, socket)?;
+        let secrets = Arc::new(TrafficSecrets::default());
+        let (stream, peer) = accept_tls(&self.identity, socket, secrets.clone())?;
         if stream.conn.alpn_protocol() == Some(ADMIN_PROTOCOL) {
             let may_cordon = match peer {
                 Role::Admin | Role::Node(_) => true,
@@ -118,7 +120,7 @@ impl Shared {
             matches!(peer, Role::Node(_)),
             "the peer is {peer}, not a node"
         );
-        let (end, socket) = accept_link(stream, self.id, self.config.workers)?;
+        let (end, socket) = accept_link(stream, &secrets, self.id, self.config.workers)?;
         self.workers[worker].send(Message::Link(Link::new(end, socket, peer.to_string())));
         Ok(())
     }

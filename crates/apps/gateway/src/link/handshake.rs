@@ -19,6 +19,7 @@ use socket2::{SockRef, TcpKeepalive};
 use super::cipher::RecordCipher;
 use super::connect::connect_socket;
 use super::stream::Protection;
+use super::tls_records::{TlsRecordCipher, TrafficSecrets};
 use super::{LinkEnd, LinkStream, PacketCipher, bind_datagram_socket};
 use crate::protocol::{ConnectorId, LINK_PROTOCOL, MOVABLE_LINK_PROTOCOL};
 
@@ -110,7 +111,7 @@ pub fn dial_link(
         SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
         SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
     })?;
-    let mut end = create_link_end(tls.into(), Side::Client, &socket)?;
+    let mut end = create_link_end(tls.into(), Side::Client, &socket, None)?;
     end.datagram_address = Some(address);
     if !is_movable {
         announce_datagram_address(&mut end, &datagram_socket);
@@ -139,15 +140,18 @@ fn announce_datagram_address(end: &mut LinkEnd, socket: &UdpSocket) {
     }
 }
 
-/// Authenticates a member of the site, and returns its role.
+/// Authenticates a member of the site, and returns its role. `secrets` gets those of the handshake.
 pub fn accept_tls(
     identity: &Identity,
     socket: TcpStream,
+    secrets: Arc<TrafficSecrets>,
 ) -> Result<(StreamOwned<ServerConnection, DeadlineSocket>, Role)> {
     configure_socket(&socket)?;
     let mut config = identity.load_credentials()?.build_server_config();
     let protocols = [MOVABLE_LINK_PROTOCOL, LINK_PROTOCOL, ADMIN_PROTOCOL];
     config.alpn_protocols = protocols.map(<[u8]>::to_vec).into();
+    // A ticket would take a record number that `TlsRecordCipher` does not know of.
+    (config.key_log, config.send_tls13_tickets) = (secrets, 0);
     let mut tls = ServerConnection::new(Arc::new(config))?;
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     let mut socket = DeadlineSocket { socket, deadline };
@@ -160,23 +164,44 @@ pub fn accept_tls(
 /// Greets an authenticated node.
 pub fn accept_link(
     mut stream: StreamOwned<ServerConnection, DeadlineSocket>,
+    secrets: &TrafficSecrets,
     id: ConnectorId,
     worker_count: u8,
 ) -> Result<(LinkEnd, TcpStream)> {
     let mut greeting = vec![worker_count];
+    let mut protection = None;
     if stream.conn.alpn_protocol() == Some(MOVABLE_LINK_PROTOCOL) {
         greeting.extend(id.0.to_be_bytes());
+    } else if let Some(cipher) = TlsRecordCipher::new(&stream.conn, secrets) {
+        protection = Some(Protection::TlsRecords(Box::new(cipher)));
     }
-    stream.write_all(&greeting)?;
-    stream.flush()?;
+    if let Some(protection) = &mut protection {
+        let mut record = Vec::new();
+        protection.seal(&greeting, &mut record)?;
+        stream.sock.write_all(&record)?;
+    } else {
+        stream.write_all(&greeting)?;
+        stream.flush()?;
+    }
     let (tls, DeadlineSocket { socket, .. }) = stream.into_parts();
-    Ok((create_link_end(tls.into(), Side::Server, &socket)?, socket))
+    Ok((
+        create_link_end(tls.into(), Side::Server, &socket, protection)?,
+        socket,
+    ))
 }
 
-fn create_link_end(tls: rustls::Connection, side: Side, socket: &TcpStream) -> Result<LinkEnd> {
+/// Without a `protection`, the link's version selects it.
+fn create_link_end(
+    tls: rustls::Connection,
+    side: Side,
+    socket: &TcpStream,
+    protection: Option<Protection>,
+) -> Result<LinkEnd> {
     socket.set_nonblocking(true)?;
     let cipher = PacketCipher::new(&tls, side)?;
-    let protection = if tls.alpn_protocol() == Some(MOVABLE_LINK_PROTOCOL) {
+    let protection = if let Some(protection) = protection {
+        protection
+    } else if tls.alpn_protocol() == Some(MOVABLE_LINK_PROTOCOL) {
         Protection::Records(Box::new(RecordCipher::new(&tls, side)?))
     } else {
         Protection::Tls(Box::new(tls))

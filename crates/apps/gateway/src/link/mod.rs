@@ -10,6 +10,7 @@ mod epoll;
 mod handshake;
 mod path;
 mod stream;
+mod tls_records;
 
 use std::io;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
@@ -28,6 +29,7 @@ pub use self::handshake::{
 };
 pub use self::path::{MIN_MTU, PathProber};
 use self::stream::LinkStream;
+pub use self::tls_records::TrafficSecrets;
 use crate::protocol::{DropCounts, DropReason, Frame, NO_SESSION, Output};
 pub(crate) use handshake::{LINK_TIMEOUT, REDIAL_TIME};
 
@@ -102,11 +104,12 @@ impl LinkEnd {
     /// empty packet is echoed.
     pub fn send_probe(&mut self, socket: &UdpSocket, size: usize) {
         let mut frames = Vec::new();
-        if self.stream.is_movable() {
+        let is_padded = !self.stream.is_version_1();
+        if is_padded {
             let padding = vec![0; size.saturating_sub(PACKET_OVERHEAD + Frame::HEADER_SIZE)];
             Frame::Probe(&padding).encode(NO_SESSION, &mut frames);
         }
-        self.send_packet(socket, &frames, self.stream.is_movable());
+        self.send_packet(socket, &frames, is_padded);
     }
 }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Epoll;
 use super::cipher::RecordCipher;
+use super::tls_records::TlsRecordCipher;
 use crate::protocol::{Frame, read_frames};
 
 /// The capacity that the output keeps after a burst.
@@ -19,15 +20,18 @@ const MAX_READS_PER_EVENT: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Protection {
     Records(Box<RecordCipher>),
-    /// Of link version 1. Its state cannot leave the process.
+    /// Of link version 1, at a connector.
+    TlsRecords(Box<TlsRecordCipher>),
+    /// Of link version 1, at a node. Its state cannot leave the process.
     #[serde(skip)]
     Tls(Box<rustls::Connection>),
 }
 
 impl Protection {
-    fn seal(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+    pub(super) fn seal(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
         match self {
             Self::Records(cipher) => cipher.seal(plaintext, output),
+            Self::TlsRecords(cipher) => cipher.seal(plaintext, output),
             Self::Tls(tls) => {
                 tls.set_buffer_limit(None);
                 tls.writer().write_all(plaintext)?;
@@ -42,6 +46,7 @@ impl Protection {
     fn open(&mut self, mut ciphertext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
         let tls = match self {
             Self::Records(cipher) => return cipher.open(ciphertext, output),
+            Self::TlsRecords(cipher) => return cipher.open(ciphertext, output),
             Self::Tls(tls) => tls,
         };
         while !ciphertext.is_empty() {
@@ -87,9 +92,13 @@ impl LinkStream {
         }
     }
 
-    /// Whether the link has version 1.1, whose state can be serialized.
+    pub fn is_version_1(&self) -> bool {
+        !matches!(self.protection, Protection::Records(_))
+    }
+
+    /// Whether its state can be serialized.
     pub fn is_movable(&self) -> bool {
-        matches!(self.protection, Protection::Records(_))
+        !matches!(self.protection, Protection::Tls(_))
     }
 
     pub fn count_unsent_bytes(&self) -> usize {

@@ -137,7 +137,13 @@ pub(super) fn hand_over(shared: &Shared, is_cordoned: bool, control: &UnixStream
     let mut resume_senders = Vec::new();
     for (worker, channel) in shared.workers.iter().zip(&channels) {
         let ((sender, resume), channel) = (crossbeam_channel::bounded(1), channel.clone());
-        worker.send(Message::HandOver { channel, resume });
+        // Release f22cd66, which takes no copies, cannot read a link of version 1 either.
+        let moves_all_links = sends_copies;
+        worker.send(Message::HandOver {
+            channel,
+            resume,
+            moves_all_links,
+        });
         resume_senders.push(sender);
     }
     let answer = receive_message::<()>(control);

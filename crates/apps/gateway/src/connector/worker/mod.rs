@@ -54,6 +54,7 @@ pub(super) enum Message {
     HandOver {
         channel: Arc<UnixStream>,
         resume: Receiver<()>,
+        moves_all_links: bool,
     },
     Stop,
 }
@@ -209,10 +210,14 @@ impl Worker {
                     channel,
                     sends_copies,
                 } => self.send_sockets(channel, sends_copies),
-                Message::HandOver { channel, resume } => {
+                Message::HandOver {
+                    channel,
+                    resume,
+                    moves_all_links,
+                } => {
                     self.flush(now);
                     self.registry.is_owner.set(false);
-                    self.send_state(&channel);
+                    self.send_state(&channel, moves_all_links);
                     if resume.recv().is_err() {
                         return false;
                     }

@@ -69,13 +69,14 @@ impl Worker {
         }
     }
 
-    /// A link of version 1 stays, and its node dials again.
-    pub(super) fn send_state(&mut self, channel: &UnixStream) {
+    /// Unless it `moves_all_links`, one of version 1 stays, and its node dials again.
+    pub(super) fn send_state(&mut self, channel: &UnixStream, moves_all_links: bool) {
         reach_step(HandoverStep::Frozen);
         let progress = std::mem::take(&mut self.copy_progress);
         let result = (self.connector).omit_copied_bytes(&progress, |connector, omitted| {
             let (links, mut descriptors): (Vec<_>, Vec<_>) = (self.links.values())
                 .filter(|link| link.end.stream.is_movable())
+                .filter(|link| moves_all_links || !link.end.stream.is_version_1())
                 .map(|link| ((&link.end, &link.peer), link.socket.as_fd()))
                 .unzip();
             let mut sockets = Vec::new();
