@@ -14,7 +14,7 @@ use crate::support::*;
 
 /// Writes until the backpressure of a backend that reads nothing reaches the client, so that the
 /// node holds some of the acknowledged bytes. Returns their count.
-async fn fill_buffers(send: &mut (impl AsyncWrite + Unpin)) -> usize {
+pub async fn fill_buffers(send: &mut (impl AsyncWrite + Unpin)) -> usize {
     let mut size = 0;
     while let Ok(length) = timeout(QUIET_TIME, send.write(&[1; 1 << 16])).await {
         size += length.unwrap();

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quic_handoff_gateway::protocol::ErrorCode;
 use quinn::Connection;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use crate::failures::wait_for_log;
@@ -159,4 +160,53 @@ async fn connector_at_its_descriptor_limit_keeps_its_sessions_and_accepts_links(
     transfer_bytes(&mut send, &mut socket).await;
     socket.shutdown().await.unwrap();
     expect_end(&mut receive, b"").await;
+}
+
+/// Relays TCP, and passes at most 64 KiB from the connector every 5 ms.
+async fn relay_streams_slowly(listener: TcpListener, connector: SocketAddr) {
+    while let Ok((socket, _)) = listener.accept().await {
+        let (mut node_reader, mut node_writer) = socket.into_split();
+        let (mut reader, mut writer) = TcpStream::connect(connector).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut writer).await });
+        tokio::spawn(async move {
+            let mut buffer = vec![0; 64 << 10];
+            while let Ok(length @ 1..) = reader.read(&mut buffer).await
+                && node_writer.write_all(&buffer[..length]).await.is_ok()
+            {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn download_proceeds_while_datagrams_fill_the_links_tcp_connection() {
+    let mut site = GatewaySite::start();
+    let (address, connector) = (
+        site.ports.take_address(2),
+        site.load_connector_config().address,
+    );
+    for worker in 0..2 {
+        let [address, connector] =
+            [address, connector].map(|base| SocketAddr::new(base.ip(), base.port() + worker));
+        let listener = TcpListener::bind(address).await.unwrap();
+        tokio::spawn(relay_streams_slowly(listener, connector));
+    }
+    site.edit_node_files(|settings| settings.connectors[0].address = address);
+    site.cluster.restart_node(0).unwrap();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (_send, mut receive, mut socket) = backend.open_stream(&client).await;
+    client.send_datagram("hello".into()).unwrap();
+    let (_, sender) = backend.receive_datagram().await;
+    tokio::spawn(async move {
+        loop {
+            for _ in 0..4 {
+                backend.socket.send_to(&[1; 60_000], sender).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(4)).await;
+        }
+    });
+    wait_until(|| site.get_connector_status().metrics["dropped_datagrams.link_backlog"] > 0).await;
+    wait_for(socket.write_all(&[1; 200_000])).await.unwrap();
+    expect_bytes(&mut receive, &[1; 200_000]).await;
 }

@@ -4,7 +4,9 @@ use quic_handoff_cluster::Member;
 use quic_handoff_config::save_config;
 use quic_handoff_gateway::ConnectorConfig;
 
-use crate::earlier_release::build_earlier_release;
+use crate::closed_clients::fill_buffers;
+use crate::earlier_release::{build_earlier_release, build_revision};
+use crate::stream_ends::upload_bytes;
 use crate::support::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -48,5 +50,40 @@ async fn sessions_move_between_releases_with_a_connector_of_either() {
         }
         transfer_bytes(&mut send, &mut socket).await;
         transfer_bytes(&mut socket, &mut receive).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs the git history, and builds an earlier commit"]
+async fn connector_upgrades_from_and_back_to_the_previous_release_with_full_buffers() {
+    let old_binary = build_revision(
+        "f22cd66",
+        "QUIC_HANDOFF_PREVIOUS_BINARY",
+        "previous-release",
+    );
+    let mut site = GatewaySite::start();
+    site.connector.member.binary = old_binary.clone();
+    site.connector.member.restart().unwrap();
+    let backend = site.start_backend().await;
+    let mut uploads = Vec::new();
+    for _ in 0..2 {
+        let client = site.connect_client().await;
+        let (mut send, receive, socket) = backend.open_stream(&client).await;
+        let size = fill_buffers(&mut send).await;
+        upload_bytes(&mut send, 0).await;
+        uploads.push((client, receive, socket, size));
+    }
+    for binary in [BINARY.into(), old_binary] {
+        let mut successor = site.connector.member.prepare_successor();
+        successor.binary = binary;
+        successor.start().unwrap();
+        wait_until(|| !site.connector.member.is_running()).await;
+        site.connector.member = successor;
+        // This release stores the first client's upload, and the previous one must finish it.
+        uploads[0].0.close(0u8.into(), b"");
+        wait_until(|| site.get_session_count(0) == 1).await;
+    }
+    for (_client, _receive, mut socket, size) in uploads {
+        expect_end(&mut socket, &vec![1; size]).await;
     }
 }

@@ -48,7 +48,7 @@ pub trait Network: 'static {
     /// Sends `output` on a link that is up.
     fn transmit(&mut self, link: LinkAddress, output: &Output);
 
-    /// The bytes that still wait for the TCP connection of `link`. When it takes some, the
+    /// The reliable frames' bytes that still wait for the TCP connection of `link`. When it takes some, the
     /// descriptor becomes readable.
     fn count_unsent_bytes(&self, _link: LinkAddress) -> usize {
         0

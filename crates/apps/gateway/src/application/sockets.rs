@@ -305,7 +305,7 @@ impl Network for SocketNetwork {
 
     fn count_unsent_bytes(&self, address: LinkAddress) -> usize {
         let link = (self.peers.get(&address)).and_then(|peer| peer.link.as_ref());
-        link.map_or(0, |link| link.end.stream.count_unsent_bytes())
+        link.map_or(0, |link| link.end.stream.count_unsent_stream_bytes())
     }
 
     fn get_redial_time(&self) -> Duration {

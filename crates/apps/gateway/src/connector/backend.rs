@@ -402,3 +402,30 @@ impl BackendDatagramSocket for BackendSocket {
         result.ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_get_other_loopback_addresses_while_every_port_is_in_quarantine() {
+        let budget = Arc::new(DescriptorBudget::new(1));
+        let registry = Registry::new(Epoll::new().unwrap(), budget, Arc::default());
+        let backend = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = backend.local_addr().unwrap();
+        for port in 1..=u16::MAX {
+            let pair = PortPair {
+                backend_port: address.port(),
+                local_address: (Ipv4Addr::LOCALHOST, port).into(),
+            };
+            registry.quarantine.insert(read_clock(), pair);
+        }
+        let socket = std::net::UdpSocket::from(open_udp_socket(address, &registry).unwrap());
+        socket.send(b"request").unwrap();
+        let (_, sender) = backend.recv_from(&mut [0; 10]).unwrap();
+        assert_ne!(sender.ip(), Ipv4Addr::LOCALHOST);
+        backend.send_to(b"reply", sender).unwrap();
+        socket.set_nonblocking(false).unwrap();
+        assert_eq!(socket.recv(&mut [0; 10]).unwrap(), 5);
+    }
+}

@@ -124,7 +124,7 @@ impl<S: BackendStream> Channel<S> {
             self.record_failure(&error);
         }
         self.is_input_acknowledged = self.is_input_acknowledged
-            || self.is_fin_written()
+            || self.pipe.is_end_delivered()
                 && (self.stream.as_ref()).map_or(self.failure.is_none(), |stream| {
                     stream.count_unacknowledged_bytes() == 0
                 });
@@ -140,11 +140,11 @@ impl<S: BackendStream> Channel<S> {
     /// Takes up to `max_size` bytes out of the pipe ahead of the backend, so that the node need not
     /// keep them. Returns their count.
     pub fn store_input(&mut self, max_size: usize) -> usize {
-        if self.failure.is_some() || self.pipe.count_undelivered_bytes() == 0 {
+        if self.failure.is_some() {
             return 0;
         }
         let mut stored_size = 0;
-        let Ok(_) = self.pipe.deliver(|bytes| {
+        let Ok(_) = self.pipe.deliver_bytes(|bytes| {
             let length = bytes.len().min(max_size - stored_size);
             self.stored_input.extend(&bytes[..length]);
             stored_size += length;
@@ -216,13 +216,9 @@ impl<S: BackendStream> Channel<S> {
         self.stream.take().into_iter().for_each(S::close);
     }
 
-    fn is_fin_written(&self) -> bool {
-        self.pipe.is_end_delivered() && self.stored_input.is_empty()
-    }
-
     fn count_unacknowledged_bytes(&self) -> usize {
         let count = (self.stream.as_ref()).map_or(0, S::count_unacknowledged_bytes);
-        count.saturating_sub(self.is_fin_written().into())
+        count.saturating_sub(self.pipe.is_end_delivered().into())
     }
 
     /// Ends the input. What the backend wrote before can still be read.
@@ -242,7 +238,7 @@ impl<S: BackendStream> Channel<S> {
     }
 
     fn write_backend(&mut self) -> io::Result<()> {
-        let is_open = self.failure.is_none() && !self.is_fin_written();
+        let is_open = self.failure.is_none() && !self.pipe.is_end_delivered();
         let Some(stream) = self.stream.as_mut().filter(|_| is_open) else {
             return Ok(());
         };
@@ -260,13 +256,11 @@ impl<S: BackendStream> Channel<S> {
             let (offered_length, length) = (bytes.len(), write(bytes)?);
             self.stored_input.drain(..length);
             if length < offered_length {
-                // The end of an empty pipe can be stored too.
-                return self.pipe.deliver(|_| Ok(0)).map(drop);
+                return Ok(());
             }
         }
         self.stored_input.shrink_to_fit();
-        self.pipe.deliver(&mut write)?;
-        if self.pipe.is_end_delivered() {
+        if self.pipe.deliver(&mut write)? {
             stream.finish();
         }
         Ok(())

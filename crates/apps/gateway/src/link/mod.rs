@@ -84,7 +84,7 @@ impl LinkEnd {
             }
             if self.stream.count_unsent_bytes() < MAX_UNSENT_BYTES {
                 counters.diverted_count += count as u64;
-                self.stream.queue_frames(frames)?;
+                self.stream.queue_datagrams(frames)?;
             } else {
                 counters.drops.add(DropReason::LinkBacklog, count);
             }

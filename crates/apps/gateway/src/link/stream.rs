@@ -1,5 +1,6 @@
 //! The reliable half of an established link, on a non-blocking socket.
 
+use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
@@ -78,6 +79,12 @@ pub struct LinkStream {
     #[serde(skip)]
     token: u64,
     is_write_blocked: bool,
+    /// The bytes that the socket has taken from this process.
+    #[serde(skip)]
+    written_size: u64,
+    /// The end offset and the size of each queued run of datagram frames, and their total size.
+    #[serde(skip)]
+    datagram_runs: (VecDeque<(u64, usize)>, usize),
 }
 
 impl LinkStream {
@@ -89,6 +96,8 @@ impl LinkStream {
             output_start: 0,
             token: 0,
             is_write_blocked: false,
+            written_size: 0,
+            datagram_runs: Default::default(),
         }
     }
 
@@ -103,6 +112,12 @@ impl LinkStream {
 
     pub fn count_unsent_bytes(&self) -> usize {
         self.output.len() - self.output_start
+    }
+
+    /// The unsent bytes without the datagrams, which have their own limit and must not starve streams.
+    pub fn count_unsent_stream_bytes(&self) -> usize {
+        self.count_unsent_bytes()
+            .saturating_sub(self.datagram_runs.1)
     }
 
     fn get_interest(&self) -> EventFlags {
@@ -149,6 +164,20 @@ impl LinkStream {
         self.protection.seal(frames, &mut self.output)
     }
 
+    /// Like [`queue_frames`](Self::queue_frames), for datagrams that UDP cannot carry.
+    pub fn queue_datagrams(&mut self, frames: &[u8]) -> io::Result<()> {
+        let previous_size = self.count_unsent_bytes();
+        self.queue_frames(frames)?;
+        let unsent_size = self.count_unsent_bytes();
+        let (runs, total_size) = &mut self.datagram_runs;
+        runs.push_back((
+            self.written_size + unsent_size as u64,
+            unsent_size - previous_size,
+        ));
+        *total_size += unsent_size - previous_size;
+        Ok(())
+    }
+
     pub fn send_queued(&mut self, socket: &TcpStream, epoll: &Epoll) -> io::Result<()> {
         if self.is_write_blocked {
             Ok(())
@@ -159,10 +188,16 @@ impl LinkStream {
 
     fn flush(&mut self, mut socket: &TcpStream, epoll: &Epoll) -> io::Result<()> {
         while self.count_unsent_bytes() > 0 {
-            self.output_start += match socket.write(&self.output[self.output_start..]) {
+            let length = match socket.write(&self.output[self.output_start..]) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 result => result?,
             };
+            self.output_start += length;
+            self.written_size += length as u64;
+        }
+        let (runs, total_size) = &mut self.datagram_runs;
+        while let Some((_, size)) = runs.pop_front_if(|(end, _)| *end <= self.written_size) {
+            *total_size -= size;
         }
         if self.output_start >= self.count_unsent_bytes() {
             self.output.drain(..std::mem::take(&mut self.output_start));

@@ -20,7 +20,7 @@ pub struct Output {
     pub unreliable: Vec<u8>,
     /// The offset in `unreliable` after each of its frames.
     pub unreliable_ends: Vec<usize>,
-    /// The bytes of earlier frames that the link's socket has not taken.
+    /// The bytes of earlier reliable frames that the link's socket has not taken.
     pub backlog_size: usize,
     /// The channels whose data waits for capacity. They send one frame each, in turn.
     deferred_channels: VecDeque<(ConnectionKey, u64)>,

@@ -42,7 +42,7 @@ pub(crate) enum Confirmation {
     Batched,
     /// The same, but the end stays unconfirmed.
     WithoutEnd,
-    /// After every delivery.
+    /// After every delivery, and the end as soon as it is next.
     Immediate,
 }
 
@@ -62,6 +62,8 @@ struct Transient {
     window_reduction: usize,
     #[serde(skip)]
     confirmation: Confirmation,
+    #[serde(skip)]
+    is_end_reported: bool,
     /// The channel waits in its link's queue.
     #[serde(skip)]
     is_deferred: bool,
@@ -205,23 +207,25 @@ impl Pipe {
             && !(self.is_finish_confirmed || transient.is_finish_sent)
             && transient.sent_length == self.unconfirmed.len();
         transient.is_finish_sent |= is_end;
-        let confirms_end =
-            self.is_end_delivered && transient.confirmation != Confirmation::WithoutEnd;
-        let confirmed_offset = (self.delivered_offset.saturating_add(confirms_end.into()))
-            .max(transient.reported_offset);
-        let threshold = match confirms_end || transient.confirmation == Confirmation::Immediate {
-            true => 1,
-            false => CONFIRMATION_THRESHOLD,
+        let (confirms_end, threshold) = match transient.confirmation {
+            Confirmation::Batched => (self.is_end_delivered, CONFIRMATION_THRESHOLD),
+            Confirmation::WithoutEnd => (false, CONFIRMATION_THRESHOLD),
+            Confirmation::Immediate => (transient.has_end && transient.undelivered.is_empty(), 1),
         };
         let needs_frame = std::mem::take(&mut transient.needs_frame)
-            || confirmed_offset - transient.reported_offset >= threshold;
+            || confirms_end && !transient.is_end_reported
+            || self
+                .delivered_offset
+                .saturating_sub(transient.reported_offset)
+                >= threshold;
         if payload.is_empty() && !is_end && !needs_frame {
             return None;
         }
-        transient.reported_offset = confirmed_offset;
+        (transient.reported_offset, transient.is_end_reported) =
+            (self.delivered_offset, confirms_end);
         Some(Data {
             offset: self.confirmed_offset.saturating_add(start as u64),
-            confirmed_offset,
+            confirmed_offset: self.delivered_offset.saturating_add(confirms_end.into()),
             is_end,
             payload,
         })
@@ -258,7 +262,14 @@ impl Pipe {
 
     /// Passes input to `write`, which returns how much it took, until it takes less than it got.
     /// Returns `true` once, when the caller must deliver the end of the input.
-    pub fn deliver<E>(
+    pub fn deliver<E>(&mut self, write: impl FnMut(&[u8]) -> Result<usize, E>) -> Result<bool, E> {
+        let is_end = self.deliver_bytes(write)? && self.transient.has_end && !self.is_end_delivered;
+        self.is_end_delivered |= is_end;
+        Ok(is_end)
+    }
+
+    /// Like [`deliver`](Self::deliver), but the end stays. Returns whether `write` took everything.
+    pub(crate) fn deliver_bytes<E>(
         &mut self,
         mut write: impl FnMut(&[u8]) -> Result<usize, E>,
     ) -> Result<bool, E> {
@@ -272,9 +283,7 @@ impl Pipe {
                 return Ok(false);
             }
         }
-        let is_end = self.transient.has_end && !self.is_end_delivered;
-        self.is_end_delivered |= is_end;
-        Ok(is_end)
+        Ok(true)
     }
 }
 

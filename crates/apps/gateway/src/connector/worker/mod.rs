@@ -250,7 +250,7 @@ impl Worker {
         };
         let epoll = &self.registry.epoll;
         let result = (end.stream).handle_event(socket, epoll, &mut self.buffer, handle);
-        let backlog_size = end.stream.count_unsent_bytes();
+        let backlog_size = end.stream.count_unsent_stream_bytes();
         if !closed_keys.is_empty() {
             // A client's last datagrams left its node before the close, but by UDP.
             self.read_packets(now);
@@ -306,7 +306,7 @@ impl Worker {
             let link = self.links.get_mut(&id).expect("every output has a link");
             let (sockets, epoll) = ((&link.socket, &*self.socket), &self.registry.epoll);
             let result = (link.end).transmit(sockets, epoll, output, &mut self.counters);
-            output.backlog_size = link.end.stream.count_unsent_bytes();
+            output.backlog_size = link.end.stream.count_unsent_stream_bytes();
             failures.extend(result.err().map(|error| (id, error)));
         });
         for (id, error) in failures {
