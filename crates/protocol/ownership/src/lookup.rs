@@ -181,9 +181,11 @@ impl<P> Lookups<P> {
         self.pending.len()
     }
 
-    /// Whether no packet waits. The lookup of a message's recipient holds none.
+    /// Whether no packet waits for an answer. The lookup of a message's recipient holds none, and
+    /// one that waits for the end of a backoff has already failed twice.
     pub fn is_empty(&self) -> bool {
-        self.pending.values().all(|it| it.packets.is_empty())
+        let is_backed_off = |it: &Lookup<P>| it.query_count == 0 && it.due_at > Instant::default();
+        (self.pending.values()).all(|it| it.packets.is_empty() || is_backed_off(it))
     }
 
     pub fn next_timeout(&self) -> Instant {
@@ -207,13 +209,14 @@ impl<P> Lookups<P> {
         max_bytes: usize,
     ) -> Option<bool> {
         let cost = size.max(MIN_PACKET_COST);
-        // A failed lookup has confirmed the reset. Unconfirmed ones leave room for other lookups.
-        let max_bytes = match search.is_reset {
-            true if self.failures.contains(key) => return None,
-            true => max_bytes / 2,
-            false => max_bytes,
+        let backoff_end = self.failures.get_backoff_end(now, key);
+        // A failed lookup has confirmed the reset. Keys that have probably ended leave room for others.
+        let max_bytes = match (search.is_reset, self.failures.contains(key)) {
+            (true, true) => return None,
+            (false, false) => max_bytes,
+            _ => max_bytes / 2,
         };
-        if self.total_cost + cost > max_bytes || self.failures.is_backed_off(now, key) {
+        if self.total_cost + cost > max_bytes || backoff_end.is_some() && packet.is_none() {
             if let Some(packet) = packet.filter(|_| !search.is_reset) {
                 self.last_packets.insert(now, (key, search), packet, cost);
             }
@@ -224,15 +227,16 @@ impl<P> Lookups<P> {
             return Some(false);
         }
         let lookup = self.pending.entry(key).or_insert_with(|| {
-            self.schedule.insert((Instant::default(), key));
+            let due_at = backoff_end.unwrap_or_default();
+            self.schedule.insert((due_at, key));
             Lookup {
                 packets: Vec::new(),
                 cost: 0,
                 last_packet_cost: 0,
                 search,
                 query_count: 0,
-                expires_at: now + LOOKUP_TIMEOUT,
-                due_at: Instant::default(),
+                expires_at: now.max(due_at) + LOOKUP_TIMEOUT,
+                due_at,
                 hint: None,
             }
         });

@@ -26,9 +26,10 @@ impl Failures {
         self.entries.contains_key(&key)
     }
 
-    /// Whether no lookup of `key` should start yet.
-    pub(super) fn is_backed_off(&self, now: Instant, key: ConnectionKey) -> bool {
-        (self.entries.get(&key)).is_some_and(|&(_, ends_at)| now < ends_at)
+    /// The time before which no query for `key` should be sent, if that is after `now`.
+    pub(super) fn get_backoff_end(&self, now: Instant, key: ConnectionKey) -> Option<Instant> {
+        let &(_, ends_at) = self.entries.get(&key)?;
+        (now < ends_at).then_some(ends_at)
     }
 
     pub(super) fn insert(&mut self, now: Instant, key: ConnectionKey) {

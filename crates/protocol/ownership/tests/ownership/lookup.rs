@@ -285,3 +285,35 @@ fn lookup_without_a_packet_keeps_no_node_from_stopping() {
     endpoint.hold_for_lookup(now, key, 1, 100);
     assert!(!endpoint.is_idle());
 }
+
+#[test]
+fn packets_that_arrive_during_a_backoff_reach_the_owner() {
+    let mut network = Network::new(2, WORKER_COUNT, 1);
+    let key = network.add_connections(1, 1, 300)[0];
+    network.apply_fault(Fault::Pause(1, milliseconds(2_900)));
+    for number in [100, 101] {
+        let now = network.now;
+        (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, number, 100);
+        while !network.get_process(0, 0).endpoint.is_idle() {
+            network.run_for(milliseconds(10));
+        }
+    }
+    assert_found(&mut network, 0, &[key; 5], 1, 3_000);
+}
+
+#[test]
+#[should_panic(expected = "1 of 5 packets were forwarded")]
+fn known_issue_failed_lookup_keeps_only_its_newest_packet() {
+    let mut network = Network::new(2, WORKER_COUNT, 1);
+    let key = network.add_connections(1, 1, 300)[0];
+    network.get_process(0, 0).endpoint.set_members(&[]);
+    let now = network.now;
+    for number in 0..5 {
+        (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, number, 100);
+    }
+    network.run_for(milliseconds(1_000));
+    network.publish_members();
+    network.run_for(milliseconds(100));
+    let count = network.get_process(0, 0).worker.forwarded_packets.len();
+    assert_eq!(count, 5, "{count} of 5 packets were forwarded");
+}
