@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use quic_handoff::prove_exit;
+use quic_handoff_admin::MemberStatus;
 use quic_handoff_config::NodeConfig;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::ServerId;
@@ -50,20 +51,49 @@ pub fn run_report_exit(arguments: &ReportArguments) -> Result<()> {
 
 pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
     let site = Site::load(&arguments.config)?;
-    let mut errors = Vec::new();
-    // A node that has started since the death has never heard of the dead process.
-    for node in site.list_nodes()? {
-        match site.connect(node) {
-            Ok((mut client, _)) => match client.declare_dead(arguments.node) {
-                Ok(dead) if dead.is_empty() => {}
-                Ok(dead) => return print_death(arguments.node, dead),
-                Err(error) if error.to_string().contains("does not understand") => {
-                    errors.push(error.to_string());
-                }
-                Err(error) => return Err(error.into()),
-            },
-            Err(error) => errors.push(format!("{error:#}")),
+    let (views, server_id) = (site.collect_views(), arguments.node);
+    let ids = [server_id, server_id.to_interim().unwrap_or(server_id)];
+    let live_processes: Vec<_> = (views.iter().flat_map(|(_, view)| view.iter().flatten()))
+        .filter(|member| member.server_id.is_some_and(|id| ids.contains(&id)))
+        .collect();
+    let (mut errors, mut refusal) = (Vec::new(), None);
+    for (address, view) in &views {
+        let members = match view {
+            Ok(members) => members,
+            Err(error) => {
+                errors.push(format!("{error:#}"));
+                continue;
+            }
+        };
+        // A node spares only the processes that it hears, so one that is cut off must not decide.
+        let is_listed = |live: &&MemberStatus| {
+            (members.iter()).any(|member| member.incarnation == live.incarnation)
+        };
+        if !live_processes.iter().all(is_listed) {
+            continue;
         }
+        let result = (site.connect_to_address(*address))
+            .and_then(|mut client| Ok(client.declare_dead(server_id)?));
+        match result {
+            // A node that has started since the death may never have heard of the dead process.
+            Ok(dead) if dead.is_empty() => {}
+            Ok(dead) => return print_death(server_id, dead),
+            Err(error) if error.to_string().contains("does not understand") => {
+                errors.push(error.to_string());
+            }
+            // A process that is not live in any view may still be heard in one direction.
+            Err(error) if live_processes.is_empty() => return Err(error),
+            Err(error) => refusal = Some(error),
+        }
+    }
+    if let Some(error) = refusal {
+        return Err(error);
+    }
+    if let Some(process) = live_processes.first() {
+        bail!(
+            "node {server_id} is not dead: it answers at {}",
+            process.address
+        );
     }
     let details: String = errors.iter().map(|error| format!("\n  {error}")).collect();
     bail!(

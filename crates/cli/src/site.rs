@@ -1,5 +1,6 @@
 //! Finding and contacting the nodes of a site.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -118,6 +119,36 @@ impl Site {
             self.name,
             errors.join("\n  ")
         )
+    }
+
+    /// The view of each node that answers, among those in the configuration file and those that any
+    /// view lists. The views differ if the site is partitioned.
+    pub fn collect_views(&self) -> Vec<(SocketAddr, Result<Vec<MemberStatus>>)> {
+        let mut views: Vec<(SocketAddr, Result<Vec<MemberStatus>>)> = Vec::new();
+        let mut addresses: BTreeSet<_> = self.contact_addresses.iter().copied().collect();
+        while !addresses.is_empty() {
+            let fetch_view = |address| Ok(Client::connect(&self.tls, address)?.list_members()?);
+            // Each machine that is off takes a connect timeout.
+            std::thread::scope(|scope| {
+                let requests: Vec<_> = (addresses.iter())
+                    .map(|&address| (address, scope.spawn(move || fetch_view(address))))
+                    .collect();
+                for (address, request) in requests {
+                    views.push((address, request.join().expect("a request does not panic")));
+                }
+            });
+            addresses = (views.iter().flat_map(|(_, view)| view.iter().flatten()))
+                .filter(|member| member.server_id.is_some())
+                .map(|member| member.address)
+                .collect();
+            addresses.retain(|address| views.iter().all(|view| view.0 != *address));
+        }
+        views
+    }
+
+    /// Connects to whichever node is at `address`.
+    pub fn connect_to_address(&self, address: SocketAddr) -> Result<Client> {
+        Ok(Client::connect(&self.tls, address)?)
     }
 
     /// The live nodes, by server ID.

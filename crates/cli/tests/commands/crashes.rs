@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use quic_handoff_config::{RotationStep, SiteKeyring};
 use quic_handoff_load::Generator;
 use rustix::process::Signal;
 
@@ -74,6 +75,33 @@ fn running_or_unknown_node_cannot_be_reported_or_declared_dead() {
     (site.run_on_node(0, "report-exit")).expect_failure(1, &["node 1 is still running"]);
     (site.run_as_admin("declare-dead --node 2")).expect_failure(1, &["node 2 is not dead"]);
     (site.run_as_admin("declare-dead --node 7")).expect_failure(1, &["has heard of node 7"]);
+}
+
+#[test]
+fn isolated_node_cannot_declare_a_live_one_dead() {
+    let site = TestSite::start_with(
+        3,
+        |options| {
+            (options.router_count, options.mode) = (0, quic_handoff_config::ReplyMode::Direct)
+        },
+        |_| {},
+    );
+    // With another site key, node 1 exchanges no heartbeats, but its admin API answers.
+    let path = site.directory().join("keyring.toml");
+    let mut keyring = SiteKeyring::load(&path).unwrap();
+    for step in [
+        RotationStep::Add,
+        RotationStep::Activate,
+        RotationStep::Retire,
+    ] {
+        keyring.rotate_site_keys(step).unwrap();
+        keyring.save(&path).unwrap();
+        site.run_on_node(0, "reload").expect_success();
+    }
+    wait_until("node 1 is isolated", || {
+        site.get_status(0).unwrap().node_count == 1
+    });
+    (site.run_as_admin("declare-dead --node 3")).expect_failure(1, &["node 3 is not dead"]);
 }
 
 #[test]

@@ -30,4 +30,4 @@ pub use site::{
     CaptureReader, DEFAULT_SITE_MTU, ForwardTag, GsoBatch, OpenError, RecordHeader, RecordKind,
     Records, SITE_MTU_RANGE, SiteKey, SiteKeyring, SiteReceiver, SiteSender,
 };
-pub use table::{MemberState, MemberTable, NodeEntry, Route, RouterEntry};
+pub use table::{MemberState, MemberTable, NodeEntry, Relay, Route, RouterEntry};

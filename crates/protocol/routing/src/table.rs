@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::route_cache::RouteCache;
 use crate::{
-    Channel, DeathTable, DecodedId, Destination, Endpoint, IdKeyring, Incarnation, IngressId,
+    Channel, DeathTable, DecodedId, Destination, Endpoint, IdKeyring, Incarnation, IngressId, Role,
     read_destination_id,
 };
 
@@ -66,6 +66,15 @@ pub struct RouterEntry {
     pub is_preferred: bool,
 }
 
+/// A member that reaches both the local node and one whose direct link is cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Relay {
+    /// Whether it is a node or a router.
+    pub role: Role,
+    /// Its process.
+    pub endpoint: Endpoint,
+}
+
 impl NodeEntry {
     /// The node's workers.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
@@ -93,6 +102,10 @@ pub struct MemberTable {
     pub(crate) unapplied_nodes: Vec<NodeEntry>,
     routers: Vec<Endpoint>,
     router_entries: Vec<RouterEntry>,
+    /// The relay for each unreachable node that has one.
+    pub(crate) relays: Vec<(ServerId, Relay)>,
+    /// See [`Self::may_await_verdict`].
+    pub(crate) may_await_verdict: bool,
     mtu_limit: Option<usize>,
     nodes_without_ingress: Vec<ServerId>,
     deaths: Arc<DeathTable>,
@@ -131,6 +144,8 @@ impl MemberTable {
             routers,
             unapplied_nodes: Vec::new(),
             router_entries: Vec::new(),
+            relays: Vec::new(),
+            may_await_verdict: false,
             mtu_limit: None,
             nodes_without_ingress: Vec::new(),
             deaths: Arc::default(),
@@ -242,6 +257,18 @@ impl MemberTable {
     /// The routers that replies and relayed records should use.
     pub fn routers(&self) -> &[Endpoint] {
         &self.routers
+    }
+
+    /// The member that has lately confirmed node `server_id`, if the direct link to that is cut.
+    pub fn get_relay(&self, server_id: ServerId) -> Option<&Relay> {
+        let entry = self.relays.iter().find(|entry| entry.0 == server_id);
+        entry.map(|(_, relay)| relay)
+    }
+
+    /// In a router's table, whether a node is silent or a census is unfinished, so that connections
+    /// may later be found to have ended.
+    pub fn may_await_verdict(&self) -> bool {
+        self.may_await_verdict
     }
 
     /// The live node with this ID.

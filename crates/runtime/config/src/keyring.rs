@@ -60,6 +60,10 @@ impl SiteKeyring {
         KeyringFingerprints {
             site_keys: self.site_keys.compute_fingerprint(),
             connection_id_keys: self.connection_id_keys.compute_fingerprint(),
+            each_connection_id_key: std::array::from_fn(|index| {
+                let key = self.connection_id_keys.iter_active_first().nth(index);
+                key.map_or(0, |key| compute_fingerprint([key]))
+            }),
         }
     }
 
@@ -128,6 +132,20 @@ impl NodeKeyring {
     }
 }
 
+/// A hash of `keys`, their IDs and their order. It is never 0.
+fn compute_fingerprint<'a, const LENGTH: usize>(
+    keys: impl IntoIterator<Item = &'a Key<LENGTH>>,
+) -> u32 {
+    let mut context = digest::Context::new(&digest::SHA256);
+    context.update(b"quic-handoff keyring fingerprint");
+    for key in keys {
+        context.update(&[key.id]);
+        context.update(&*key.secret);
+    }
+    let prefix = context.finish().as_ref().first_chunk().copied();
+    u32::from_be_bytes(prefix.expect("SHA-256 has 32 bytes")).max(1)
+}
+
 fn format_keyring(keyring: &impl Serialize) -> Zeroizing<String> {
     Zeroizing::new(toml::to_string(keyring).expect("a keyring has only values that TOML has"))
 }
@@ -188,14 +206,7 @@ impl<const LENGTH: usize> Keyring<LENGTH> {
 
     /// A hash of the keys and of the active key's ID. It is never 0.
     fn compute_fingerprint(&self) -> u32 {
-        let mut context = digest::Context::new(&digest::SHA256);
-        context.update(b"quic-handoff keyring fingerprint");
-        for key in self.iter_active_first() {
-            context.update(&[key.id]);
-            context.update(&*key.secret);
-        }
-        let prefix = context.finish().as_ref().first_chunk().copied();
-        u32::from_be_bytes(prefix.expect("SHA-256 has 32 bytes")).max(1)
+        compute_fingerprint(self.iter_active_first())
     }
 
     fn rotate(&mut self, step: RotationStep, ids: RangeInclusive<u8>) -> Result<u8, String> {

@@ -62,6 +62,7 @@ impl Forwarder {
         };
         self.recent_clients.has_new_verdict |=
             table.deaths().has_verdict_since(self.table.deaths());
+        self.recent_clients.may_await_verdict = table.may_await_verdict();
         self.table = table;
     }
 

@@ -15,7 +15,8 @@ use rustc_hash::FxHashMap;
 const SHARD_COUNT: usize = 64;
 /// Fills a table of 4,096 entries, so a worker remembers 229,000 clients in 19 MB at most.
 const MAX_SHARD_LENGTH: usize = 3_584;
-/// The time between the sweeps of two shards. A silent client is forgotten after 16 to 32 s.
+/// The time between the sweeps of two shards. A silent client is forgotten after 16 to 32 s,
+/// unless a verdict may follow and its shard has room.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// By this time after a router has a verdict, the nodes' workers have it too.
 const SEARCH_DELAY: Duration = Duration::from_millis(50);
@@ -41,6 +42,8 @@ pub(crate) struct RecentClients {
     /// The same for a search in progress.
     next_search: Option<(usize, Instant)>,
     pub(crate) has_new_verdict: bool,
+    /// Whether the clients that are silent may be those of a crashed node.
+    pub(crate) may_await_verdict: bool,
 }
 
 impl RecentClients {
@@ -50,6 +53,7 @@ impl RecentClients {
             next_sweep: Default::default(),
             next_search: None,
             has_new_verdict: false,
+            may_await_verdict: false,
         }
     }
 
@@ -85,7 +89,10 @@ impl RecentClients {
         let (index, due_time) = self.next_sweep;
         if now >= due_time {
             let shard = &mut self.shards[index];
-            shard.retain(|_, entry| std::mem::take(&mut entry.is_recently_used));
+            let is_search_due = self.has_new_verdict || self.next_search.is_some();
+            let keeps_silent =
+                (self.may_await_verdict || is_search_due) && shard.len() < MAX_SHARD_LENGTH;
+            shard.retain(|_, entry| std::mem::take(&mut entry.is_recently_used) || keeps_silent);
             shard.shrink_to(2 * shard.len());
             self.next_sweep = ((index + 1) % SHARD_COUNT, now + SWEEP_INTERVAL);
         }
@@ -104,5 +111,34 @@ impl RecentClients {
                 (index + 1 < SHARD_COUNT).then_some((index + 1, due_time + SEARCH_INTERVAL));
         }
         triggers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silent_client_is_remembered_while_a_verdict_may_follow() {
+        for (may_await_verdict, expected_count) in [(false, 0), (true, 100)] {
+            let mut clients = RecentClients::new();
+            let address: SocketAddr = ([192, 0, 2, 1], 443).into();
+            let source = (IngressId::new(address, address), address);
+            for bits in 0..100 {
+                clients.record_datagram(ConnectionKey::from_bits(bits), source, &[0; 50]);
+            }
+            clients.may_await_verdict = may_await_verdict;
+            let mut now = Instant::default();
+            for _ in 0..1_000 {
+                now += SWEEP_INTERVAL;
+                assert!(clients.poll_triggers(now, |_| false).is_empty());
+            }
+            (clients.may_await_verdict, clients.has_new_verdict) = (false, true);
+            let count_triggers = |_| {
+                now += SWEEP_INTERVAL;
+                clients.poll_triggers(now, |_| true).len()
+            };
+            assert_eq!((0..3).map(count_triggers).sum::<usize>(), expected_count);
+        }
     }
 }

@@ -408,3 +408,11 @@ fn handshake_survives_a_probe_that_arrives_without_the_finished() {
 fn handshake_in_doubt_with_a_dead_target_starts_again() {
     run_seeds(&[2005275, 2016413]);
 }
+
+/// The client changes its address after its last probe to a paused owner, and loses the next probe
+/// to a cut of its own path. No packet from that address reaches the site before its idle timeout.
+#[test]
+#[should_panic(expected = "which no fault explains")]
+fn known_issue_short_pause_loses_a_client_whose_new_address_is_never_seen() {
+    run_seeds(&[4_104_505]);
+}

@@ -390,6 +390,7 @@ impl Controller {
             }
         }
         let is_accepting = self.site.membership.join_status() == JoinStatus::Joined
+            && !self.site.membership.local().is_withheld
             && self.site.state() == MemberState::Serving;
         // The groups of a cordoned node still get their new members, and its workers stay balanced.
         let handoffs = !self.is_in_standby()

@@ -218,7 +218,11 @@ impl Admission {
                 packet.arrival.origin = origin;
                 return core.forward_packet(now, worker, Route::Direct, packet);
             }
-            Some(Verdict::Refuse)
+            // A serving node that does not accept yet is starting, or is an interim node in standby.
+            let local = members.get_node(core.id.server_id);
+            let is_starting =
+                !self.is_accepting && local.is_some_and(|node| node.state == MemberState::Serving);
+            (!is_starting).then_some(Verdict::Refuse)
         } else {
             let mut states = members.nodes().iter().map(|node| node.state);
             (!states.any(|state| state == MemberState::Serving)).then_some(Verdict::Refuse)

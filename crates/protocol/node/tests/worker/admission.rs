@@ -208,3 +208,20 @@ fn worker_that_is_behind_passes_handshakes_to_an_emptier_node_and_later_to_any()
         assert_eq!(peer.worker.get_status().handshake_count, expected_count);
     }
 }
+
+#[test]
+fn starting_node_serves_a_client_at_its_retransmission_instead_of_refusing_it() {
+    let mut fixture = Fixture::new(|_| {});
+    crate::handoffs::set_members(&mut fixture, &[(1, true)]);
+    for is_accepting in [false, true] {
+        let command = quic_handoff_node::Command::SetAccepting {
+            new_connections: is_accepting,
+            handoffs: is_accepting,
+        };
+        fixture.worker.handle_command(fixture.network.now, command);
+        assert_eq!(fixture.connect("192.0.2.1", 1), usize::from(is_accepting));
+    }
+    fixture.run_for(std::time::Duration::from_millis(1_500));
+    assert_eq!(fixture.clients[0].close_code, None);
+    assert!(fixture.clients[0].is_connected);
+}

@@ -2,7 +2,9 @@
 
 use quic_handoff_node::Command;
 use quic_handoff_ownership::Step;
-use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberState, MemberTable, NodeEntry};
+use quic_handoff_routing::{
+    Channel, Endpoint, Incarnation, MemberState, MemberTable, NodeEntry, RouterEntry,
+};
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Ecn, ServerId};
 use quinn_proto::crypto::rustls::QuicClientConfig;
@@ -27,7 +29,7 @@ fn create_node_entry(server_id: u16, is_reachable: bool) -> NodeEntry {
     }
 }
 
-fn set_members(fixture: &mut Fixture, nodes: &[(u16, bool)]) {
+pub fn set_members(fixture: &mut Fixture, nodes: &[(u16, bool)]) {
     let nodes = nodes
         .iter()
         .map(|&(server_id, is_reachable)| create_node_entry(server_id, is_reachable));
@@ -230,4 +232,23 @@ fn packet_with_the_serial_of_an_ended_connection_still_reaches_its_owner() {
     assert_eq!(successor.worker.get_status().counters.stateless_resets, 1);
     exchange_messages(&mut successor, &mut target);
     assert_eq!(target.network.flushed_count.get(), 1);
+}
+
+#[test]
+fn records_for_an_unreachable_node_avoid_a_silent_router() {
+    let mut source = create_source_with_credit();
+    let nodes = [(SOURCE, true), (TARGET, false), (THIRD_NODE, true)];
+    let nodes = nodes.map(|(server_id, is_reachable)| create_node_entry(server_id, is_reachable));
+    let router = RouterEntry {
+        endpoint: create_node_entry(9, false).endpoint,
+        ingress: None,
+        is_reachable: false,
+        is_preferred: false,
+    };
+    let table = MemberTable::new(nodes.into(), vec![router.endpoint]);
+    let command = Command::SetMembers(table.with_router_entries(vec![router]).into());
+    source.worker.handle_command(source.network.now, command);
+    source.run_for(STEP);
+    let (_, next_hop, _) = source.network.site_datagrams[0];
+    assert_eq!(next_hop.ip(), nodes[2].endpoint.site_address.ip());
 }

@@ -122,9 +122,11 @@ impl Membership {
     ) {
         let follows_local_pause = self.was_tick_late || self.is_tick_late(now);
         let address = info.endpoint.site_address;
-        if heartbeat.requests_silent_nodes {
-            self.send_silent_nodes(now, info.endpoint);
+        // The member list of a joining member lacks the silent nodes.
+        if heartbeat.requests_silent_nodes || heartbeat.requests_members && state_version == 0 {
+            self.send_silent_nodes(now, vec![info.endpoint]);
         }
+        self.check_duplicate(now, &info, state_version);
         self.unanswered_discoveries.remove(&address);
         let is_follower = self.local.is_follower();
         let Some(peer) = self.admit_peer(&info, true) else {
@@ -172,7 +174,7 @@ impl Membership {
 
         self.handle_member_list(heartbeat.members);
         for announcement in heartbeat.confirmed {
-            self.handle_confirmation(announcement);
+            self.handle_confirmation(address, announcement);
         }
     }
 
@@ -224,15 +226,16 @@ impl Membership {
         confirmed
     }
 
-    fn handle_confirmation(&mut self, announcement: Announcement) {
+    fn handle_confirmation(&mut self, sender: SocketAddr, announcement: Announcement) {
         let state_version = announcement.state_version;
         if let Some(info) = announcement.into_info()
             && let Some(peer) = self.admit_peer(&info, false)
         {
-            let summary = peer.summarize();
+            let (summary, address) = (peer.summarize(), info.endpoint.site_address);
             peer.record_announcement(info, state_version);
             peer.record_confirmation();
             self.is_table_stale |= peer.summarize() != summary;
+            self.record_confirmer(address, sender);
         }
     }
 
@@ -363,7 +366,7 @@ impl Membership {
         Heartbeat {
             sender: Some(Announcement::new(&self.local, self.state_version)),
             member_digest: self.member_digest,
-            roster_digest: (self.local.role == Role::Router).then_some(self.roster_digest),
+            roster_digest: Some(self.roster_digest),
             ..Heartbeat::default()
         }
     }

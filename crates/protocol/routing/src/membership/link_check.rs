@@ -1,4 +1,4 @@
-//! Verifies what a member assumes about its links, when they form: that the announced site address
+//! Verifies what a member assumes about its links: that the announced site address
 //! reaches a member, that a link carries datagrams of `site.mtu`, and that routers and `direct`
 //! nodes agree on the service address. A narrow link is corrected, and the other faults are logged.
 
@@ -24,6 +24,9 @@ const ROUND_TICKS: u32 = 100;
 /// In a larger site the links take turns. Probes from every member at once would cause the loss
 /// that they look for, and keep a slow member overloaded.
 const LINKS_PER_TICK: usize = 32;
+/// Up to this many peers, each tick verifies the MTU of one link again. With more, fewer ticks do.
+const MAX_FREQUENT_RECHECK_PEERS: usize = 8;
+const INFREQUENT_RECHECK_TICKS: u64 = 3;
 /// The most announced addresses whose unanswered discovery messages are counted.
 const MAX_UNANSWERED_ADDRESSES: usize = 64;
 
@@ -33,6 +36,8 @@ pub(super) struct LinkCheck {
     /// Whether a heartbeat has crossed the link. Until then it is not probed.
     pub has_heartbeat: bool,
     round_ticks: u32,
+    /// The latest tick at which a link that carried `site.mtu` began another round.
+    recheck_tick: u64,
     /// The largest probe that the peer has acknowledged in this round.
     acknowledged_mtu: usize,
     /// The result of the latest round, if it is below `site.mtu`.
@@ -82,6 +87,7 @@ impl LinkCheck {
 impl Membership {
     /// Runs one tick of every link's checks.
     pub(super) fn check_links(&mut self) {
+        self.start_mtu_recheck();
         let turn_count = self.peers.len().div_ceil(LINKS_PER_TICK) as u64;
         let turn = self.tick_count + self.local.endpoint.incarnation.0 % turn_count.max(1);
         for (&address, peer) in &mut self.peers {
@@ -111,6 +117,27 @@ impl Membership {
                     log_mtu_limit(address, self.site_mtu, check.mtu_limit);
                 }
             }
+        }
+    }
+
+    /// Starts a round on the link whose MTU was verified longest ago, because that may have decreased.
+    /// Only a peer that sends at every tick shows in time that its silence has another cause.
+    fn start_mtu_recheck(&mut self) {
+        if self.peers.len() > MAX_FREQUENT_RECHECK_PEERS
+            && !self.tick_count.is_multiple_of(INFREQUENT_RECHECK_TICKS)
+        {
+            return;
+        }
+        // A publisher is monitored by every node of a large site, and would get all their probes.
+        let is_follower = self.local.is_follower();
+        let verified = (self.peers.values_mut())
+            .filter(|peer| peer.is_reachable() && peer.interval_ticks() == 1)
+            .filter(|peer| !(is_follower && peer.info.is_publisher()))
+            .map(|peer| &mut peer.link_check)
+            .filter(|check| check.acknowledged_mtu >= self.site_mtu && check.mtu_limit.is_none());
+        if let Some(check) = verified.min_by_key(|check| check.recheck_tick) {
+            check.recheck_tick = self.tick_count;
+            check.restart_round();
         }
     }
 

@@ -84,6 +84,10 @@ pub struct MemberInfo {
     /// The connections of a node's IDs with a lower index have all left it in a drain, or ended.
     #[serde(skip)]
     pub drained_id_limit: u32,
+    /// Whether a node takes no traffic, because its server ID or its keys may be wrong. Other members
+    /// then see it as cordoned. `Membership` sets it.
+    #[serde(skip)]
+    pub is_withheld: bool,
 }
 
 impl MemberInfo {
@@ -109,6 +113,7 @@ impl MemberInfo {
             uses_feed: role == Role::Router,
             publishes_as_node: true,
             drained_id_limit: 0,
+            is_withheld: false,
         }
     }
 

@@ -50,7 +50,7 @@ pub(super) struct Heartbeat {
     /// If set, the message is only this page.
     #[prost(message, optional, tag = "33")]
     pub feed_page: Option<FeedPage>,
-    /// From a router, a digest of the nodes on its roster that are neither drained nor dead.
+    /// A digest of the nodes on the sender's roster that are neither drained nor dead.
     #[prost(fixed64, optional, tag = "70")]
     pub roster_digest: Option<u64>,
     /// Asks for those of them that the receiver does not hear.
@@ -140,6 +140,10 @@ pub(super) struct Announcement {
     drained_id_limit: u32,
     #[prost(bool, tag = "47")]
     publishes_as_node: bool,
+    #[prost(bool, tag = "60")]
+    is_withheld: bool,
+    #[prost(fixed32, repeated, tag = "61")]
+    connection_id_key_fingerprints: Vec<u32>,
 }
 
 impl Announcement {
@@ -157,8 +161,8 @@ impl Announcement {
     pub(super) fn new(info: &MemberInfo, state_version: u32) -> Self {
         Self {
             state: match info.state {
-                MemberState::Serving => 0,
-                MemberState::Cordoned => 1,
+                MemberState::Serving if !info.is_withheld => 0,
+                MemberState::Serving | MemberState::Cordoned => 1,
                 MemberState::Draining => 2,
                 MemberState::Drained => 3,
             },
@@ -185,6 +189,13 @@ impl Announcement {
             forwarder_macs: info.forwarder_macs.clone().unwrap_or_default(),
             uses_feed: info.uses_feed,
             publishes_as_node: info.publishes_as_node,
+            is_withheld: info.is_withheld,
+            connection_id_key_fingerprints: (info
+                .keyring_fingerprints
+                .each_connection_id_key
+                .into_iter())
+            .take_while(|&fingerprint| fingerprint != 0)
+            .collect(),
             drained_id_limit: info.drained_id_limit,
             service_addresses: (info.service_addresses.iter().copied().map(encode_address))
                 .collect(),
@@ -234,12 +245,16 @@ impl Announcement {
             keyring_fingerprints: KeyringFingerprints {
                 site_keys: self.site_keys_fingerprint,
                 connection_id_keys: self.connection_id_keys_fingerprint,
+                each_connection_id_key: std::array::from_fn(|index| {
+                    *self.connection_id_key_fingerprints.get(index).unwrap_or(&0)
+                }),
             },
             uptime: std::time::Duration::from_millis(self.uptime_millis),
             reads_ingress: self.reads_ingress,
             forwarder_macs: self.has_fast_path.then_some(self.forwarder_macs),
             uses_feed: self.uses_feed,
             publishes_as_node: self.publishes_as_node,
+            is_withheld: self.is_withheld,
             drained_id_limit: self.drained_id_limit,
             service_addresses: (self.service_addresses.iter())
                 .filter_map(|bytes| decode_address(bytes))

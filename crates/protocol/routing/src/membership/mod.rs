@@ -5,8 +5,10 @@
 //! fixed budget, so a node's cost does not grow with the site. A state change and a suspicion go
 //! to all members at once, except that the nodes of a large site get both from a [`feed`].
 
+mod confirmer;
 mod death;
 mod feed;
+mod fitness;
 mod heartbeat;
 mod link_check;
 mod load;
@@ -104,6 +106,7 @@ pub struct Membership {
     state_change_version: u32,
     bypass_version: u32,
     join_status: JoinStatus,
+    unfitness: Option<fitness::Unfitness>,
     has_member_list: bool,
     seeds: Vec<SocketAddr>,
     peers: BTreeMap<SocketAddr, Peer>,
@@ -118,7 +121,7 @@ pub struct Membership {
     tick_count: u64,
     next_member_request_tick: u64,
     member_digest: u64,
-    /// The digest of a router's roster at the latest tick.
+    /// The digest of the roster at the latest tick.
     roster_digest: u64,
     /// The suspects at the latest tick or table change. A flush must not visit every peer.
     suspects: Vec<SocketAddr>,
@@ -158,6 +161,7 @@ impl Membership {
             state_change_version: 0,
             bypass_version: 0,
             join_status: JoinStatus::Joining,
+            unfitness: None,
             has_member_list: false,
             seeds,
             peers: BTreeMap::new(),
@@ -359,10 +363,9 @@ impl Membership {
             return;
         }
         self.tick_count += 1;
-        if self.local.role == Role::Router {
-            self.roster_digest = self.compute_roster_digest();
-        }
+        self.roster_digest = self.compute_roster_digest();
         self.advance_peers();
+        self.check_fitness();
         self.update_subscription();
         if self.local.is_follower() && !self.is_state_acknowledged(|peer| peer.info.is_publisher())
         {

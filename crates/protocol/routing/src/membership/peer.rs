@@ -3,6 +3,7 @@
 //! Silence is counted in local ticks, not in elapsed time. A member that was itself paused or
 //! starved of CPU has run no ticks, so it does not declare the others dead.
 
+use super::confirmer::Confirmer;
 use super::feed::Follower;
 use super::link_check::LinkCheck;
 use super::relays::CutLinks;
@@ -39,7 +40,7 @@ pub(super) struct Peer {
     pub applied_version: u32,
     /// The peer's state version in the roster of processes.
     pub roster_version: u32,
-    /// The digest of a router's own roster, from its latest heartbeat.
+    /// The digest of the peer's own roster, from its latest heartbeat.
     pub roster_digest: Option<u64>,
     /// The local state version in the peer's applied table.
     pub acknowledged_version: u32,
@@ -48,6 +49,9 @@ pub(super) struct Peer {
     pub ticks_until_heartbeat: u32,
     pub link_check: LinkCheck,
     pub cut_links: CutLinks,
+    pub confirmer: Option<Confirmer>,
+    /// The ticks since the peer was first told of the deaths from before its start.
+    pub death_notice_ticks: Option<u8>,
     /// Set if the peer follows the local member's feed.
     pub follower: Option<Follower>,
     /// Whether the feed that the local node follows lists the peer as live.
@@ -93,6 +97,8 @@ impl Peer {
             ticks_until_heartbeat: 0,
             link_check: LinkCheck::default(),
             cut_links: CutLinks::default(),
+            confirmer: None,
+            death_notice_ticks: None,
             follower: None,
             is_live_in_feed: false,
             interval_ticks: 1,
@@ -224,7 +230,12 @@ impl Peer {
 
     /// Whether the peer is reachable, directly or according to another member.
     pub(super) fn is_live(&self) -> bool {
-        self.is_reachable() || self.confirmation_ticks_left > 0 || self.is_live_in_feed
+        self.is_reachable() || self.is_confirmed() || self.is_live_in_feed
+    }
+
+    /// Whether another member has lately heard the peer.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.confirmation_ticks_left > 0
     }
 
     pub(super) fn has_joined(&self) -> bool {

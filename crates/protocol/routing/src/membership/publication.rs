@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, ServerId};
 use rustc_hash::FxHashMap;
 
 use super::peer::Peer;
-use super::{Membership, Role};
+use super::{MemberInfo, Membership, Role};
 use crate::table::mix_bits;
-use crate::{Endpoint, IngressId, MemberState, MemberTable, NodeEntry, RouterEntry};
+use crate::{Endpoint, IngressId, MemberState, MemberTable, NodeEntry, Relay, RouterEntry};
 
 /// A table that waits for the routing lag.
 pub(super) struct PendingTable {
@@ -25,6 +25,7 @@ impl Membership {
     /// members that it is in use.
     pub fn poll_table(&mut self, now: Instant) -> Option<Arc<MemberTable>> {
         if self.is_table_stale {
+            self.check_fitness();
             self.update_subscription();
         }
         self.advance_deaths(now);
@@ -99,8 +100,11 @@ impl Membership {
             .filter(|peer| peer.applied_version != peer.state_version)
             .map(|peer| (peer.info.endpoint, peer.state_version))
             .collect();
-        // If two nodes joined with one server ID during a partition, the older process keeps it.
-        peers.sort_by_cached_key(|peer| (peer.info.role.server_id(), Reverse(peer.info.uptime)));
+        // If two nodes have joined with one server ID, the older process keeps it unless it has drained.
+        peers.sort_by_cached_key(|Peer { info, .. }| {
+            let is_drained = info.state == MemberState::Drained;
+            (info.role.server_id(), is_drained, Reverse(info.uptime))
+        });
         let is_direct = |peer: &Peer| self.local.role == Role::Router || peer.is_reachable();
         // A bypassed node gets the packets of its remaining connections only through another node.
         let can_bypass = self.local.role == Role::Router
@@ -129,17 +133,30 @@ impl Membership {
             .filter_map(|info| info.role.server_id())
             .filter(|_| self.local.role == Role::Router)
             .collect();
+        let mut table = MemberTable::new(nodes, self.select_routers())
+            .without_key_routes_to(&nodes_with_other_keys)
+            .with_handshake_weights(|server_id| weights[&Some(server_id)])
+            .with_router_entries(self.list_router_entries())
+            .with_nodes_without_ingress(nodes_without_ingress.collect())
+            .with_deaths(self.deaths().clone())
+            .with_mtu_limit(self.compute_mtu_limit());
+        match self.local.role {
+            Role::Router => table.may_await_verdict = self.may_await_verdict(),
+            Role::Node(_) => table.relays = self.list_relays(&peers),
+        }
         PendingTable {
             due_time,
-            table: MemberTable::new(nodes, self.select_routers())
-                .without_key_routes_to(&nodes_with_other_keys)
-                .with_handshake_weights(|server_id| weights[&Some(server_id)])
-                .with_router_entries(self.list_router_entries())
-                .with_nodes_without_ingress(nodes_without_ingress.collect())
-                .with_deaths(self.deaths().clone())
-                .with_mtu_limit(self.compute_mtu_limit()),
+            table,
             versions,
         }
+    }
+
+    fn list_relays(&self, peers: &[&Peer]) -> Vec<(ServerId, Relay)> {
+        let find_relay = |peer: &&Peer| {
+            let &MemberInfo { role, endpoint, .. } = self.find_relay(peer)?;
+            Some((peer.info.role.server_id()?, Relay { role, endpoint }))
+        };
+        peers.iter().filter_map(find_relay).collect()
     }
 
     fn iter_routers(&self) -> impl Iterator<Item = &Peer> {

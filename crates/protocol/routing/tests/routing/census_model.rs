@@ -51,6 +51,8 @@ enum Action {
     Abort,
     /// The coordinator hears node 3.
     Hear,
+    /// Node 1 or 2 tells the other about node 3, as members do when their rosters differ.
+    Tell(usize),
     /// The node dies and the coordinator gets the proof, or it has drained and stops.
     Kill(usize),
     SendReport(usize),
@@ -92,12 +94,16 @@ impl State {
             Action::Activate => self.owner = Some(self.target.take().filter(|it| it.1)?.0),
             Action::Abort => drop(self.target.take().filter(|it| !it.1)?),
             Action::Hear => self.knows_last_node[0] = true,
+            Action::Tell(node) => {
+                (node != 3 && self.dead_node != Some(node)).then_some(())?;
+                self.knows_last_node[3 - node] |= self.knows_last_node[node];
+            }
             Action::Kill(node) => {
                 self.dead_node.is_none().then_some(())?;
-                // The rule assumes that some surviving member knows each node that takes a handoff.
-                if let 1 | 2 = node {
-                    self.knows_last_node[3 - node] |= self.knows_last_node[node];
-                }
+                // The rule assumes that a node does not die before it has told another of node 3.
+                let is_last_witness =
+                    node != 3 && self.knows_last_node[node] && !self.knows_last_node[3 - node];
+                (!is_last_witness).then_some(())?;
                 self.dead_node = Some(node);
                 self.owner.take_if(|owner| *owner == node);
                 self.target.take_if(|target| target.0 == node);
@@ -167,7 +173,7 @@ impl Model for Site {
         if !state.is_complete && state.census.round() < MAX_ROUND {
             actions.extend([Commit, Activate, Abort, Hear, Advance]);
             for node in NODES {
-                actions.extend([Prepare, Kill, SendReport, DeliverReport].map(|it| it(node)));
+                actions.extend([Prepare, Tell, Kill, SendReport, DeliverReport].map(|it| it(node)));
             }
         }
     }

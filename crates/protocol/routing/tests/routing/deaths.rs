@@ -8,21 +8,21 @@ use quic_handoff_types::{ConnectionKey, ServerId};
 use crate::virtual_site::VirtualSite;
 use crate::{create_id_keyring, create_worker_id};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 
-fn get_incarnation(site: &VirtualSite, index: usize) -> Incarnation {
+pub fn get_incarnation(site: &VirtualSite, index: usize) -> Incarnation {
     site.members[index].local().endpoint.incarnation
 }
 
 /// Returns the incarnation that has died.
-fn restart_node(site: &mut VirtualSite, index: usize) -> Incarnation {
+pub fn restart_node(site: &mut VirtualSite, index: usize) -> Incarnation {
     let incarnation = get_incarnation(site, index);
     site.start_member(index, Role::Node(ServerId(index as u16)));
     incarnation
 }
 
 /// How many running nodes have the verdict on `dead`, and how many are running.
-fn count_verdicts(site: &VirtualSite, dead: Incarnation) -> (usize, usize) {
+pub fn count_verdicts(site: &VirtualSite, dead: Incarnation) -> (usize, usize) {
     let nodes = (site.members.iter().enumerate())
         .filter(|(index, it)| !site.stopped.contains(index) && it.local().role != Role::Router)
         .map(|(_, node)| node.table().deaths().has_verdict(dead));
@@ -30,7 +30,7 @@ fn count_verdicts(site: &VirtualSite, dead: Incarnation) -> (usize, usize) {
 }
 
 #[track_caller]
-fn wait_for_verdicts(site: &mut VirtualSite, dead: Incarnation, timeout: Duration) {
+pub fn wait_for_verdicts(site: &mut VirtualSite, dead: Incarnation, timeout: Duration) {
     site.run_until(timeout, |site| {
         let (verdict_count, node_count) = count_verdicts(site, dead);
         verdict_count == node_count

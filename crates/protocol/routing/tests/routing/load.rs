@@ -95,6 +95,7 @@ fn old_ids_avoid_a_node_with_other_id_keys_unless_all_have_them() {
             member.set_keyring_fingerprints(KeyringFingerprints {
                 site_keys: 1,
                 connection_id_keys,
+                ..KeyringFingerprints::default()
             });
         }
         site.run_while_asserting(LAG, |_| true);

@@ -3,12 +3,15 @@
 mod altered_heartbeats;
 mod census_model;
 mod connection_ids;
+mod cut_links;
 mod deaths;
 mod large_sites;
 mod load;
 mod membership;
+mod restarts;
 mod site_datagrams;
 mod table;
+mod unfit_nodes;
 mod virtual_site;
 
 use std::sync::Arc;

@@ -106,6 +106,15 @@ impl VirtualSite {
         self.stopped.remove(&index);
     }
 
+    /// Cuts the link between two members in both directions.
+    pub fn cut_link(&mut self, first: usize, second: usize) {
+        self.cut_links.extend([(first, second), (second, first)]);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_while_asserting(duration, |_| true);
+    }
+
     /// The entry for node `index` in the table of member `observer`.
     pub fn get_entry(&self, observer: usize, index: usize) -> Option<&NodeEntry> {
         self.members[observer]

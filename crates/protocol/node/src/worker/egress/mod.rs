@@ -10,7 +10,7 @@ use std::time::Duration;
 use quic_handoff_ownership::Route;
 use quic_handoff_routing::{
     Channel, Destination, Endpoint, IngressId, MemberState, MemberTable, NodeEntry, RecordHeader,
-    RecordKind, SiteSender,
+    RecordKind, Role, SiteSender,
 };
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, ServerId, WorkerId};
 use rustc_hash::FxHashMap;
@@ -104,6 +104,9 @@ impl Egress {
                     client_address,
                     ecn,
                 };
+                if let Some(router) = self.routers.select_fallback(ingress) {
+                    self.sender.push(&router, kind, datagram);
+                }
                 self.select_router(key, ingress).is_some_and(|router| {
                     self.router_delays.record_reply(&router);
                     self.sender.push(&router, kind, datagram)
@@ -188,8 +191,9 @@ impl Egress {
             })
     }
 
-    /// Successive attempts go through the routers, then through the other nodes. Also returns the
-    /// channel to send from: only records for a router share a socket with replies.
+    /// Successive attempts go through the member that is known to reach `worker`, the live routers,
+    /// the other nodes, and the silent routers. Also returns the channel to send from: only records
+    /// for a router share a socket with replies.
     fn select_relay(
         &self,
         worker: WorkerId,
@@ -202,8 +206,18 @@ impl Egress {
             .filter(|node| node.state != MemberState::Drained || channel == Channel::Handoff)
             .filter(|node| ![self.id.server_id, worker.server_id].contains(&node.server_id))
             .map(|node| (Channel::Handoff, &node.endpoint));
-        let routers = self.members.routers().iter();
-        let relays = routers.map(|router| (channel, router)).chain(third_nodes);
+        let confirmed = (self.members.get_relay(worker.server_id)).map(|relay| match relay.role {
+            Role::Router => (channel, &relay.endpoint),
+            Role::Node(_) => (Channel::Handoff, &relay.endpoint),
+        });
+        let routers = (self.members.routers().iter()).map(|router| (channel, router));
+        let entries = self.members.router_entries();
+        let are_routers_silent = entries.iter().all(|entry| !entry.is_reachable);
+        let others = (routers.clone().filter(|_| !are_routers_silent))
+            .chain(third_nodes)
+            .chain(routers.filter(|_| are_routers_silent))
+            .filter(|&relay| Some(relay) != confirmed);
+        let relays = confirmed.into_iter().chain(others);
         let relay_count = relays.clone().count();
         let (source_channel, relay) = relays
             .clone()

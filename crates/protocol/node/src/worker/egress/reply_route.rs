@@ -88,6 +88,9 @@ pub(crate) struct RouterSockets {
     /// For a connection whose ingress is not known, or is a router that this node has never heard.
     default: Vec<Destination>,
     entries: Vec<RouterEntry>,
+    /// The ingresses whose service address no reachable router has, while some router is reachable.
+    unreachable_ingresses: Vec<IngressId>,
+    fallback_count: usize,
 }
 
 impl RouterSockets {
@@ -100,7 +103,24 @@ impl RouterSockets {
         if self.entries != members.router_entries() {
             self.entries = members.router_entries().into();
             self.by_ingress.clear();
+            let has_router = self.entries.iter().any(|entry| entry.is_reachable);
+            self.unreachable_ingresses = (self.entries.iter().filter_map(|entry| entry.ingress))
+                .filter(|&ingress| has_router && !self.can_reply(ingress))
+                .collect();
         }
+    }
+
+    /// A router for a second copy of a reply, if none with the service address of `ingress` is
+    /// reachable. A balancer that translates addresses may have moved the flow to any other router,
+    /// and a client that only listens never shows to which one. So they take turns.
+    #[inline]
+    pub(crate) fn select_fallback(&mut self, ingress: Option<IngressId>) -> Option<Destination> {
+        ingress.filter(|ingress| self.unreachable_ingresses.contains(ingress))?;
+        self.fallback_count += 1;
+        // Without mixing, a fixed order of connections would give each the same router every time.
+        let hash = (self.fallback_count as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let index = (hash * self.default.len() as u64) >> 32;
+        self.default.get(index as usize).copied()
     }
 
     /// Whether a reachable router sends from the service address of `ingress`.
@@ -202,6 +222,9 @@ mod tests {
             routers.update(&table.with_router_entries(entries.into()));
             let sockets = routers.get_sockets(Some(ingress)).iter();
             let selected: Vec<_> = sockets.map(|socket| socket.incarnation.0).collect();
+            let fallback = routers.select_fallback(Some(ingress));
+            let expected = (dead_routers == [1, 2]).then_some(3);
+            assert_eq!(fallback.map(|socket| socket.incarnation.0), expected);
             (selected, routers.can_reply(ingress))
         };
         assert_eq!(select(&[], get_ingress(1, 443)), (vec![1], true));

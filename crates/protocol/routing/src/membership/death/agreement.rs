@@ -4,11 +4,10 @@
 //! digest of the active processes on its roster, and a node with another digest can ask for the
 //! silent ones.
 
-use quic_handoff_types::{Instant, ServerId};
+use quic_handoff_types::ServerId;
 
-use super::message::{Kind, Message};
 use super::roster::Process;
-use crate::{Endpoint, Incarnation, MemberState, Membership, Role};
+use crate::{Incarnation, MemberState, Membership, Role};
 
 impl Membership {
     /// Whether every node that may hold a connection is live, by the local roster and by that of
@@ -17,7 +16,10 @@ impl Membership {
         let active = (self.members().chain([&self.local]))
             .filter(|info| info.role != Role::Router && info.state != MemberState::Drained);
         let live_digest = compute_digest(active.map(|info| info.endpoint.incarnation));
-        let routers = self.peers.values().filter(|peer| peer.is_live());
+        let routers = self
+            .peers
+            .values()
+            .filter(|peer| peer.is_live() && peer.info.role == Role::Router);
         (routers.filter_map(|peer| peer.roster_digest))
             .chain([self.compute_roster_digest()])
             .all(|digest| digest == live_digest)
@@ -34,22 +36,12 @@ impl Membership {
     pub fn request_silent_nodes(&mut self) {
         let local_digest = self.compute_roster_digest();
         for (&address, peer) in self.peers.iter().filter(|(_, peer)| peer.is_heard()) {
-            if peer.roster_digest.is_some_and(|it| it != local_digest) {
+            if peer.info.role == Role::Router
+                && peer.roster_digest.is_some_and(|it| it != local_digest)
+            {
                 let request = self.requests.entry(address).or_default();
                 request.requests_silent_nodes = true;
             }
-        }
-    }
-
-    /// Answers [`Self::request_silent_nodes`]. The receiver replies with what it knows about them,
-    /// which can be a drain or a death that the local member has missed.
-    pub(in crate::membership) fn send_silent_nodes(&mut self, now: Instant, receiver: Endpoint) {
-        let processes = self.deaths.roster.iter().copied();
-        let processes: Vec<_> = processes.filter(|it| self.is_silent(it)).collect();
-        if !processes.is_empty() {
-            let message = Message::new(Kind::Predecessors, Incarnation::UNKNOWN, &processes, now);
-            self.deaths.outbox.push((vec![receiver], message));
-            self.deaths.has_work = true;
         }
     }
 

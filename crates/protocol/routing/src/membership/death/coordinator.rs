@@ -1,14 +1,15 @@
-//! Runs the census of one crash, and distributes its verdict.
+//! Runs the census of one crash.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use prost::Message as _;
 use quic_handoff_types::Instant;
 
 use super::message::{Kind, Message};
 use super::roster::Roster;
-use super::{Census, CensusProgress, Findings, Outbox, Peers, Subject, is_heard, is_repeat_due};
+use super::{
+    Census, CensusProgress, Findings, Outbox, Peers, Subject, is_answering, is_repeat_due,
+};
 use crate::{Endpoint, Incarnation, MemberState, Role};
 
 /// How long a round waits for a member that holds no connection. A drained node may have stopped,
@@ -16,16 +17,12 @@ use crate::{Endpoint, Incarnation, MemberState, Role};
 const WITNESS_TIMEOUT_TICKS: u32 = 2;
 /// A round that lasts this many ticks logs the nodes that it waits for.
 const WARNING_TICKS: u32 = 10;
-/// A node of 8a0f9d9 does not acknowledge a verdict, so none gets more copies than this.
-const MAX_VERDICT_COUNT: u8 = 20;
-/// The most verdict bytes that are sent at once. It is half of the control socket's buffer.
-const MAX_BURST_LENGTH: usize = 2 << 20;
 
 pub(super) struct Coordinator {
     subject: Subject,
     pub census: Census,
     round_ticks: u32,
-    /// How often each process was asked in this round, or has been sent the verdict.
+    /// How often each process was asked in this round.
     send_counts: BTreeMap<Incarnation, u8>,
 }
 
@@ -87,12 +84,12 @@ impl Coordinator {
             && self.round_ticks.is_power_of_two()
             && nodes
                 .iter()
-                .any(|it| is_missing(it) && !is_heard(peers, it));
+                .any(|it| is_missing(it) && !is_answering(peers, it));
         let recipients: Vec<_> = (nodes.iter().copied().chain(witnesses))
             .filter(|member| asks_all || is_missing(member))
             .filter(|member| {
                 // A survey for a silent member does not count, so it is asked when it returns.
-                let count = u8::from(is_heard(peers, member));
+                let count = u8::from(is_answering(peers, member));
                 self.send_counts.insert(member.incarnation, count) < Some(count)
                     || is_repeat
                     || asks_all
@@ -107,36 +104,5 @@ impl Coordinator {
             outbox.push((recipients, survey));
         }
         None
-    }
-
-    /// Sends the verdict to the members that lack it, those that have joined since included.
-    pub(super) fn distribute_verdict(
-        &mut self,
-        (now, is_tick): (Instant, bool),
-        findings: &Findings,
-        peers: &Peers,
-        outbox: &mut Outbox,
-    ) {
-        let max_count = if is_tick { MAX_VERDICT_COUNT } else { 1 };
-        let get_count = |node: &Endpoint| self.send_counts.get(&node.incarnation).copied();
-        let mut recipients: Vec<_> = (peers.values())
-            .filter(|peer| peer.is_heard())
-            .map(|peer| peer.info.endpoint)
-            .filter(|node| get_count(node).unwrap_or(0) < max_count)
-            .collect();
-        if recipients.is_empty() {
-            return;
-        }
-        let verdict = (self.subject.build_message(Kind::Verdict, now)).with_findings(findings);
-        recipients.sort_by_key(get_count);
-        recipients.truncate(MAX_BURST_LENGTH / verdict.encoded_len());
-        for node in &recipients {
-            *self.send_counts.entry(node.incarnation).or_default() += 1;
-        }
-        outbox.push((recipients, verdict));
-    }
-
-    pub(super) fn record_verdict_ack(&mut self, node: Incarnation) {
-        self.send_counts.insert(node, MAX_VERDICT_COUNT);
     }
 }

@@ -11,7 +11,7 @@ use crate::serial::compute_serial_index;
 use crate::{Incarnation, MemberInfo, MemberState, Membership};
 
 /// This many processes fit in one datagram.
-const PROCESSES_PER_MESSAGE: usize = 20;
+pub(super) const PROCESSES_PER_MESSAGE: usize = 20;
 
 impl Membership {
     /// Reports the issuing workers and the serials of IDs whose owner no lookup finds.

@@ -61,6 +61,29 @@ pub(super) struct Message {
     /// The subject of a census with an `id_limit`. In `processes`, f22cd66 would take it for crashed.
     #[prost(message, optional, tag = "14")]
     pub drained_subject: Option<ProcessEntry>,
+    /// In a verdict, the age of the census, so that it expires on all members together.
+    #[prost(uint32, tag = "15")]
+    pub age_ticks: u32,
+    /// If set, the receiver only passes this on. A member of f22cd66 sees an empty notice.
+    #[prost(message, optional, tag = "16")]
+    pub relayed: Option<RelayedMessage>,
+}
+
+#[derive(Clone, prost::Message)]
+pub(super) struct RelayedMessage {
+    #[prost(bytes = "vec", tag = "1")]
+    recipient_address: Vec<u8>,
+    #[prost(fixed64, tag = "2")]
+    recipient_incarnation: u64,
+    /// An encoded [`Message`].
+    #[prost(bytes = "vec", tag = "3")]
+    pub payload: Vec<u8>,
+}
+
+impl RelayedMessage {
+    pub(super) fn decode_recipient(&self) -> Option<Endpoint> {
+        decode_endpoint(&self.recipient_address, self.recipient_incarnation)
+    }
 }
 
 /// The wire form of [`Process`].
@@ -82,6 +105,8 @@ pub(super) struct ProcessEntry {
     is_dead: bool,
     #[prost(uint32, tag = "8")]
     drained_id_limit: u32,
+    #[prost(uint64, tag = "9")]
+    proof_age_millis: u64,
 }
 
 impl Message {
@@ -100,11 +125,24 @@ impl Message {
             is_drained: process.is_drained,
             is_dead: process.is_dead,
             drained_id_limit: process.drained_id_limit,
+            proof_age_millis: process.compute_proof_age(now).as_millis() as u64,
         };
         Self {
             kind: kind.into(),
             subject: subject.0,
             processes: processes.iter().map(encode).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn new_relayed(recipient: &Endpoint, payload: Vec<u8>) -> Self {
+        let relayed = Some(RelayedMessage {
+            recipient_address: encode_address(recipient.site_address),
+            recipient_incarnation: recipient.incarnation.0,
+            payload,
+        });
+        Self {
+            relayed,
             ..Self::default()
         }
     }
@@ -149,6 +187,8 @@ impl Message {
                 is_drained: entry.is_drained,
                 is_dead: entry.is_dead,
                 drained_id_limit: entry.drained_id_limit,
+                proof_age: (entry.is_dead)
+                    .then(|| (now, Duration::from_millis(entry.proof_age_millis))),
             })
         };
         let entries = self.processes.iter().chain(&self.drained_subject);

@@ -8,9 +8,12 @@
 mod agreement;
 mod census;
 mod coordinator;
+mod declaration;
+mod delivery;
 mod drained;
 mod filter;
 mod message;
+mod newcomers;
 mod roster;
 mod subject;
 mod table;
@@ -19,7 +22,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use prost::Message as _;
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{Instant, ServerId};
 
@@ -32,8 +34,8 @@ use subject::{CensusRecord, Subject, Survey, select_coordinator};
 pub use table::DeathTable;
 
 use super::peer::Peer;
-use super::{MemberInfo, Membership, Role};
-use crate::{Channel, Endpoint, Incarnation, MemberState, RecordKind};
+use super::{MemberInfo, Membership, Role, TICK};
+use crate::{Endpoint, Incarnation, MemberState};
 
 /// How long a crash's connections are reset: ten minutes, which exceeds common idle timeouts.
 const CRASH_LIFETIME_TICKS: u32 = 6_000;
@@ -101,7 +103,13 @@ impl Membership {
     fn is_silent(&self, process: &Process) -> bool {
         process.is_active()
             && process.incarnation() != self.local.endpoint.incarnation
-            && !is_heard(&self.peers, &process.endpoint)
+            && !is_answering(&self.peers, &process.endpoint)
+    }
+
+    /// Whether a node is silent, or a census is unfinished.
+    pub(super) fn may_await_verdict(&self) -> bool {
+        let mut censuses = self.deaths.censuses.values();
+        censuses.any(|record| record.verdict.is_none()) || self.count_silent_nodes() > 0
     }
 
     /// Whether the local node's interim node was silent at the latest tick, and neither drained nor
@@ -146,33 +154,6 @@ impl Membership {
             let message = Message::new(Kind::Notice, Incarnation::UNKNOWN, &processes, now);
             (self.deaths.outbox).push((peers.map(|peer| peer.info.endpoint).collect(), message));
         }
-    }
-
-    /// Takes an operator's word that node `server_id` and its interim node have stopped for good, and
-    /// returns their known processes. Fails if either is live.
-    pub fn declare_dead(
-        &mut self,
-        now: Instant,
-        server_id: ServerId,
-    ) -> Result<Vec<Incarnation>, String> {
-        let ids = [server_id, server_id.to_interim().unwrap_or(server_id)];
-        let roles = ids.map(Role::Node);
-        let mut peers = self
-            .peers
-            .values()
-            .filter(|peer| roles.contains(&peer.info.role));
-        if roles.contains(&self.local.role) || peers.any(|peer| peer.is_heard() || peer.is_live()) {
-            return Err(format!(
-                "node {server_id} is not dead: it answers heartbeats, or did within the last second"
-            ));
-        }
-        let known = self.deaths.roster.iter().copied();
-        let processes: Vec<_> = known.filter(|it| ids.contains(&it.server_id)).collect();
-        for &process in &processes {
-            let is_dead = true;
-            self.merge_process(now, Process { is_dead, ..process });
-        }
-        Ok(processes.iter().map(Process::incarnation).collect())
     }
 
     /// The dead processes that the workers must report on, whenever a new report is needed or the
@@ -227,10 +208,6 @@ impl Membership {
         true
     }
 
-    pub(super) fn handle_census_record(&mut self, now: Instant, payload: &[u8]) -> Option<()> {
-        self.handle_death_message(now, Message::decode(payload).ok()?)
-    }
-
     /// Does the work that is due. It runs before each table is built.
     pub(super) fn advance_deaths(&mut self, now: Instant) {
         let mut is_tick =
@@ -238,6 +215,7 @@ impl Membership {
         if is_tick {
             self.deaths.advance_tick(now);
             self.report_silent_interim_nodes(now);
+            self.spread_silent_processes(now);
         }
         if self.is_table_stale {
             self.observe_members(now);
@@ -245,6 +223,7 @@ impl Membership {
         if is_tick || self.is_table_stale {
             self.notify_successors(now);
             self.report_silent_nodes(now);
+            self.spread_dead_processes(now, is_tick);
             self.pass_on_drained_processes(now);
             self.deaths.has_work = true;
         }
@@ -318,18 +297,19 @@ impl Membership {
                 if record.verdict.is_none() {
                     (record.verdict, deaths.is_table_stale) = (Some(Arc::new(findings)), true);
                 }
+                record.age_ticks = record
+                    .age_ticks
+                    .max(message.age_ticks.min(CRASH_LIFETIME_TICKS));
+                record.record_verdict_ack(sender.incarnation);
                 let ack = Message::new(Kind::VerdictAck, subject, &[], now);
                 deaths.outbox.push((vec![sender], ack));
             }
             (Kind::Notice, _) => {
-                if let Some(findings) = &record.verdict {
-                    let verdict = record.subject.build_message(Kind::Verdict, now);
-                    (deaths.outbox).push((vec![sender], verdict.with_findings(findings)));
+                if let Some(verdict) = record.build_verdict(now) {
+                    deaths.outbox.push((vec![sender], verdict));
                 }
             }
-            (Kind::VerdictAck, Some(coordinator)) => {
-                coordinator.record_verdict_ack(sender.incarnation);
-            }
+            (Kind::VerdictAck, _) => record.record_verdict_ack(sender.incarnation),
             _ => {}
         }
         Some(())
@@ -345,7 +325,7 @@ impl Membership {
         if let Some(dead) = deaths.roster.merge(now, process) {
             tracing::info!(node = %dead.server_id, incarnation = %dead.incarnation(), "a process is proven dead");
             (deaths.has_work, deaths.is_table_stale) = (true, true);
-            if !dead.is_drained {
+            if !dead.is_drained && dead.compute_proof_age(now) < TICK * CRASH_LIFETIME_TICKS {
                 deaths.censuses.insert(
                     dead.incarnation(),
                     CensusRecord::new(Subject::new_crashed(dead)),
@@ -373,6 +353,7 @@ impl Membership {
                     is_drained: info.state == MemberState::Drained,
                     drained_id_limit: info.drained_id_limit,
                     is_dead: false,
+                    proof_age: None,
                 };
                 self.deaths.roster.merge(now, process);
             }
@@ -434,34 +415,16 @@ impl Membership {
                     outbox.push((vec![node], notice));
                 }
             }
-            let Some(coordinator) = &mut record.coordinator else {
-                continue;
-            };
-            if record.verdict.is_none() {
+            if record.verdict.is_none()
+                && let Some(coordinator) = &mut record.coordinator
+            {
                 record.verdict = coordinator.advance_census((now, is_tick), roster, peers, outbox);
                 if record.verdict.is_some() {
                     tracing::info!(node = %subject.process.server_id, "every node has reported; the node's ended connections are reset");
                     *is_table_stale = true;
                 }
             }
-            if let Some(findings) = &record.verdict {
-                coordinator.distribute_verdict((now, is_tick), findings, peers, outbox);
-            }
-        }
-    }
-
-    fn send_death_messages(&mut self, now: Instant) {
-        while let Some((recipients, mut message)) = self.deaths.outbox.pop() {
-            message.set_sender(&self.local.endpoint);
-            let payload = message.encode_to_vec();
-            for recipient in recipients {
-                if recipient.incarnation == self.local.endpoint.incarnation {
-                    self.handle_death_message(now, message.clone());
-                } else {
-                    let destination = recipient.get_destination(0, Channel::Control);
-                    self.sender.push(&destination, RecordKind::Census, &payload);
-                }
-            }
+            outbox.extend(record.distribute_verdict((now, is_tick), peers));
         }
     }
 }
@@ -541,6 +504,14 @@ fn is_interim_of(process: &Process, role: Role) -> bool {
 fn is_heard(peers: &Peers, endpoint: &Endpoint) -> bool {
     (peers.get(&endpoint.site_address)).is_some_and(|peer| {
         peer.info.endpoint.incarnation == endpoint.incarnation && peer.is_heard()
+    })
+}
+
+/// Whether the process is heard, or another member confirms it and relays its messages.
+fn is_answering(peers: &Peers, endpoint: &Endpoint) -> bool {
+    (peers.get(&endpoint.site_address)).is_some_and(|peer| {
+        peer.info.endpoint.incarnation == endpoint.incarnation
+            && (peer.is_heard() || peer.is_confirmed())
     })
 }
 

@@ -25,6 +25,8 @@ pub(super) struct Process {
     pub is_drained: bool,
     pub drained_id_limit: u32,
     pub is_dead: bool,
+    /// An instant, and how long its death had been known by then.
+    pub proof_age: Option<(Instant, Duration)>,
 }
 
 impl Process {
@@ -35,6 +37,11 @@ impl Process {
     /// The time since it started.
     pub(super) fn compute_age(&self, now: Instant) -> Duration {
         self.uptime.1.saturating_add(now - self.uptime.0)
+    }
+
+    /// The time since its death was proven, or 0.
+    pub(super) fn compute_proof_age(&self, now: Instant) -> Duration {
+        (self.proof_age).map_or(Duration::ZERO, |(time, age)| age.saturating_add(now - time))
     }
 
     /// Whether it may hold a connection.
@@ -68,6 +75,7 @@ impl Roster {
     pub(super) fn merge(&mut self, now: Instant, process: Process) -> Option<Process> {
         let alive = Process {
             is_dead: false,
+            proof_age: None,
             ..process
         };
         let entry = self.entries.entry(process.incarnation());
@@ -79,6 +87,7 @@ impl Roster {
         }
         (process.is_dead && !known.is_dead).then(|| {
             (known.is_dead, *changed_at) = (true, now);
+            known.proof_age = Some((now, process.compute_proof_age(now)));
             *known
         })
     }
@@ -86,12 +95,14 @@ impl Roster {
     /// Forgets the processes that have long been dead or drained.
     pub(super) fn remove_expired(&mut self, now: Instant) {
         let inactive = self.entries.values().filter(|entry| !entry.0.is_active());
-        let mut ages: Vec<_> = inactive.map(|(_, changed_at)| now - *changed_at).collect();
+        let compute_age = |(process, changed_at): &(Process, Instant)| {
+            process.compute_proof_age(now).max(now - *changed_at)
+        };
+        let mut ages: Vec<_> = inactive.map(compute_age).collect();
         let max_age = match ages.len() > MAX_INACTIVE_COUNT {
             true => RETENTION.min(*ages.select_nth_unstable(MAX_INACTIVE_COUNT).1),
             false => RETENTION,
         };
-        (self.entries)
-            .retain(|_, (process, changed_at)| process.is_active() || now - *changed_at < max_age);
+        (self.entries).retain(|_, entry| entry.0.is_active() || compute_age(entry) < max_age);
     }
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use prost::Message as _;
 use quic_handoff_types::Instant;
 
 use super::coordinator::Coordinator;
 use super::message::{Kind, Message};
 use super::roster::{Process, Roster};
-use super::{Findings, Peers, is_heard, is_repeat_due};
+use super::{Findings, Peer, Peers, is_heard, is_repeat_due};
+use crate::membership::TICK;
 use crate::table::mix_bits;
 use crate::{Endpoint, Incarnation};
 
@@ -16,6 +18,10 @@ use crate::{Endpoint, Incarnation};
 /// first may be cut.
 const COORDINATOR_TIMEOUT_TICKS: u32 = 5;
 const MAX_COORDINATOR_COUNT: u32 = 3;
+/// A node of 8a0f9d9 does not acknowledge a verdict, so none gets more copies than this.
+const MAX_VERDICT_COUNT: u8 = 20;
+/// The most verdict bytes that are sent at once. It is half of the control socket's buffer.
+const MAX_BURST_LENGTH: usize = 2 << 20;
 
 /// A process that has crashed, or one that has drained and whose IDs the clients of a crashed
 /// process may still use.
@@ -69,6 +75,8 @@ pub(super) struct CensusRecord {
     pub coordinator: Option<Coordinator>,
     /// The node that was last told of the death, and whether it has sent a survey since.
     informed_node: Option<(Incarnation, bool)>,
+    /// How often each member has been sent the verdict.
+    verdict_counts: BTreeMap<Incarnation, u8>,
     /// The unanswered surveys, by coordinator.
     pub surveys: BTreeMap<Incarnation, Survey>,
 }
@@ -89,8 +97,50 @@ impl CensusRecord {
             verdict: None,
             coordinator: None,
             informed_node: None,
+            verdict_counts: BTreeMap::new(),
             surveys: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn build_verdict(&self, now: Instant) -> Option<Message> {
+        let message = self.subject.build_message(Kind::Verdict, now);
+        Some(Message {
+            age_ticks: self.age_ticks,
+            ..message.with_findings(self.verdict.as_ref()?)
+        })
+    }
+
+    /// Sends the verdict to the members that lack it, those that have joined since included. Without
+    /// the role of coordinator, it goes only to the monitored peers that have started since.
+    pub(super) fn distribute_verdict(
+        &mut self,
+        (now, is_tick): (Instant, bool),
+        peers: &Peers,
+    ) -> Option<(Vec<Endpoint>, Message)> {
+        self.verdict.as_ref()?;
+        let max_count = if is_tick { MAX_VERDICT_COUNT } else { 1 };
+        let get_count = |node: &Endpoint| self.verdict_counts.get(&node.incarnation).copied();
+        let is_newcomer =
+            |peer: &Peer| peer.is_monitored && peer.info.uptime < TICK * self.age_ticks;
+        let mut recipients: Vec<_> = (peers.values())
+            .filter(|peer| peer.is_heard() || peer.is_confirmed())
+            .filter(|peer| self.coordinator.is_some() || is_newcomer(peer))
+            .map(|peer| peer.info.endpoint)
+            .filter(|node| get_count(node).unwrap_or(0) < max_count)
+            .collect();
+        recipients.first()?;
+        let verdict = self.build_verdict(now)?;
+        recipients.sort_by_key(get_count);
+        recipients.truncate(MAX_BURST_LENGTH / verdict.encoded_len());
+        for node in &recipients {
+            *self.verdict_counts.entry(node.incarnation).or_default() += 1;
+        }
+        Some((recipients, verdict))
+    }
+
+    /// Records that `member` has the verdict.
+    pub(super) fn record_verdict_ack(&mut self, member: Incarnation) {
+        self.verdict_counts.insert(member, MAX_VERDICT_COUNT);
     }
 
     /// Returns whether the survey needs a new report.
@@ -161,6 +211,7 @@ mod tests {
             is_drained: false,
             drained_id_limit: 7,
             is_dead: false,
+            proof_age: None,
         };
         for kind in [Kind::Notice, Kind::Survey, Kind::Verdict] {
             let message = Subject::new_drained(process, Incarnation(9)).build_message(kind, now);

@@ -1,0 +1,87 @@
+//! Deaths that are declared instead of proven by a successor.
+
+use std::net::SocketAddr;
+
+use quic_handoff_types::{Instant, ServerId};
+
+use super::message::{Kind, Message};
+use super::roster::Process;
+use crate::{Incarnation, MemberInfo, MemberState, Membership, Role};
+
+impl Membership {
+    /// Takes an operator's word that node `server_id` and its interim node have stopped for good, and
+    /// returns their known processes. If one is live, this covers only the silent processes that it
+    /// has replaced from another address, and fails if there is none.
+    pub fn declare_dead(
+        &mut self,
+        now: Instant,
+        server_id: ServerId,
+    ) -> Result<Vec<Incarnation>, String> {
+        let ids = [server_id, server_id.to_interim().unwrap_or(server_id)];
+        let peers = (self.peers.values()).filter(|peer| peer.is_heard() || peer.is_live());
+        let live: Vec<_> = (peers.map(|peer| &peer.info).chain([&self.local]))
+            .filter(|info| ids.map(Role::Node).contains(&info.role))
+            .collect();
+        let known = self.deaths.roster.iter().copied();
+        let processes: Vec<_> = known
+            .filter(|it| ids.contains(&it.server_id) && (live.is_empty() || is_replaced(it, &live)))
+            .collect();
+        if processes.is_empty() && !live.is_empty() {
+            return Err(format!(
+                "node {server_id} is not dead: it answers heartbeats, or did within the last second"
+            ));
+        }
+        if !processes.is_empty() && self.is_isolated() {
+            return Err(format!(
+                "the node that was asked hears no router and no other node, so its own link may be cut while node {server_id} is alive"
+            ));
+        }
+        for &process in &processes {
+            let is_dead = true;
+            self.merge_process(now, Process { is_dead, ..process });
+        }
+        Ok(processes.iter().map(Process::incarnation).collect())
+    }
+
+    /// Without a router, the last node of a site cannot tell its own isolation from the others' deaths.
+    fn is_isolated(&self) -> bool {
+        let mut members = self.peers.values().map(|peer| &peer.info);
+        self.members().next().is_none()
+            && members.any(|it| it.role == Role::Router && it.state == MemberState::Serving)
+    }
+
+    /// Tells every peer that the local process is about to exit with its connections.
+    pub(in crate::membership) fn announce_own_death(&mut self, now: Instant) {
+        self.observe_members(now);
+        if let Some(&local) = self.deaths.roster.get(self.local.endpoint.incarnation) {
+            let is_dead = true;
+            let dead = [Process { is_dead, ..local }];
+            let notice = Message::new(Kind::Notice, Incarnation::UNKNOWN, &dead, now);
+            let peers = self.peers.values().map(|peer| peer.info.endpoint);
+            self.deaths.outbox.push((peers.collect(), notice));
+            self.deaths.has_work = true;
+        }
+    }
+
+    /// The site address of another process with the local server ID, which may hold connections.
+    pub(in crate::membership) fn find_silent_duplicate(&self) -> Option<SocketAddr> {
+        let duplicate = self.deaths.roster.iter().find(|it| {
+            Role::Node(it.server_id) == self.local.role
+                && it.endpoint.site_address != self.local.endpoint.site_address
+                && self.is_silent(it)
+        });
+        duplicate.map(|process| process.endpoint.site_address)
+    }
+}
+
+/// Whether `process` is not among the `live` ones of its node, and is no party to their upgrade in place.
+fn is_replaced(process: &Process, live: &[&MemberInfo]) -> bool {
+    let address = process.endpoint.site_address;
+    let has_successor = live
+        .iter()
+        .any(|it| it.role == Role::Node(process.server_id));
+    let is_on_other_machine = (live.iter()).all(|it| it.endpoint.site_address.ip() != address.ip());
+    process.is_active()
+        && live.iter().all(|it| it.endpoint.site_address != address)
+        && (has_successor || process.server_id.is_interim() && is_on_other_machine)
+}

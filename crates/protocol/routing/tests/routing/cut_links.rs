@@ -1,0 +1,85 @@
+//! Links that stop working, or become narrower, after they have formed.
+
+use std::time::Duration;
+
+use quic_handoff_types::ServerId;
+
+use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_verdicts};
+use crate::virtual_site::VirtualSite;
+
+fn get_relay(site: &VirtualSite, observer: usize, node: u16) -> Option<u16> {
+    let relay = site.members[observer].table().get_relay(ServerId(node));
+    relay.map(|relay| relay.endpoint.site_address.port())
+}
+
+#[test]
+fn relay_of_a_cut_link_reaches_both_ends_and_is_replaced_when_it_stops() {
+    let mut site = VirtualSite::start(5, 1, Duration::ZERO);
+    site.stopped.insert(5);
+    site.cut_link(0, 4);
+    site.cut_link(1, 4);
+    site.run_for(SECOND);
+    let relay = get_relay(&site, 0, 4).unwrap();
+    assert!([2, 3].contains(&relay));
+    site.run_while_asserting(SECOND, |site| get_relay(site, 0, 4) == Some(relay));
+    site.stopped.insert(relay.into());
+    site.run_until(SECOND / 2, |site| get_relay(site, 0, 4) == Some(5 - relay));
+    site.cut_links.clear();
+    site.run_until(2 * SECOND, |site| get_relay(site, 0, 4).is_none());
+}
+
+#[test]
+fn census_crosses_a_cut_link_between_the_only_survivors() {
+    for links in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        site.cut_links.extend(links);
+        site.run_for(2 * SECOND);
+        let dead = restart_node(&mut site, 2);
+        site.members[2].become_reporter();
+        site.run_until(SECOND, |site| site.members[3].deaths().is_proven_dead(dead));
+        site.stopped.insert(2);
+        wait_for_verdicts(&mut site, dead, SECOND);
+        assert_eq!(site.members[0].count_silent_nodes(), 0);
+    }
+}
+
+#[test]
+fn isolated_node_declares_no_death() {
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    (1..4).for_each(|index| site.cut_link(0, index));
+    site.run_for(2 * SECOND);
+    let error = site.members[0]
+        .declare_dead(site.now, ServerId(2))
+        .unwrap_err();
+    assert!(error.contains("hears no router"), "{error}");
+    site.cut_links.clear();
+    site.run_for(2 * SECOND);
+    assert!(
+        !site.members[1]
+            .deaths()
+            .is_proven_dead(get_incarnation(&site, 2))
+    );
+}
+
+#[test]
+fn decrease_of_the_mtu_is_detected() {
+    for (node_count, timeout_ms) in [(2, 605), (8, 605), (20, 805)] {
+        let mut site = VirtualSite::start(node_count, 1, Duration::ZERO);
+        site.run_for(5 * SECOND);
+        site.max_datagram_length = 1410 - 48;
+        site.run_until(Duration::from_millis(timeout_ms), |site| {
+            (site.members.iter()).all(|member| member.table().mtu_limit() == Some(1400))
+        });
+    }
+}
+
+#[test]
+fn pause_or_cut_link_lowers_no_mtu() {
+    let mut site = VirtualSite::start(20, 1, Duration::ZERO);
+    site.run_for(5 * SECOND);
+    (2..10).for_each(|index| site.cut_link(1, index));
+    site.pause_member(0, 3 * SECOND);
+    site.run_while_asserting(5 * SECOND, |site| {
+        (site.members.iter()).all(|member| member.table().mtu_limit().is_none())
+    });
+}

@@ -1,0 +1,84 @@
+//! What a site still knows about silent and dead processes after its members have restarted.
+
+use std::time::Duration;
+
+use quic_handoff_routing::{MemberState, Role};
+use quic_handoff_types::ServerId;
+
+use crate::deaths::{SECOND, count_verdicts, get_incarnation, restart_node, wait_for_verdicts};
+use crate::virtual_site::VirtualSite;
+
+fn restart_in_turn(site: &mut VirtualSite, indexes: &[usize]) {
+    for &index in indexes {
+        site.members[index].set_state(MemberState::Drained);
+        site.run_for(SECOND / 50);
+        site.start_member(index, site.members[index].local().role);
+        site.run_for(SECOND);
+    }
+}
+
+#[test]
+fn paused_node_blocks_the_verdict_after_every_other_member_has_crashed_in_turn() {
+    for delay in [Duration::ZERO, SECOND] {
+        let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+        site.stopped.insert(1);
+        site.run_for(delay);
+        site.start_member(2, Role::Router);
+        site.run_for(SECOND);
+        let dead = restart_node(&mut site, 0);
+        site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+        site.stopped.clear();
+        wait_for_verdicts(&mut site, dead, 2 * SECOND);
+    }
+}
+
+#[test]
+fn verdict_outlives_a_rolling_restart_and_expires_on_time() {
+    let mut site = VirtualSite::start(3, 0, Duration::ZERO);
+    let dead = restart_node(&mut site, 1);
+    wait_for_verdicts(&mut site, dead, SECOND);
+    site.run_for(60 * SECOND);
+    restart_in_turn(&mut site, &[0, 1, 2, 0]);
+    assert_eq!(count_verdicts(&site, dead), (3, 3));
+    let elapsed = site.run_until(540 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+    assert!(elapsed > 530 * SECOND, "{elapsed:?}");
+}
+
+#[test]
+fn declared_node_is_told_of_its_death_after_a_rolling_restart() {
+    // The second delay outlasts the verdict.
+    for delay in [SECOND, 610 * SECOND] {
+        let mut site = VirtualSite::start(3, 0, Duration::ZERO);
+        let dead = get_incarnation(&site, 2);
+        site.stopped.insert(2);
+        site.run_for(2 * SECOND);
+        site.members[0].declare_dead(site.now, ServerId(2)).unwrap();
+        site.run_for(delay);
+        restart_in_turn(&mut site, &[0, 1, 0]);
+        assert_eq!(count_verdicts(&site, dead).0 > 0, delay == SECOND);
+        site.stopped.clear();
+        site.run_until(2 * SECOND, |site| site.members[2].is_declared_dead());
+    }
+}
+
+#[test]
+fn process_that_was_replaced_from_another_address_can_be_declared_dead() {
+    for declarer in [0, 4] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        let dead = get_incarnation(&site, 2);
+        site.stopped.insert(2);
+        site.run_for(2 * SECOND);
+        site.start_member(4, Role::Node(ServerId(2)));
+        site.run_for(SECOND);
+        let declared = site.members[declarer].declare_dead(site.now, ServerId(2));
+        assert_eq!(declared, Ok(vec![dead]));
+        wait_for_verdicts(&mut site, dead, SECOND);
+        site.run_until(SECOND, |site| !site.members[4].local().is_withheld);
+        assert!(
+            site.members[declarer]
+                .declare_dead(site.now, ServerId(2))
+                .is_err()
+        );
+        assert!(!site.members[4].is_declared_dead());
+    }
+}

@@ -1,0 +1,85 @@
+//! Nodes that start with another node's server ID, or with old keys.
+
+use std::time::Duration;
+
+use quic_handoff_routing::{JoinStatus, MemberState, Role};
+use quic_handoff_types::{KeyringFingerprints, ServerId};
+
+use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_verdicts};
+use crate::virtual_site::{VirtualSite, get_address};
+
+const ROUTER: usize = 3;
+const DUPLICATE: usize = 4;
+
+#[test]
+fn duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns() {
+    for (delay, wait) in [(0, 2), (2, 2), (0, 7)] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        site.stopped.insert(2);
+        site.run_for(delay * SECOND);
+        site.start_member(DUPLICATE, Role::Node(ServerId(2)));
+        let is_serving = |site: &VirtualSite| {
+            site.get_entry(ROUTER, 2).is_some_and(|node| {
+                node.endpoint.site_address == get_address(DUPLICATE)
+                    && node.state == MemberState::Serving
+            })
+        };
+        site.run_while_asserting(2 * SECOND, |site| !is_serving(site));
+        site.run_for((wait - 2) * SECOND);
+        assert_eq!(is_serving(&site), wait > 5);
+
+        site.stopped.clear();
+        let site_address = get_address(2);
+        site.run_until(2 * SECOND, |site| {
+            site.members[DUPLICATE].join_status() == JoinStatus::Duplicate { site_address }
+        });
+        site.stopped.insert(DUPLICATE);
+        let duplicate = get_incarnation(&site, DUPLICATE);
+        wait_for_verdicts(&mut site, duplicate, 2 * SECOND);
+        assert_eq!(site.members[2].join_status(), JoinStatus::Joined);
+        assert!(!site.members[2].local().is_withheld);
+    }
+}
+
+fn set_keys(site: &mut VirtualSite, index: usize, [active, accepted]: [u32; 2]) {
+    site.members[index].set_keyring_fingerprints(KeyringFingerprints {
+        site_keys: 1,
+        connection_id_keys: 10 * active + accepted,
+        each_connection_id_key: [active, accepted, 0, 0, 0, 0, 0],
+    });
+}
+
+#[test]
+fn node_that_starts_with_incompatible_id_keys_is_withheld_until_it_reloads() {
+    for (site_keys, node_keys, is_withheld) in [
+        ([2, 0], [1, 0], true),
+        ([2, 1], [1, 0], true),
+        ([2, 0], [1, 2], true),
+        // The steps of a rotation, and a release that does not report its keys.
+        ([1, 2], [1, 0], false),
+        ([2, 1], [1, 2], false),
+        ([2, 0], [2, 1], false),
+        ([0, 0], [1, 0], false),
+    ] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        (0..4).for_each(|index| set_keys(&mut site, index, site_keys));
+        site.run_for(3 * SECOND);
+        restart_node(&mut site, 2);
+        set_keys(&mut site, 2, node_keys);
+        let endpoint = site.members[2].local().endpoint;
+        let is_serving = |site: &VirtualSite| {
+            (site.get_entry(ROUTER, 2))
+                .is_some_and(|node| node.endpoint == endpoint && node.state == MemberState::Serving)
+        };
+        site.run_while_asserting(10 * SECOND, |site| {
+            !(site.members[0].local().is_withheld || is_withheld && is_serving(site))
+        });
+        assert_eq!(
+            is_serving(&site),
+            !is_withheld,
+            "{site_keys:?}, {node_keys:?}"
+        );
+        set_keys(&mut site, 2, site_keys);
+        site.run_until(SECOND, is_serving);
+    }
+}
