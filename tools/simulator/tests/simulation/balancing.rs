@@ -160,3 +160,13 @@ fn saturated_target_keeps_arrivals_on_the_worker_that_a_recall_asks() {
     let log = run_passing(&scenario).log;
     assert_eq!(log.matches("node 2 reaches frozen").count(), 0);
 }
+
+#[test]
+fn connections_of_a_cordoned_node_spread_when_their_load_quadruples() {
+    let mut scenario = create_large_node(1, Ingress::Direct);
+    scenario.add_action(Trigger::Time(millis(1_800)), Action::Cordon(1));
+    set_cost_at(&mut scenario, 2_000, 4 * COST);
+    set_cost_at(&mut scenario, 4_000, COST);
+    let stall = compute_max_stall(&run_lossless(&scenario));
+    assert!(stall < MAX_STALL, "stall of {stall:?}");
+}
