@@ -9,6 +9,9 @@ ms without the cordon.
 
 **Fix.** A cordoned node that balances keeps doing so, and accepts handoffs as one with groups does.
 
+**Failed attempt.** The first version tested `local_key`, which is taken once the node has joined. It fixed nothing, and also made a
+cordoned node refuse joins. Writing the test showed both.
+
 **Test.** `balancing::connections_of_a_cordoned_node_spread_when_their_load_quadruples` in the simulator.
 
 **Cost.** Such a node also accepts a batch from a peer that has not yet learned of the cordon.

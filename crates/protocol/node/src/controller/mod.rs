@@ -119,6 +119,8 @@ pub struct Controller {
     groups: Option<GroupSite>,
     /// The key of the link between this node's own workers, until they have it.
     local_key: Option<Zeroizing<[u8; 32]>>,
+    /// Whether connections move between the node's workers, for joins or for balancing.
+    needs_local_link: bool,
 }
 
 impl Controller {
@@ -131,6 +133,7 @@ impl Controller {
             || config.balances_workers
                 && config.membership.local.endpoint.worker_count >= MIN_BALANCED_WORKER_COUNT;
         Self {
+            needs_local_link,
             local_key: needs_local_link.then(|| Zeroizing::new(random.random())),
             groups: GroupSite::new(&config),
             accepts_handoffs: false,
@@ -395,7 +398,7 @@ impl Controller {
         // The groups of a cordoned node still get their new members, and its workers stay balanced.
         let handoffs = !self.is_in_standby()
             && (is_accepting
-                || self.local_key.is_some() && self.site.state() == MemberState::Cordoned);
+                || self.needs_local_link && self.site.state() == MemberState::Cordoned);
         if (self.is_accepting, self.accepts_handoffs) != (is_accepting, handoffs) {
             (self.is_accepting, self.accepts_handoffs) = (is_accepting, handoffs);
             self.workers.broadcast(&Command::SetAccepting {
