@@ -107,6 +107,11 @@ impl Simulation<'_> {
                     DRAIN_TIMEOUT,
                 );
             }
+            Action::BlockServiceAddress(node) => {
+                simulation.blocked_service_nodes.push(node);
+                // The balancer goes on sending some clients there, which no node can change.
+                (simulation.recorder).record_fault(FaultKind::Outage(node), now, DRAIN_TIMEOUT);
+            }
             Action::BlockTunnel {
                 sender,
                 node,

@@ -41,6 +41,9 @@ impl Simulation<'_> {
         }) else {
             return;
         };
+        if simulation.blocked_service_nodes.contains(&server_id) {
+            return;
+        }
         // A balancer that fails open ignores readiness, so no drain can keep it from a stopped node.
         if simulation.now <= self.fail_open_end
             && !self.nodes.contains_key(&server_id)

@@ -106,6 +106,7 @@ fn classify_action(action: &Action) -> String {
         Action::Connect(_) => ("client", "handshake"),
         Action::Close { .. } => ("client", "close"),
         Action::DropReplies(_) => ("target", "replies dropped"),
+        Action::BlockServiceAddress(_) => ("target", "service address blocked"),
         Action::BlockTunnel { .. } => ("target", "tunnel blocked"),
         Action::Delay { action, .. } => return classify_action(action),
     };

@@ -279,6 +279,8 @@ pub enum Action {
     },
     /// From now on, a firewall drops the node's direct replies to the initial clients.
     DropReplies(u16),
+    /// From now on, a firewall drops the packets that the balancer sends to the node.
+    BlockServiceAddress(u16),
     /// From now on, a firewall drops what `sender` sends to the tunnel ports of the node's workers
     /// from `first_worker` on. Heartbeats and handoff messages pass.
     BlockTunnel {

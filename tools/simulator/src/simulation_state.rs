@@ -33,6 +33,8 @@ pub(crate) struct SimulationState<'a> {
     pub muted_nodes: Vec<u16>,
     /// The sender, the node and the first worker of each [`Action::BlockTunnel`].
     pub blocked_tunnels: Vec<(Member, u16, u8)>,
+    /// The nodes of [`Action::BlockServiceAddress`].
+    pub blocked_service_nodes: Vec<u16>,
     pub id_rotation: IdRotation,
     pub generation_stores: BTreeMap<u16, Arc<MemoryStore>>,
     /// When the last scheduled action runs, or the last fault ends.
@@ -53,6 +55,7 @@ impl<'a> SimulationState<'a> {
             first_server_key_update_time: None,
             muted_nodes: scenario.unfit_node.iter().map(|unfit| unfit.0).collect(),
             blocked_tunnels: Vec::new(),
+            blocked_service_nodes: Vec::new(),
             id_rotation: IdRotation::default(),
             generation_stores: BTreeMap::new(),
             activity_end_time: Instant::default(),

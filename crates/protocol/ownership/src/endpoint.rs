@@ -217,6 +217,13 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
+    /// Has a sample of the drain's confirmed clients acknowledge their targets again. The result is in
+    /// [`ConfirmationStatus::reconfirmation_counts`].
+    pub fn reconfirm_clients(&mut self, now: Instant) {
+        self.shared.confirmations.reconfirm_clients(now);
+        self.request_poll();
+    }
+
     /// Makes one attempt to move the connections in [`ConfirmationStatus::stranded_count`].
     pub fn move_stranded_connections(&mut self, target: ServerId) {
         self.stranded_target = Some(target);

@@ -200,6 +200,9 @@ pub trait Host {
     /// size or more, until the connection's next handoff.
     fn require_full_size_confirmation(&mut self, key: ConnectionKey);
 
+    /// Makes [`Self::poll_client_response`] count only what the client does from now on.
+    fn restart_confirmation(&mut self, _key: ConnectionKey) {}
+
     /// Gives a connection that has just been activated this worker's IDs, even if its client has not
     /// acknowledged the previous owner's.
     fn force_id_rotation(&mut self, _key: ConnectionKey) {}

@@ -6,7 +6,10 @@ use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, create_rooms_workload,
 };
 
-use crate::{START, create_drain, create_echo_workload, millis, run_lossless, run_passing};
+use crate::{
+    START, assert_stall_is_bounded, create_drain, create_echo_workload, millis, run_lossless,
+    run_passing,
+};
 
 const ROUTER: Member = Member::Router(0);
 
@@ -198,4 +201,33 @@ fn cut_link_to_one_of_two_routers_does_not_delay_a_drain() {
         let progress = run_lossless(&scenario).drains.remove(0).progress;
         assert!(progress.elapsed_ms < 1_000.0, "{direction:?}: {progress:?}");
     }
+}
+
+/// On a target that others confirm, a client gets 400 ms, which outlasts most outages of its own.
+#[test]
+#[should_panic(expected = "stall of")]
+fn known_issue_client_that_a_confirmed_target_cannot_reach_stalls_beyond_the_bound() {
+    let mut scenario = create_scenario(0, Ingress::Direct, 3);
+    (scenario.client_count, scenario.max_unreached_count) = (100, 10);
+    scenario.add_action(START, Action::DropReplies(2));
+    assert_stall_is_bounded(&scenario, &run_lossless(&scenario));
+}
+
+/// The clients confirm the target while the balancer still sends their packets through the source.
+#[test]
+fn node_is_not_safe_to_stop_if_the_balancer_reaches_no_other() {
+    let mut scenario = create_scenario(0, Ingress::Ecmp, 2);
+    let block = Action::BlockServiceAddress(2).delay_by(millis(200));
+    scenario.add_action(Trigger::Emptied(1), block);
+    let outcome = run_passing(&scenario);
+    let progress = &outcome.drains[0].progress;
+    assert_eq!(
+        (progress.phase, progress.confirmed),
+        (DrainPhase::Refused, 60)
+    );
+    assert!(
+        progress.reasons[0].contains("service address"),
+        "{progress:?}"
+    );
+    assert!(outcome.count_lost_connections() < 60);
 }

@@ -26,13 +26,14 @@ fn run_drain(scenario: &Scenario) -> (DrainProgress, u64) {
 
 #[test]
 fn connections_on_the_new_process_of_a_crashed_target_are_not_counted_as_lost() {
-    for seed in 0..3 {
+    // The later crash follows the first confirmations.
+    for (seed, skip_count) in [(0, 4), (1, 4), (2, 16), (3, 16)] {
         let mut scenario = create_long_drain(seed);
         (scenario.node_count, scenario.routing_lag) = (2, millis(500));
         let trigger = Trigger::Step {
             node: 1,
             step: Step::DoneReceived,
-            skip_count: 4,
+            skip_count,
         };
         let restart = Action::Kill {
             member: Member::Node(2),
@@ -40,7 +41,7 @@ fn connections_on_the_new_process_of_a_crashed_target_are_not_counted_as_lost() 
         };
         scenario.add_action(trigger, restart);
         let (progress, lost_count) = run_drain(&scenario);
-        assert!((1..60).contains(&lost_count), "{progress:?}");
+        assert!((1..100).contains(&lost_count), "{progress:?}");
         assert_eq!(
             progress.lost + progress.unrecovered,
             lost_count,

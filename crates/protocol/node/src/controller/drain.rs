@@ -11,7 +11,7 @@ use super::bypass::Bypass;
 use super::census::seal_issued_ids;
 use super::overload_recall::OverloadRecall;
 use super::site_view::{Selection, SiteView};
-use super::stop_conditions::StopConditions;
+use super::stop_conditions::{BalancerCheck, StopConditions};
 use super::target_health::TargetHealth;
 use super::workers::{Workers, count_connections};
 use crate::Command;
@@ -63,6 +63,7 @@ pub(super) struct Drain {
     empty_round_count: usize,
     initial_totals: DrainTotals,
     stop_conditions: StopConditions,
+    balancer_check: BalancerCheck,
     health: TargetHealth,
     overload_recall: OverloadRecall,
     /// Set while a full drain has announced `Draining`.
@@ -114,6 +115,7 @@ impl Drain {
             empty_round_count: 0,
             initial_totals: workers.sum_drains(),
             stop_conditions: StopConditions::new(now),
+            balancer_check: BalancerCheck::default(),
             health: TargetHealth::default(),
             overload_recall: OverloadRecall::default(),
             bypass: None,
@@ -252,9 +254,7 @@ impl Drain {
                 site.set_state(self.initial_state);
                 self.stage = Stage::LastNode;
             }
-            Stage::Emptied if unmet_condition.is_none() => {
-                self.finish(now, DrainPhase::SafeToStop, Vec::new(), workers)
-            }
+            Stage::Emptied => self.advance_emptied(now, unmet_condition.is_none(), site, workers),
             Stage::LastNode if !self.is_last_node(site) => {
                 site.set_state(MemberState::Draining);
                 self.start_round(now, workers);
@@ -270,7 +270,7 @@ impl Drain {
             {
                 self.stage = Stage::Connecting
             }
-            Stage::Deferred | Stage::Emptied | Stage::LastNode | Stage::Finished(_) => {}
+            Stage::Deferred | Stage::LastNode | Stage::Finished(_) => {}
         }
         if now >= self.deadline && !self.phase().is_finished() {
             self.handle_deadline(now, unmet_condition, site, workers);
@@ -465,6 +465,35 @@ impl Drain {
                     self.health.readmit_unconfirmed_targets();
                 }
                 self.start_round(now, workers);
+            }
+        }
+    }
+
+    fn advance_emptied(
+        &mut self,
+        now: Instant,
+        are_conditions_met: bool,
+        site: &mut SiteView,
+        workers: &mut Workers,
+    ) {
+        // A shutdown cannot be refused, and an upgrade in place keeps the machine's service address.
+        let is_upgrade = self
+            .options
+            .targets
+            .iter()
+            .any(|&id| site.is_upgrade_peer(id));
+        let result = match self.is_forced || self.is_closing || is_upgrade {
+            true => Ok(true),
+            false => self.balancer_check.poll_result(now, workers),
+        };
+        match result {
+            Ok(true) if are_conditions_met => {
+                self.finish(now, DrainPhase::SafeToStop, Vec::new(), workers)
+            }
+            Ok(_) => {}
+            Err(reason) => {
+                site.set_state(self.initial_state);
+                self.finish(now, DrainPhase::Refused, vec![reason], workers);
             }
         }
     }

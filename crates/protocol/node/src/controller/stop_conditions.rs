@@ -1,11 +1,14 @@
 //! When a node without connections is safe to stop.
 
+mod balancer_check;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_routing::{MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::Instant;
 
+pub(super) use self::balancer_check::BalancerCheck;
 use super::site_view::SiteView;
 use super::workers::{DRAIN_STATUS_INTERVAL, Workers};
 use crate::ReplyMode;

@@ -93,7 +93,8 @@ impl<A: Application> Worker<A> {
             }
             Command::StartDrain { targets, limit } => {
                 if limit.is_none() {
-                    self.transfers.shorten_handshakes(&mut self.core, now);
+                    self.transfers
+                        .shorten_handshakes(&mut self.core, now, &targets);
                 }
                 self.claim_drain_limits();
                 self.handoff.start_drain(now, &targets, limit)
@@ -107,6 +108,7 @@ impl<A: Application> Worker<A> {
             Command::Recall { target, count } => {
                 self.handoff.recall_connections(now, target, count)
             }
+            Command::ReconfirmClients => self.handoff.reconfirm_clients(now),
             Command::MoveStranded(target) => self.handoff.move_stranded_connections(target),
             Command::Survey => {
                 self.usage = Default::default();

@@ -11,6 +11,7 @@ use quic_handoff_ownership::{
 use quic_handoff_routing::RecordKind;
 use quic_handoff_snapshot::{Bundle, CLOSED_FEATURE, HANDSHAKE_FEATURE};
 
+use quic_handoff_transport::Connection;
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId};
 
@@ -217,6 +218,15 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             .table
             .suspend(self.now, key, restored.epoch, Owner::Source, held);
         Ok(restored)
+    }
+
+    /// Calls `update` if the connection `key` is running.
+    fn update_transport(&mut self, key: ConnectionKey, update: impl FnOnce(&mut Connection)) {
+        if let Some(slot) = self.core.table.find_by_key(key)
+            && let Some((_, connection, _)) = self.core.table.get_running(slot)
+        {
+            update(connection);
+        }
     }
 
     pub(super) fn poll_connection_response(
@@ -521,19 +531,16 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
     }
 
     fn require_full_size_confirmation(&mut self, key: ConnectionKey) {
-        if let Some(slot) = self.core.table.find_by_key(key)
-            && let Some((_, connection, _)) = self.core.table.get_running(slot)
-        {
-            connection.require_full_size_confirmation();
-        }
+        self.update_transport(key, Connection::require_full_size_confirmation);
+    }
+
+    fn restart_confirmation(&mut self, key: ConnectionKey) {
+        let now = self.now;
+        self.update_transport(key, |connection| connection.restart_confirmation(now));
     }
 
     fn force_id_rotation(&mut self, key: ConnectionKey) {
-        if let Some(slot) = self.core.table.find_by_key(key)
-            && let Some((_, connection, _)) = self.core.table.get_running(slot)
-        {
-            connection.force_id_rotation();
-        }
+        self.update_transport(key, Connection::force_id_rotation);
     }
 
     fn can_hold_groups(&mut self) -> bool {

@@ -192,6 +192,8 @@ pub enum Command {
         /// The most connections of this worker.
         count: usize,
     },
+    /// Has a sample of the drain's confirmed clients acknowledge their targets again.
+    ReconfirmClients,
     /// Moves the connections whose clients this node has not reached since their arrival to a peer.
     MoveStranded(ServerId),
     /// Updates [`Status::usage`](crate::Status::usage), which visits every connection.

@@ -7,7 +7,7 @@ use quic_handoff_ownership::{Refusal, compute_cooldown};
 use quic_handoff_routing::IngressId;
 use quic_handoff_snapshot::{self as snapshot, DecodeError, HANDSHAKE_FEATURE, Snapshot};
 use quic_handoff_transport::{Connection, Prepared};
-use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
+use quic_handoff_types::{ConnectionKey, Instant, SecretBytes, ServerId};
 
 use super::Output;
 use super::core::Core;
@@ -177,17 +177,29 @@ impl<A: Application> Transfers<A> {
         })
     }
 
-    /// How long a handshake may stay on a draining node.
-    pub(super) fn get_drain_handshake_timeout(&self) -> Duration {
-        match self.has_peer_with(HANDSHAKE_FEATURE) {
+    /// How long a handshake may stay on a node that drains to `targets`, or to any peer if that is empty.
+    pub(super) fn get_drain_handshake_timeout(&self, targets: &[ServerId]) -> Duration {
+        let takes_handshakes = |&target| {
+            (self.get_peer_features(target)).is_some_and(|it| it & HANDSHAKE_FEATURE != 0)
+        };
+        let is_movable = match targets {
+            [] => self.has_peer_with(HANDSHAKE_FEATURE),
+            _ => targets.iter().any(takes_handshakes),
+        };
+        match is_movable {
             true => MOVABLE_HANDSHAKE_TIMEOUT,
             false => DRAIN_HANDSHAKE_TIMEOUT,
         }
     }
 
-    /// Bounds the time for which handshakes that neither move nor complete can delay a drain.
-    pub(super) fn shorten_handshakes(&mut self, core: &mut Core<A>, now: Instant) {
-        let deadline = now + self.get_drain_handshake_timeout();
+    /// Bounds the time for which handshakes that neither move nor complete can delay a drain to `targets`.
+    pub(super) fn shorten_handshakes(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        targets: &[ServerId],
+    ) {
+        let deadline = now + self.get_drain_handshake_timeout(targets);
         for slot in core.table.list_handshakes() {
             if let Some((_, connection, _)) = core.table.get_running(slot) {
                 connection.limit_handshake_deadline(deadline);
@@ -268,7 +280,8 @@ impl<A: Application, O> HandoffHost<'_, A, O> {
             (None, None) => ApplicationSession::Closed,
         };
         if !self.admission.is_accepting {
-            connection.limit_handshake_deadline(now + self.transfers.get_drain_handshake_timeout());
+            connection
+                .limit_handshake_deadline(now + self.transfers.get_drain_handshake_timeout(&[]));
         }
         let slot = self.core.table.insert(Entry {
             metadata,

@@ -53,6 +53,9 @@ const MIN_ATTEMPT_COUNT: u16 = 20;
 /// The confirmed connections that are checked again when a later one fails. If the target has
 /// stopped reaching clients, they fail too.
 const RECHECK_COUNT: usize = 16;
+/// A client that is asked again is silent after this long and [`TEST_TIMEOUT_COUNT`] probe timeouts,
+/// or after twice as long. That ends within the default quiet period of a balancer.
+const RECONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a silent client that sends again has to acknowledge the target.
 const RESUMED_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// The least wait for a client that has joined a group. Its recall moves that whole group, so it
@@ -75,6 +78,9 @@ pub struct ConfirmationStatus {
     pub recalled_count: usize,
     /// Connections that have moved here, and whose clients send but acknowledge nothing.
     pub stranded_count: usize,
+    /// The clients that have answered since the latest
+    /// [`reconfirm_clients`](crate::HandoffEndpoint::reconfirm_clients), and those that have not.
+    pub reconfirmation_counts: (u64, u64),
     /// The results for the latest process of each target.
     pub targets: BTreeMap<ServerId, TargetReport>,
     /// The same for every process, by the ID that
@@ -105,6 +111,7 @@ pub(crate) struct Confirmations {
     /// The targets that client packets are known to reach.
     pub reached_targets: Vec<ServerId>,
     is_drain_active: bool,
+    reconfirmation_counts: (u64, u64),
     /// The evidence is about the process in `process_ids`.
     evidence: BTreeMap<ServerId, Evidence>,
     process_ids: BTreeMap<ServerId, u64>,
@@ -200,6 +207,7 @@ impl Confirmations {
         }
         ConfirmationStatus {
             processes,
+            reconfirmation_counts: self.reconfirmation_counts,
             unsettled_count: pending_count + suspect_count,
             overdue_count: suspect_count - self.recalled.len() - self.tests.len(),
             recalled_count: self.recalled.len(),
@@ -289,6 +297,19 @@ impl Confirmations {
     /// Asks `target` for the latest `count` confirmed connections back.
     pub fn recall_latest(&mut self, now: Instant, target: ServerId, count: usize) {
         self.watch_settled(now, target, count, State::Recalled(Reason::Placement));
+    }
+
+    /// Has the latest confirmed clients of each target acknowledge another packet.
+    pub fn reconfirm_clients(&mut self, now: Instant) {
+        self.reconfirmation_counts = (0, 0);
+        for target in Vec::from_iter(self.evidence.keys().copied()) {
+            self.watch_settled(
+                now,
+                target,
+                RECHECK_COUNT,
+                State::Reconfirming { has_started: false },
+            );
+        }
     }
 
     fn recall_watched(
@@ -432,7 +453,23 @@ impl Confirmations {
                 (Observation::Running(response), State::Rechecked) if !response.is_confirmed => {
                     (State::Overdue, false)
                 }
-                (_, State::Rechecked) => (State::Settled, true),
+                (Observation::Running(response), State::Reconfirming { .. })
+                    if response.is_confirmed =>
+                {
+                    self.reconfirmation_counts.0 += 1;
+                    (State::Settled, true)
+                }
+                (Observation::Running(response), State::Reconfirming { .. }) => {
+                    let has_timeouts = response.elapsed_timeout_count >= TEST_TIMEOUT_COUNT;
+                    let timeout = RECONFIRMATION_TIMEOUT * if has_timeouts { 1 } else { 2 };
+                    if now - moved_at < timeout {
+                        (State::Reconfirming { has_started: true }, false)
+                    } else {
+                        self.reconfirmation_counts.1 += 1;
+                        (State::Settled, true)
+                    }
+                }
+                (_, State::Rechecked | State::Reconfirming { .. }) => (State::Settled, true),
                 (Observation::Running(response), _) if response.is_closed_by_server => {
                     evidence.report.closed_count += u64::from(*state != State::Silent);
                     (State::Settled, false)

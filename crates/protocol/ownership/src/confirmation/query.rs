@@ -33,6 +33,8 @@ pub(super) enum Instruction {
     Keep = 0,
     ReturnUnlessConfirmed = 1,
     Return = 2,
+    /// Keep it, and have its client confirm it again. Release `f22cd66` only keeps it.
+    Reconfirm = 3,
 }
 
 /// What the target reports about one connection.
@@ -67,6 +69,9 @@ pub(crate) fn answer_confirmation_query<H: Host>(
     let (mut body, mut recalled_keys) = (Vec::new(), Vec::new());
     for mut entry in query.body.chunks_exact(9).take(MAX_QUERY_COUNT) {
         let (key, instruction) = (ConnectionKey::from_bits(entry.get_u64()), entry.get_u8());
+        if instruction == Instruction::Reconfirm as u8 {
+            context.host.restart_confirmation(key);
+        }
         let mut observation = observe_connection(context.host, key);
         if matches!(observation, Observation::Absent)
             && let Some(redirect) = context.shared.redirects.get(context.now, key)

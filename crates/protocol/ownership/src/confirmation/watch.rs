@@ -18,6 +18,11 @@ pub(super) enum State {
     Pending,
     /// It was confirmed, but a connection that moved later has failed.
     Rechecked,
+    /// It was confirmed, and its client is asked again now that the source gets no packets.
+    Reconfirming {
+        /// Whether the target has got that request.
+        has_started: bool,
+    },
     /// It is unconfirmed, and the drain does not wait for it.
     Silent,
     /// Its silent client has been sending again since this time.
@@ -82,6 +87,7 @@ impl Watch {
         let body = encode_query(self.entries.iter().map(|&(key, state)| match state {
             State::Recalled(Reason::Silence) => (key, Instruction::ReturnUnlessConfirmed),
             State::Recalled(_) => (key, Instruction::Return),
+            State::Reconfirming { has_started: false } => (key, Instruction::Reconfirm),
             _ => (key, Instruction::Keep),
         }));
         let attempt = self.unanswered_count;
@@ -109,9 +115,9 @@ impl Watch {
             match state {
                 State::Settled => {}
                 State::Silent => evidence.report.unconfirmed_count += 1,
-                State::Rechecked | State::Recalled(Reason::Placement) => {
-                    evidence.report.confirmed_count += 1
-                }
+                State::Rechecked
+                | State::Reconfirming { .. }
+                | State::Recalled(Reason::Placement) => evidence.report.confirmed_count += 1,
                 _ => evidence.report.unrecovered_count += 1,
             }
             change_state(evidence, &mut state, State::Settled);
@@ -122,13 +128,17 @@ impl Watch {
 /// Changes `state`, and the counts that follow it.
 pub(super) fn change_state(evidence: &mut Evidence, state: &mut State, next: State) {
     match std::mem::replace(state, next) {
-        State::Pending | State::Rechecked | State::Resumed(_) => evidence.pending_count -= 1,
+        State::Pending | State::Rechecked | State::Reconfirming { .. } | State::Resumed(_) => {
+            evidence.pending_count -= 1
+        }
         State::Silent => evidence.report.unconfirmed_count -= 1,
         State::Overdue | State::Recalled(_) => evidence.suspect_count -= 1,
         State::Settled => {}
     }
     match next {
-        State::Pending | State::Rechecked | State::Resumed(_) => evidence.pending_count += 1,
+        State::Pending | State::Rechecked | State::Reconfirming { .. } | State::Resumed(_) => {
+            evidence.pending_count += 1
+        }
         State::Silent => evidence.report.unconfirmed_count += 1,
         State::Overdue | State::Recalled(_) => evidence.suspect_count += 1,
         State::Settled => {}

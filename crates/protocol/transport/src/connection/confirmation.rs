@@ -31,6 +31,11 @@ impl Connection {
         self.recovery.require_full_size_confirmation();
     }
 
+    /// Makes only the packets that are sent from `now` on count for [`Self::get_client_response`].
+    pub fn restart_confirmation(&mut self, now: Instant) {
+        self.recovery.record_restart(now);
+    }
+
     /// Gives the client a packet to acknowledge, if it has had none since then. Returns whether
     /// there is new output.
     pub fn request_confirmation(&mut self) -> bool {

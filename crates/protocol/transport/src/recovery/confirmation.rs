@@ -51,7 +51,7 @@ fn is_full_size(packet: &SentPacket) -> bool {
 }
 
 impl Recovery {
-    pub(super) fn record_restart(&mut self, now: Instant) {
+    pub fn record_restart(&mut self, now: Instant) {
         let was_silent = self.pto_count >= SILENT_PTO_COUNT;
         let mut outstanding = self
             .application
