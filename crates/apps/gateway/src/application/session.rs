@@ -305,7 +305,15 @@ impl GatewaySession {
         }
         let channel = &mut self.channels[index];
         channel.is_stopped |= connection.is_closed();
+        let had_output = channel.pipe.count_undelivered_bytes() > 0;
         channel.write_stream(connection);
+        // If the last bytes need no acknowledgment, their reset has nothing to wait for.
+        if let Some(PendingReset { code, .. }) = channel.pending_reset
+            && had_output
+            && channel.is_reply_acknowledged(connection)
+        {
+            return self.abort_channel(connection, index, code, sink);
+        }
         if let Some(output) = &mut sink {
             output.push_channel(connection.key(), channel.number, &mut channel.pipe);
         }
