@@ -27,6 +27,7 @@ pub struct Controls {
     /// The calls of `can_freeze`, `save` and `activate`.
     pub handoff_call_count: AtomicU64,
     pub closes_on_activation: AtomicBool,
+    pub delays_handoffs: bool,
     /// With it, connections hold their input until the test lets this node read it.
     pub held_input: Option<HeldInput>,
     /// The only ALPN protocol, in place of the probe's.
@@ -115,7 +116,7 @@ impl Application for ControlledProbe {
 
     fn can_freeze(&self, _: &ProbeState) -> bool {
         self.1.enter("can_freeze");
-        true
+        !self.1.delays_handoffs
     }
 
     fn estimate_state_size(&self, _: &ProbeState) -> usize {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use quic_handoff::admin::DrainPhase;
+use quic_handoff::admin::{DrainOptions, DrainPhase, TimeoutAction};
 use quic_handoff::{Connection, Event, Incoming};
 use quic_handoff_cluster::SERVER_NAME;
 use quinn::crypto::rustls::QuicClientConfig;
@@ -78,6 +78,13 @@ async fn upload_and_close(site: &Site) {
     endpoint.wait_idle().await;
 }
 
+fn upload_to_first_node(site: &Site) {
+    site.cluster.cordon(1).unwrap();
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    (runtime.enable_all().build().unwrap()).block_on(upload_and_close(site));
+    site.cluster.undrain(1).unwrap();
+}
+
 #[test]
 fn drain_moves_the_unread_input_of_closed_connections() {
     let create_controls = |_| Controls {
@@ -85,10 +92,7 @@ fn drain_moves_the_unread_input_of_closed_connections() {
         ..Controls::default()
     };
     let site = Site::start_with_controls(2, 1, |_| {}, create_controls);
-    site.cluster.cordon(1).unwrap();
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    (runtime.enable_all().build().unwrap()).block_on(upload_and_close(&site));
-    site.cluster.undrain(1).unwrap();
+    upload_to_first_node(&site);
 
     let progress = site.drain(0);
     assert_eq!(progress.phase, DrainPhase::SafeToStop, "{progress:?}");
@@ -105,4 +109,25 @@ fn drain_moves_the_unread_input_of_closed_connections() {
         UPLOAD_COUNT * UPLOAD_SIZE
     );
     assert_eq!(input.end_count.load(Ordering::Relaxed), UPLOAD_COUNT);
+}
+
+#[test]
+fn drain_that_closes_at_its_timeout_counts_the_unread_input_that_it_discards() {
+    let create_controls = |_| Controls {
+        held_input: Some(HeldInput::default()),
+        delays_handoffs: true,
+        ..Controls::default()
+    };
+    let site = Site::start_with_controls(2, 1, |_| {}, create_controls);
+    upload_to_first_node(&site);
+    let connection_count = site.get_status(0).connections;
+    assert!(connection_count > 0);
+    let options = DrainOptions {
+        timeout_ms: 2_000,
+        on_timeout: TimeoutAction::Close,
+        ..DrainOptions::default()
+    };
+    let mut admin = site.cluster.connect_admin(0).unwrap();
+    let progress = admin.run_drain(&options, |_| {}).unwrap();
+    assert_eq!(progress.closed, connection_count, "{progress:?}");
 }

@@ -46,6 +46,8 @@ pub struct Log {
     pub closes: Vec<Removal>,
     pub keys: Vec<ConnectionKey>,
     pub handled_message_count: usize,
+    /// The connections that were taken out of their group before their removal.
+    pub left_count: usize,
     pub deliveries: Vec<Delivery>,
 }
 
@@ -179,6 +181,7 @@ impl Application for Reader {
         connection: &mut dyn Connection,
         notice: Notice<'_>,
     ) {
+        self.log.borrow_mut().left_count += usize::from(matches!(notice, Notice::Left));
         if matches!(notice, Notice::Joined) {
             connection.admit();
         }

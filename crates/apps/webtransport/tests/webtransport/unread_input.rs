@@ -197,3 +197,20 @@ fn close_by_the_application_gives_up_unread_input() {
         assert_eq!(log.borrow().closes, [Removal::Closed(CloseReason::Server)]);
     }
 }
+
+#[test]
+fn member_that_has_ended_its_session_moves_with_its_group_until_its_input_is_read() {
+    let protocol = Protocol::Http3;
+    let (mut client, log) = protocol.connect(Mode::Slow, Handoffs::EveryStep);
+    protocol.open_session(&mut client);
+    protocol.send_datagram(&mut client, b"join");
+    client.run_for(Duration::from_millis(500));
+    let stream = protocol.open_stream(&mut client);
+    client.write(stream, &create_upload());
+    client.write(REQUEST, CLOSE_CAPSULE);
+    let handoff_count = client.count_handoffs();
+    client.run_for(Duration::from_secs(3));
+    assert!(client.count_handoffs() > handoff_count + 5);
+    assert!(log.borrow().bytes[&stream] == create_upload());
+    assert_eq!(log.borrow().left_count, 0);
+}

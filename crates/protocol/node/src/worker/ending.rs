@@ -7,6 +7,7 @@ use quic_handoff_application::{Application, CloseReason, Shutdown};
 use quic_handoff_transport as transport;
 use quic_handoff_types::{Instant, StreamId};
 
+use super::Output;
 use super::core::Core;
 use super::table::{ApplicationSession, Metadata, Slot};
 
@@ -39,6 +40,8 @@ struct Retention {
     input_count: usize,
     /// When the input is discarded, unless `input_count` changes.
     deadline: Instant,
+    /// A drain has found the connection closed, and so has not counted it among those that it closes.
+    is_awaited_by_drain: bool,
 }
 
 impl Metadata {
@@ -75,6 +78,11 @@ impl Metadata {
     /// Bounds the wait for unread input, because the node is about to stop.
     pub(crate) fn limit_retention(&mut self, now: Instant) {
         let ending = self.get_or_insert_ending();
+        if ending.final_deadline == Instant::NEVER
+            && let Some(retention) = &mut ending.retention
+        {
+            retention.is_awaited_by_drain = true;
+        }
         ending.final_deadline = ending.final_deadline.min(now + STOP_TIMEOUT);
     }
 
@@ -122,6 +130,7 @@ impl<A: Application> Core<A> {
         ending.retention = Some(Retention {
             reason: convert_close_reason(reason),
             input_count,
+            is_awaited_by_drain: false,
             deadline: now + self.application.unread_input_timeout(),
         });
     }
@@ -136,6 +145,18 @@ impl<A: Application> Core<A> {
                     .saturating_add(self.application.count_pending_input(state))
             }
             _ => 0,
+        }
+    }
+
+    /// Closes the connection in `slot` now if it only waits for a delayed close and keeps its input,
+    /// so that it can move with its group as a closed connection.
+    pub(super) fn skip_close_delay(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
+        if let Some((metadata, _, _)) = self.table.get_running(slot)
+            && !metadata.is_input_discarded
+            && let Some(close) = (metadata.ending.as_mut()).and_then(|it| it.delayed_close.as_mut())
+        {
+            (close.final_stream, close.deadline) = (None, now);
+            self.serve_connection(now, slot, output);
         }
     }
 
@@ -196,6 +217,7 @@ impl<A: Application> Core<A> {
                 "discarding a closed connection's input that the application has not taken"
             );
             self.counters.abandoned_inputs += 1;
+            self.counters.inputs_abandoned_by_drain += u64::from(retention.is_awaited_by_drain);
         }
         let reason = retention.reason.clone();
         self.end_session(slot, reason);

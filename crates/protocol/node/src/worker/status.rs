@@ -110,6 +110,8 @@ pub struct Counters {
     pub flush_panics: u64,
     /// Closed connections whose unread input was discarded after a timeout.
     pub abandoned_inputs: u64,
+    /// Those of them that had closed before a drain's timeout, which then ended the wait.
+    pub inputs_abandoned_by_drain: u64,
     /// Connections that ended, by reason.
     pub closes: CloseCounts,
 }
