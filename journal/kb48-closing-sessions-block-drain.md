@@ -11,4 +11,4 @@ this worker leaves its group when the group is checked for a freeze. After the a
 
 **Tests.** `session_end::group_moves_while_its_members_end_their_sessions`.
 
-**Cost.** Input that such a member has not read by then still reaches the application, but no longer its group.
+**Cost.** The first version also removed members with unread input, which was KB169.

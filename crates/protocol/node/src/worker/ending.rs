@@ -150,7 +150,7 @@ impl<A: Application> Core<A> {
 
     /// Closes the connection in `slot` now if it only waits for a delayed close and keeps its input,
     /// so that it can move with its group as a closed connection.
-    pub(super) fn skip_close_delay(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
+    pub(crate) fn skip_close_delay(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
         if let Some((metadata, _, _)) = self.table.get_running(slot)
             && !metadata.is_input_discarded
             && let Some(close) = (metadata.ending.as_mut()).and_then(|it| it.delayed_close.as_mut())

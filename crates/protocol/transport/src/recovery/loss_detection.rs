@@ -215,7 +215,11 @@ impl Recovery {
                 LossTimer::TimeThreshold => self.detect_losses(space, now, &mut space_sink),
                 LossTimer::Probe => {
                     self.pto_count = MAX_PTO_COUNT.min(self.pto_count + 1);
-                    if self.pto_count == BLACK_HOLE_PTO_COUNT && self.handshake.is_none() {
+                    if self.is_new_path_unanswered() {
+                        // It may drop marked packets, and after a handoff a second timeout would
+                        // make the source take the connection back.
+                        self.ecn.restart(false);
+                    } else if self.pto_count == BLACK_HOLE_PTO_COUNT && self.handshake.is_none() {
                         self.ecn.on_repeated_timeout();
                         self.application.sent.forget_ecn_marks();
                     }
@@ -229,6 +233,12 @@ impl Recovery {
                 }
             }
         }
+    }
+
+    /// Whether no packet since the latest handoff or migration is acknowledged.
+    fn is_new_path_unanswered(&self) -> bool {
+        self.rtt_sample_floor > 0
+            && self.application.sent.largest_acked < Some(self.rtt_sample_floor)
     }
 
     /// The probe timeouts since the latest new acknowledgment.

@@ -78,3 +78,20 @@ fn datagrams_that_still_fit_do_not_hide_a_lower_path_mtu() {
     }
     assert!(pair.server.connection().path_mtu() <= 1392);
 }
+
+#[test]
+fn target_whose_path_drops_marked_packets_is_confirmed_by_its_first_probe() {
+    let mut pair = Pair::connect_default();
+    pair.check_echo(&create_test_data(50_000));
+    pair.run_for(Duration::from_secs(1));
+    pair.link.drops_marked = true;
+    pair.hand_off();
+    let mut timeout_count = 0;
+    pair.run_until(|pair| {
+        let now = pair.server.node.create_context(pair.elapsed).now;
+        let response = pair.server.connection().get_client_response(now);
+        timeout_count = response.elapsed_timeout_count;
+        response.is_confirmed
+    });
+    assert!(timeout_count < 3, "{timeout_count} probe timeouts");
+}

@@ -123,6 +123,9 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         };
         for (index, &member) in members.iter().enumerate() {
             self.core.table.prefetch_members(&members, index);
+            if let Some(slot) = self.core.table.find_by_key(member) {
+                self.core.skip_close_delay(self.now, slot, self.output);
+            }
             // The cooldowns of members do not count, or frequent joins would keep a group forever.
             match self.check_connection(member, Instant::NEVER) {
                 Candidate::Movable { snapshot_size } => {
