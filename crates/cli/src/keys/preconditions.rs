@@ -65,7 +65,7 @@ pub fn check_keyring_is_loaded(
 /// Checks that no client can still use a connection ID from before its node's latest reload.
 ///
 /// A handoff can hide a connection from one pass over the nodes. It cannot hide it from two passes
-/// between which no node activated a connection.
+/// between which no node activated a connection that may have such an ID.
 pub fn check_connection_ids_are_replaced(site: &Site) -> Result<()> {
     let statuses = query_id_rotation(site)?;
     let pending_counts: Vec<_> = (statuses.iter())
@@ -85,7 +85,13 @@ pub fn check_connection_ids_are_replaced(site: &Site) -> Result<()> {
 }
 
 fn query_id_rotation(site: &Site) -> Result<Vec<(NodeAddress, IdRotationStatus)>> {
-    let query_node = |node| Ok((node, site.connect(node)?.0.get_id_rotation()?));
+    let query_node = |node| {
+        let mut status = site.connect(node)?.0.get_id_rotation()?;
+        // Joins move other connections all the time.
+        status.activated_connections =
+            (status.old_key_activations).unwrap_or(status.activated_connections);
+        Ok((node, status))
+    };
     site.list_nodes()?.into_iter().map(query_node).collect()
 }
 

@@ -8,6 +8,7 @@ mod drain_controls;
 mod exhaustion;
 mod fast_path;
 mod flood;
+mod id_rotation;
 mod keys;
 mod load_generator;
 mod mixed_releases;

@@ -157,9 +157,11 @@ pub struct MemberStatus {
 /// How far a node's clients are in replacing their connection IDs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdRotationStatus {
-    /// Connections that are in a handoff, or whose client has not retired every ID from before the
-    /// latest handoff and the latest change of the active key.
+    /// Connections, also those in a handoff, whose client may have an ID of a key that is not active.
     pub pending_connections: u64,
     /// Connections that have arrived by handoff since the process started.
     pub activated_connections: u64,
+    /// Those of them that were pending when they arrived. Release f22cd66 does not count them.
+    #[serde(default)]
+    pub old_key_activations: Option<u64>,
 }

@@ -70,6 +70,7 @@ pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak
                 let status = worker.call(THREAD_TIMEOUT, Message::GetIdRotation)?;
                 total.pending_connections += status.pending_connections;
                 total.activated_connections += status.activated_connections;
+                *total.old_key_activations.get_or_insert(0) += status.old_key_activations?;
                 Some(total)
             });
             total.map(Response::IdRotation)

@@ -251,15 +251,20 @@ impl<A: Application> Worker<A> {
 
     /// How far clients are in replacing their connection IDs. It visits every connection.
     pub fn get_id_rotation(&self) -> IdRotationStatus {
+        let active_config = Some(self.core.transport.issuer.0.keyring().active_config_id());
         let is_pending = |phase: &&Phase<A::State>| match phase {
             Phase::Running(_, ApplicationSession::Closed) => false,
-            Phase::Running(connection, _) => connection.is_rotating_connection_ids(),
-            Phase::Suspended(_) => true,
+            Phase::Running(connection, _) => {
+                connection.is_rotating_connection_ids()
+                    && connection.get_id_config() != active_config
+            }
+            Phase::Suspended(suspended) => suspended.id_config != active_config,
         };
         let phases = self.core.table.iter().map(|(_, entry)| &entry.phase);
         IdRotationStatus {
             pending_connections: phases.filter(is_pending).count() as u64,
             activated_connections: self.handoff.statistics().activated_count,
+            old_key_activations: Some(self.transfers.old_key_activation_count),
         }
     }
 

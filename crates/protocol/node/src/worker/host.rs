@@ -214,9 +214,14 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             self.core.table.moving_initial_ids.insert(id, key);
         }
         let held = HeldPackets::default();
-        self.core
-            .table
-            .suspend(self.now, key, restored.epoch, Owner::Source, held);
+        self.core.table.suspend(
+            self.now,
+            key,
+            restored.epoch,
+            Owner::Source,
+            held,
+            restored.transport.get_id_config(),
+        );
         Ok(restored)
     }
 
@@ -445,7 +450,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         let mut held = self.core.table.remove_suspended(key).held;
         tracing::debug!(connection = %key, %target, "handoff committed");
         self.transfers.last_commit = Some(self.now);
-        let idle_timeout = transport.idle_timeout();
+        let (idle_timeout, id_config) = (transport.idle_timeout(), transport.get_id_config());
         self.transfers.copies.retain_copy(key, &mut transport);
         transport.release(&mut self.core.transport.buffers);
         if let Some(state) = state {
@@ -457,9 +462,14 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
             self.core
                 .forward_packet(self.now, target, Route::Direct, packet);
         }
-        self.core
-            .table
-            .suspend(self.now, key, metadata.epoch, Owner::Target(target), held);
+        self.core.table.suspend(
+            self.now,
+            key,
+            metadata.epoch,
+            Owner::Target(target),
+            held,
+            id_config,
+        );
         idle_timeout
     }
 

@@ -97,6 +97,8 @@ pub(crate) struct Suspended {
     pub(crate) held: HeldPackets,
     /// Whether the connection needs new IDs if it resumes here.
     pub(crate) must_rotate_ids: bool,
+    /// See [`Connection::get_id_config`].
+    pub(crate) id_config: Option<u8>,
 }
 
 /// The worker that may run a suspended connection next.
@@ -306,11 +308,13 @@ impl<State> ConnectionTable<State> {
         epoch: u64,
         owner: Owner,
         held: HeldPackets,
+        id_config: Option<u8>,
     ) {
         let suspended = Suspended {
             owner,
             held,
             must_rotate_ids: false,
+            id_config,
         };
         self.insert(Entry {
             metadata: Metadata::new(key, epoch, now, Duration::ZERO),
@@ -327,6 +331,7 @@ impl<State> ConnectionTable<State> {
         {
             Some(Phase::Suspended(suspended)) => *suspended,
             _ => Suspended {
+                id_config: None,
                 owner: Owner::Local,
                 held: HeldPackets::default(),
                 must_rotate_ids: false,

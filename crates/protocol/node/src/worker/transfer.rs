@@ -67,6 +67,7 @@ impl<A: Application> Transfers<A> {
             metadata.epoch,
             Owner::Local,
             HeldPackets::default(),
+            frozen.get_id_config(),
         );
         let frozen = FrozenConnection {
             metadata,
@@ -254,6 +255,9 @@ impl<A: Application, O> HandoffHost<'_, A, O> {
     ) {
         let now = self.now;
         let held = self.core.table.remove_suspended(key).held;
+        let active_config_id = self.core.transport.issuer.0.keyring().active_config_id();
+        self.transfers.old_key_activation_count +=
+            u64::from(restored.transport.get_id_config() != Some(active_config_id));
         let age = restored.age.saturating_add(frozen_for);
         self.directory.add_connection(now, key, epoch);
         let mut metadata = Metadata::new(key, epoch, now, age);

@@ -15,6 +15,8 @@ pub(crate) struct Transfers<A: Application> {
     pub(crate) parts: Parts<A::State>,
     pub(crate) lineages: Lineages,
     pub(crate) last_commit: Option<Instant>,
+    /// The connections that have arrived while they may have had an ID of a key that is not active.
+    pub(crate) old_key_activation_count: u64,
     /// The snapshot features of each node that has a peer link.
     peer_features: FxHashMap<ServerId, u64>,
 }
@@ -27,6 +29,7 @@ impl<A: Application> Transfers<A> {
             parts: Parts::default(),
             lineages,
             last_commit: None,
+            old_key_activation_count: 0,
             peer_features: FxHashMap::default(),
         }
     }

@@ -175,6 +175,11 @@ impl Connection {
 }
 
 impl Frozen {
+    /// See [`Connection::get_id_config`].
+    pub fn get_id_config(&self) -> Option<u8> {
+        self.connection.get_id_config()
+    }
+
     /// The client's current address.
     pub fn client_address(&self) -> std::net::SocketAddr {
         self.connection.client_address()
@@ -239,6 +244,11 @@ impl Frozen {
 }
 
 impl Prepared {
+    /// See [`Connection::get_id_config`].
+    pub fn get_id_config(&self) -> Option<u8> {
+        self.connection.get_id_config()
+    }
+
     /// The client's current address.
     pub fn client_address(&self) -> std::net::SocketAddr {
         self.connection.client_address()

@@ -43,6 +43,13 @@ struct LocalId {
     reset_token: ResetToken,
     /// [`Delivery::None`] until the first transmission.
     delivery: Delivery,
+    /// Names the key that encrypts it. `None` if an earlier release has not passed it on.
+    config_id: Option<u8>,
+}
+
+/// The config ID is the first three bits of a QUIC-LB connection ID.
+fn get_config_id(id: &ConnectionId) -> Option<u8> {
+    id.first().map(|octet| octet >> 5)
 }
 
 impl LocalIds {
@@ -53,6 +60,7 @@ impl LocalIds {
                 id,
                 reset_token,
                 delivery: Delivery::Acked,
+                config_id: get_config_id(&id),
             }],
             next_sequence: 1,
             retire_prior_to: 0,
@@ -62,6 +70,12 @@ impl LocalIds {
 
     pub(super) fn is_rotating(&self) -> bool {
         self.is_rotation_requested || self.count_active() < self.ids.len()
+    }
+
+    /// The config ID of every ID that the client has not retired, if they all have the same.
+    pub(super) fn get_common_config_id(&self) -> Option<u8> {
+        let config_id = self.ids.first()?.config_id;
+        config_id.filter(|_| self.ids.iter().all(|id| id.config_id == config_id))
     }
 
     pub(super) fn request_rotation(&mut self) {
@@ -109,6 +123,7 @@ impl LocalIds {
                 id,
                 reset_token,
                 delivery: Delivery::None,
+                config_id: get_config_id(&id),
             });
             self.next_sequence += 1;
         }
@@ -155,6 +170,7 @@ impl LocalIds {
             id,
             reset_token,
             ref mut delivery,
+            config_id: _,
         } in &mut self.ids
         {
             let frame = Frame::NewConnectionId {
@@ -194,6 +210,7 @@ impl LocalIds {
                 id,
                 reset_token,
                 delivery,
+                config_id,
             } = entry;
             // Packets are matched by connection key, so only a retransmission needs these fields.
             let is_needed = *delivery != Delivery::Acked;
@@ -202,6 +219,7 @@ impl LocalIds {
                 id: if is_needed { id.to_vec() } else { Vec::new() },
                 reset_token: is_needed.then(|| snapshot::Secret::new(reset_token)),
                 delivery: delivery.to_snapshot(),
+                config_id: config_id.map(u32::from),
             }
         };
         snapshot::LocalIds {
@@ -242,6 +260,7 @@ impl LocalIds {
             ref id,
             ref reset_token,
             delivery,
+            config_id,
         } in ids
         {
             let delivery = Delivery::from_snapshot(delivery, "local_ids.ids.delivery")?;
@@ -267,6 +286,7 @@ impl LocalIds {
                 id: ConnectionId::default(),
                 reset_token: ResetToken::default(),
                 delivery,
+                config_id: config_id.and_then(|it| it.try_into().ok()),
             };
             if delivery != Delivery::Acked {
                 entry.id = ConnectionId::new(id)

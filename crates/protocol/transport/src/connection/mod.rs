@@ -181,6 +181,11 @@ impl Connection {
         self.has_control_work = true;
     }
 
+    /// The QUIC-LB config ID of every ID that the client may still use, if all are known to have one.
+    pub fn get_id_config(&self) -> Option<u8> {
+        self.control.local_ids.get_common_config_id()
+    }
+
     /// Whether the client may still use an ID from before the latest [`Self::rotate_connection_ids`].
     pub fn is_rotating_connection_ids(&self) -> bool {
         self.control.local_ids.is_rotating()
