@@ -14,6 +14,8 @@ pub struct DrainStatus {
     /// Whether nothing is queued, frozen or in doubt. It becomes `false` again if another
     /// connection starts to run on the worker.
     pub is_finished: bool,
+    /// Whether connections waited for credit or for READY at the latest poll.
+    pub is_awaiting_target: bool,
     /// Connections that a target activated.
     pub moved_count: u64,
     /// Connections that were committed to a target that never answered.

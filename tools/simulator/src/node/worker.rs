@@ -140,13 +140,14 @@ impl WorkerThread {
         }
         self.worker
             .poll_handoffs(output.get_local_time(), &mut output);
-        let batch_size = self.client_inputs.len().min(BATCH_SIZE);
-        for input in self.client_inputs.drain(..batch_size) {
-            handle_input(&mut self.worker, input, &mut output);
-        }
-        let deadline = self
-            .worker
-            .poll(output.get_local_time(), false, &mut output);
+        let wait_time = (self.worker).poll_handoff_wait(output.get_local_time(), &mut output);
+        let deadline = wait_time.unwrap_or_else(|| {
+            let batch_size = self.client_inputs.len().min(BATCH_SIZE);
+            for input in self.client_inputs.drain(..batch_size) {
+                handle_input(&mut self.worker, input, &mut output);
+            }
+            (self.worker).poll(output.get_local_time(), false, &mut output)
+        });
         output.spend_cpu_time(ITERATION_COST);
         output.flush(|_| true);
 
@@ -191,7 +192,7 @@ impl WorkerThread {
                 .link
                 .as_ref()
                 .is_some_and(|link| link.flush(simulation, time));
-        let wake_time = if self.client_inputs.is_empty() && !has_link_work {
+        let wake_time = if wait_time.is_some() || self.client_inputs.is_empty() && !has_link_work {
             machine.to_simulation_time(deadline)
         } else {
             time

@@ -20,12 +20,11 @@ fn known_issue_target_that_dies_after_ready_takes_its_batch() {
     );
 }
 
-/// A source with 50 clients and two idle peers. It has a sixth of the CPU time that it needs, so one
-/// pass of its event loop outlasts the timeouts of a handoff.
+/// A source with 50 clients and two idle peers. It has under a tenth of the CPU time that it needs.
 fn run_starved_source(request: Action) -> Outcome {
     let mut scenario = create_site(0, 3, 50);
     scenario
-        .add_action(DRAIN_TIME, starve_node(1, 10))
+        .add_action(DRAIN_TIME, starve_node(1, 6))
         .add_action(DRAIN_TIME, request.delay_by(millis(600)));
     run_scenario(&scenario)
 }

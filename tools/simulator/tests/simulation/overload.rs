@@ -66,6 +66,24 @@ fn sigterm_fills_a_peer_that_was_overloaded_earlier_in_the_drain() {
     }
 }
 
+/// The source gets half of the CPU time that its clients need.
+#[test]
+fn sigterm_of_a_starved_source_moves_every_connection_to_idle_peers() {
+    for seed in 0..3 {
+        let mut scenario = create_site(seed, 3, 50);
+        scenario
+            .add_action(DRAIN_TIME, starve_node(1, 33))
+            .add_action(DRAIN_TIME, Action::Terminate(1).delay_by(millis(600)));
+        let outcome = run_scenario(&scenario);
+        let progress = &outcome.drains[0].progress;
+        assert_eq!(outcome.count_lost_connections(), 0, "{progress:?}");
+        assert!(
+            progress.safe_to_stop_ms.is_some_and(|it| it < 10_000.0),
+            "{progress:?}"
+        );
+    }
+}
+
 #[test]
 fn source_that_is_paused_repeatedly_moves_nothing_to_a_peer_without_room() {
     let mut scenario = create_site(0, 2, 100);

@@ -13,6 +13,7 @@ mod ending;
 mod forwarding;
 mod groups;
 mod handle;
+mod handoff_wait;
 mod held;
 mod host;
 mod ingress;
@@ -71,6 +72,7 @@ use directory::Directory;
 use egress::Egress;
 use forwarding::Forwarder;
 use groups::{Groups, Requests};
+use handoff_wait::HandoffWait;
 use held::HoldBudget;
 use host::Endpoint;
 use issuer::Issuer;
@@ -97,6 +99,7 @@ pub struct Worker<A: Application> {
     transfers: Transfers<A>,
     directory: Directory,
     handoff: Endpoint<A::State>,
+    handoff_wait: HandoffWait,
     receiver: SiteReceiver,
     predecessor: PredecessorReceiver,
     expired_slots: Vec<Slot>,
@@ -165,6 +168,7 @@ impl<A: Application> Worker<A> {
             balancer: None,
             last_service_packet: None,
             last_tunnel_packet: None,
+            handoff_wait: HandoffWait::default(),
         }
     }
 

@@ -147,7 +147,7 @@ impl PathProber {
     /// Records the answer with `sequence`, and returns whether that is a path probe's number.
     #[inline]
     pub(crate) fn handle_answer(&mut self, sequence: u64) -> bool {
-        if sequence & SEQUENCE_FLAG == 0 {
+        if !is_path_probe(sequence) {
             return false;
         }
         let (id, index) = ((sequence >> 16) as u32, sequence as u16);
@@ -188,6 +188,12 @@ impl PathProber {
             self.next_timeout = self.next_timeout.min(check.retry_at);
         }
     }
+}
+
+/// Whether `sequence` is the number of a path probe, and not of a forwarded packet.
+#[inline]
+pub(crate) fn is_path_probe(sequence: u64) -> bool {
+    sequence & SEQUENCE_FLAG != 0
 }
 
 impl Check {

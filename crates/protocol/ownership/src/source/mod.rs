@@ -129,6 +129,12 @@ impl<F> Source<F> {
         self.scheduler.queue.is_active || self.scheduler.needs_credit()
     }
 
+    fn is_awaiting_target(&self) -> bool {
+        self.scheduler.has_planned_connections()
+            || (self.machine.list_batches())
+                .any(|(state, _)| !matches!(state, SourceState::Committed(_)))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.machine.is_empty() && self.copies.0.is_empty()
     }
@@ -359,6 +365,7 @@ impl<F> Source<F> {
         }
         self.scheduler.poll(context, loads);
         self.scheduler.queue.status.is_finished = self.is_idle() && self.scheduler.is_empty();
+        self.scheduler.queue.status.is_awaiting_target = self.is_awaiting_target();
     }
 
     fn poll_batch<H: Host<Frozen = F>>(

@@ -157,10 +157,13 @@ impl Scheduler {
         self.queue.is_empty() && self.plans.iter().all(|plan| plan.keys.is_empty())
     }
 
+    /// Whether connections have requested credit and are not frozen yet.
+    pub fn has_planned_connections(&self) -> bool {
+        self.plans.iter().any(|plan| !plan.keys.is_empty())
+    }
+
     pub fn needs_credit(&self) -> bool {
-        self.queue.has_ready()
-            || !self.queue.large.is_empty()
-            || self.plans.iter().any(|plan| !plan.keys.is_empty())
+        self.queue.has_ready() || !self.queue.large.is_empty() || self.has_planned_connections()
     }
 
     pub fn next_timeout(&self) -> Instant {

@@ -129,6 +129,31 @@ fn target_with_half_of_a_core_grants_half_of_the_load() {
     assert!((0.4..MAX_CORES / 2.0).contains(&load), "{load}");
 }
 
+/// It cannot know yet whether it gets its whole core.
+#[test]
+fn idle_target_takes_a_tenth_of_a_core_before_its_first_measurement() {
+    let mut site = LoadedSite::new(&[&[0.0], &[0.0]]);
+    site.add_connections(0, 600, 1e-3, 1e-3);
+    site.drain_for(&[0], &[1], SAMPLE_INTERVAL);
+    let load = site.list_loads(1)[0];
+    assert!((0.05..0.11).contains(&load), "{load}");
+    site.run_for(milliseconds(1_500));
+    assert_eq!(site.network.count_running(0), 0);
+}
+
+#[test]
+fn target_grants_its_reserve_only_to_a_source_that_asks_for_it() {
+    let mut site = LoadedSite::new(&[&[0.0], &[0.8]]);
+    site.add_connections(0, 400, 1e-3, 1e-3);
+    for (needs_reserve, expected) in [(false, 0.82..MAX_CORES), (true, 0.92..0.96)] {
+        (site.network.get_process(0, 0).endpoint.capacity_mut()).needs_reserve = needs_reserve;
+        site.drain_for(&[0], &[1], milliseconds(3_000));
+        site.network.finish_drain(0);
+        let load = site.list_loads(1)[0];
+        assert!(expected.contains(&load), "{load}");
+    }
+}
+
 #[test]
 fn workers_of_a_target_share_its_cpu_quota() {
     let mut site = LoadedSite::new(&[&[0.0; 4], &[0.1; 4]]);

@@ -12,6 +12,8 @@ use quic_handoff_io::{Datagram, Moderator, Poller, ReceiveBatch, Timer, read_clo
 use quic_handoff_node::{NodeShared, Output, Worker, WorkerConfig};
 use quic_handoff_routing::Channel;
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
 
 use super::local_tunnel::LocalBatch;
 use super::machine::Packing;
@@ -126,6 +128,13 @@ impl<A: Application> EventLoop<A> {
             }
             self.receive_local_packets()?;
             self.receive_steered_packets()?;
+            if self.worker.needs_peer_messages(read_clock()) {
+                receive_peer_messages(
+                    &mut self.worker,
+                    &mut self.sockets,
+                    &mut self.handoff_batch,
+                )?;
+            }
             let now = read_clock();
             deadline = self
                 .worker
@@ -405,11 +414,24 @@ fn receive_peer_messages(
     sockets: &mut Sockets,
     batch: &mut ReceiveBatch,
 ) -> io::Result<()> {
-    batch.receive(sockets.get_socket(HANDOFF))?;
-    for datagram in batch.iter_mut() {
-        worker.handle_site_datagram(read_clock(), Channel::Handoff, datagram.payload, sockets);
+    loop {
+        batch.receive(sockets.get_socket(HANDOFF))?;
+        for datagram in batch.iter_mut() {
+            worker.handle_site_datagram(read_clock(), Channel::Handoff, datagram.payload, sockets);
+        }
+        worker.poll_handoffs(read_clock(), sockets);
+        sockets.flush_peer_messages();
+        let now = read_clock();
+        let Some(wake_time) = worker.poll_handoff_wait(now, sockets) else {
+            return Ok(());
+        };
+        // COMMIT waits until the connections' last packets have left.
+        sockets.flush();
+        let timeout = Timespec::try_from(wake_time - now).map_err(io::Error::other)?;
+        let socket = sockets.get_socket(HANDOFF);
+        match rustix::event::poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&timeout)) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
     }
-    worker.poll_handoffs(read_clock(), sockets);
-    sockets.flush_peer_messages();
-    Ok(())
 }

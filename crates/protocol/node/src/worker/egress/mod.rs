@@ -15,6 +15,7 @@ use quic_handoff_routing::{
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, ServerId, WorkerId};
 use rustc_hash::FxHashMap;
 
+use super::path_probes::is_path_probe;
 use super::transmit_window::TransmitWindow;
 use super::{Output, ReplyMode};
 pub(crate) use reply_route::ReplyRoute;
@@ -153,6 +154,12 @@ impl Egress {
     ) -> bool {
         let channel = match kind {
             RecordKind::Peer { .. } => Channel::Handoff,
+            // The tunnel socket of a source that is behind would delay or drop it.
+            RecordKind::ForwardAck(tag)
+                if route == Route::Direct && is_path_probe(tag.sequence) =>
+            {
+                Channel::Handoff
+            }
             _ => Channel::Tunnel,
         };
         let is_cut =

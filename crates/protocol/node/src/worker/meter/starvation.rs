@@ -126,6 +126,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn share_of_a_saturated_worker_outlasts_its_load_and_then_recovers() {
+        let mut share = CoreShare::default();
+        let mut run_for = |seconds, cpu_fraction, runnable_fraction| {
+            let schedule = Schedule {
+                duration: LOAD_SAMPLE_INTERVAL,
+                cpu_time: LOAD_SAMPLE_INTERVAL.mul_f64(cpu_fraction),
+                runnable_time: LOAD_SAMPLE_INTERVAL.mul_f64(runnable_fraction),
+                waits: (Duration::ZERO, 0),
+            };
+            let sample_count =
+                Duration::from_secs(seconds).as_millis() / LOAD_SAMPLE_INTERVAL.as_millis();
+            (0..sample_count).fold(0.0, |_, _| share.update_estimate(&schedule))
+        };
+        assert!(run_for(2, 0.25, 1.0) < 0.3);
+        assert!(run_for(3, 0.05, 0.05) < 0.45);
+        assert!(run_for(20, 0.05, 0.05) > 0.99);
+        // A load that the worker serves without waiting shows at once that the shortage is over.
+        run_for(2, 0.25, 1.0);
+        assert!(run_for(2, 0.6, 0.6) > 0.8);
+    }
+
+    #[test]
     fn share_counts_competing_threads_and_interruptions_but_not_wake_ups() {
         // Each row has the milliseconds on a core, runnable and queued, and the waits, in one second.
         for (cpu_ms, runnable_ms, queued_ms, wait_count, expected) in [

@@ -1,0 +1,52 @@
+//! Lets a worker that is far behind finish its handoffs, which are its only relief.
+//!
+//! Its work between two reads of peer messages can outlast the timeouts of a handoff, so that every
+//! attempt would abort. It therefore waits for the target's answers before it resumes that work.
+
+use std::time::Duration;
+
+use quic_handoff_application::Application;
+use quic_handoff_types::Instant;
+
+use super::{Output, Worker};
+
+/// A worker that is less far behind its client packets never waits, so no wait takes a client over
+/// the stall limit of P5.
+const MIN_INPUT_DELAY: Duration = Duration::from_millis(300);
+/// Work that is shorter than this ends before any timeout of a handoff.
+const MIN_WORK_TIME: Duration = Duration::from_millis(20);
+/// A wait lasts as long as the work before it, up to this limit.
+const MAX_WAIT_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct HandoffWait {
+    /// When the current wait ends, if there is one.
+    end_time: Option<Instant>,
+    /// When the worker last turned from peer messages to other work.
+    work_start_time: Instant,
+}
+
+impl<A: Application> Worker<A> {
+    /// Whether the owner should read peer messages once more before [`Self::poll`], which would
+    /// otherwise expire handoffs whose answers have arrived.
+    pub fn needs_peer_messages(&self, now: Instant) -> bool {
+        self.handoff.capacity().get_input_delay(now) >= MIN_INPUT_DELAY
+            && self.handoff.drain_status().is_awaiting_target
+    }
+
+    /// Call it after peer messages and [`Self::poll_handoffs`]. While it returns a time, the owner
+    /// does nothing but repeat those, when a peer message arrives or at that time.
+    pub fn poll_handoff_wait(&mut self, now: Instant, output: &mut impl Output) -> Option<Instant> {
+        let work_time = now - self.handoff_wait.work_start_time;
+        let end_time = (self.handoff_wait.end_time)
+            .or((work_time >= MIN_WORK_TIME).then(|| now + work_time.min(MAX_WAIT_TIME)))
+            .filter(|&end_time| now < end_time && self.needs_peer_messages(now));
+        self.handoff_wait = HandoffWait {
+            end_time,
+            work_start_time: now,
+        };
+        let wake_time = end_time?.min(self.handoff.next_timeout());
+        self.core.flush_output(now, output);
+        Some(wake_time)
+    }
+}
