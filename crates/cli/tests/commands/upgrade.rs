@@ -11,6 +11,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use quic_handoff_admin::DrainOptions;
 use quic_handoff_cluster::{ClusterOptions, SiteLayout};
 use quic_handoff_config::{NodeConfig, ReplyMode};
 use rustix::process::Signal;
@@ -82,15 +83,38 @@ fn node_on_the_fast_path_is_replaced_behind_a_router_and_behind_ecmp() {
 
 #[test]
 fn drain_is_refused_in_both_steps_and_an_exit_report_covers_the_interim_node() {
+    const REASON: &str = "upgrade in place is in progress";
     let mut site = start_site_with_slow_steps();
-    let site = &mut site.site;
-    let _clients = site.connect_clients_to_node(0, CLIENT_COUNT as usize);
-    let mut successor = site.nodes[0].prepare_successor();
+    let _clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
+    // Without a router neither new node becomes ready, which holds the upgrade before each drain.
+    stop_router(&mut site.site, 0);
+    let mut successor = site.site.nodes[0].prepare_successor();
     successor.start().unwrap();
-    for is_second_step in [false, true] {
-        wait_for_step(site, is_second_step);
-        (site.run_on_node(0, "drain")).expect_failure(1, &["upgrade in place is in progress"]);
-    }
+    wait_until("the interim node has started", || {
+        has_logged(&successor, "server_id=32769")
+    });
+    (site.site.run_on_node(0, "drain")).expect_failure(1, &[REASON]);
+
+    // With this file the new node cannot start, which holds the upgrade between the drains.
+    site.edit_first_config(|config| config.keyring.push("missing"));
+    let mut client = site.site.connect_admin(0).unwrap();
+    site.site.routers[0].start().unwrap();
+    wait_until("the old process has handed over and exited", || {
+        let error = client.start_drain(&DrainOptions::default()).unwrap_err();
+        if let quic_handoff_admin::Error::Failed(reason) = error {
+            assert!(
+                reason.contains(REASON) || reason.contains("has stopped"),
+                "{reason}"
+            );
+        }
+        !site.site.nodes[0].is_running()
+    });
+
+    stop_router(&mut site.site, 1);
+    site.edit_first_config(|_| {});
+    let site = &mut site.site;
+    wait_for_step(site, true);
+    (site.run_on_node(0, "drain")).expect_failure(1, &[REASON]);
     successor.kill().unwrap();
     let outcome = site.run_on_node(0, "report-exit").expect_success();
     assert!(outcome.stdout.contains("node 32769 is dead"), "{outcome:?}");
@@ -346,6 +370,14 @@ fn sigterm_in_any_step_moves_every_connection_to_the_peer_or_the_new_node() {
         assert!(site.nodes[0].poll_exit().unwrap().success());
         verify_clients(clients);
     }
+}
+
+/// Kills the only router, and waits until the node at `node_index` has noticed.
+fn stop_router(site: &mut TestSite, node_index: usize) {
+    site.routers[0].kill().unwrap();
+    wait_until("the node hears no router", || {
+        site.get_status(node_index).unwrap().router_count == 0
+    });
 }
 
 fn start_site_with_slow_steps() -> UpgradableSite {

@@ -10,14 +10,14 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::site::{UpgradableSite, send_signal};
-use super::{CLIENT_COUNT, start_site_with_slow_steps, wait_for_step};
+use super::{CLIENT_COUNT, start_site_with_slow_steps, stop_router, wait_for_step};
 use crate::support::*;
 
-/// The interim node has started. With a routing lag, it then waits that long for its first handoff.
+/// The interim node has started. It then waits for a router, and for its routing lag.
 pub const INTERIM_START: &str = "joining the site";
 
 /// An only node, each of whose steps takes at least 2 s.
-pub fn start_slow_node() -> UpgradableSite {
+fn start_slow_node() -> UpgradableSite {
     UpgradableSite::start(1, |options| options.routing_lag = Duration::from_secs(2))
 }
 
@@ -27,12 +27,13 @@ fn get_state(site: &UpgradableSite) -> NodeState {
 
 #[test]
 fn paused_upgrade_refuses_every_change_of_state_and_keeps_a_cordon() {
-    let site = start_site_with_slow_steps();
+    let site = UpgradableSite::start(2, |options| options.routing_lag = Duration::from_secs(2));
     let clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
     site.site.cordon(0).unwrap();
     let upgrade = site.start_first_upgrade();
-    upgrade.wait_for_log("InterimNodeReady");
+    upgrade.wait_for_log(INTERIM_START);
     let pid = site.list_new_pids()[0];
+    upgrade.wait_for_log("InterimNodeReady");
     send_signal(pid, Signal::STOP);
     wait_until("the old node has given up on the interim node", || {
         let status = site.site.get_status(0).unwrap();
@@ -99,11 +100,13 @@ fn old_process_stays_if_the_new_node_could_not_bind_its_ports() {
 
 #[test]
 fn death_of_the_old_process_is_reported_as_a_loss() {
-    let mut site = start_slow_node();
+    let mut site = UpgradableSite::start(1, |_| {});
     let _clients = site.site.connect_clients(CLIENT_COUNT as usize);
+    stop_router(&mut site.site, 0);
     let upgrade = site.start_first_upgrade();
     upgrade.wait_for_log(INTERIM_START);
     site.site.nodes[0].kill().unwrap();
+    site.site.routers[0].start().unwrap();
     (upgrade.wait_for_outcome()).expect_failure(6, &["about 100 connections are lost"]);
     assert_eq!(site.list_new_pids(), [site.get_first_pid()]);
     verify_clients(site.site.connect_clients(10));
@@ -123,8 +126,9 @@ fn death_of_the_new_process_is_reported_as_a_loss() {
 fn rollout_counts_the_connections_of_a_dead_old_process_and_stops() {
     // The second command hides the status of `upgrade`.
     for suffix in ["", " || true"] {
-        let mut site = start_slow_node();
+        let mut site = UpgradableSite::start(1, |_| {});
         let _clients = site.site.connect_clients(CLIENT_COUNT as usize);
+        stop_router(&mut site.site, 0);
         let command = site.create_rollout_command(&get_binary(), "");
         let mut arguments: Vec<_> = command.get_args().map(|it| it.to_owned()).collect();
         arguments.last_mut().unwrap().push(suffix);
@@ -133,6 +137,7 @@ fn rollout_counts_the_connections_of_a_dead_old_process_and_stops() {
         let rollout = site.start_upgrade(command);
         rollout.wait_for_log(INTERIM_START);
         site.site.nodes[0].kill().unwrap();
+        site.site.routers[0].start().unwrap();
         let outcome = (rollout.wait_for_outcome()).expect_failure(1, &["number is unknown"]);
         assert_eq!(outcome.parse_json()["lost"], CLIENT_COUNT);
     }
@@ -140,14 +145,24 @@ fn rollout_counts_the_connections_of_a_dead_old_process_and_stops() {
 
 #[test]
 fn cordon_in_the_second_drain_does_not_block_the_upgrade() {
-    let site = start_slow_node();
-    let clients = site.site.connect_clients(CLIENT_COUNT as usize);
+    let mut site = UpgradableSite::start(2, |_| {});
+    let clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
+    // The missing router and the invalid file hold the upgrade until the new node awaits the drain.
+    stop_router(&mut site.site, 0);
     let upgrade = site.start_first_upgrade();
-    upgrade.wait_for_log("NewNodeReady");
-    let cordon = site.site.run_on_node(0, "cordon");
+    upgrade.wait_for_log(INTERIM_START);
+    site.edit_first_config(|config| config.keyring.push("missing"));
+    site.site.routers[0].start().unwrap();
+    wait_until("the old process has exited", || {
+        !site.site.nodes[0].is_running()
+    });
+    stop_router(&mut site.site, 1);
+    site.edit_first_config(|_| {});
+    wait_for_step(&site.site, true);
+    (site.site.run_on_node(0, "cordon")).expect_failure(1, &["upgrade in place is in progress"]);
+    site.site.routers[0].start().unwrap();
     upgrade.wait_for_outcome().expect_success();
-    let is_cordoned = get_state(&site) == NodeState::Cordoned;
-    assert_eq!(is_cordoned, cordon.exit_code == Some(0), "{cordon:?}");
+    assert_eq!(get_state(&site), NodeState::Serving);
     verify_clients(clients);
 }
 
@@ -174,10 +189,12 @@ fn process_that_a_supervisor_restarts_between_the_drains_is_replaced_too() {
     let mut site = start_site_with_slow_steps();
     let clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
     let mut restarted = site.prepare_node("restarted", &site.site.layout.nodes[0]);
+    stop_router(&mut site.site, 0);
     let upgrade = site.start_first_upgrade();
     upgrade.wait_for_log(INTERIM_START);
     // The new node cannot start until the restarted process has the ports.
     site.edit_first_config(|config| config.keyring.push("missing"));
+    site.site.routers[0].start().unwrap();
     wait_until("the old process has exited", || {
         !site.site.nodes[0].is_running()
     });

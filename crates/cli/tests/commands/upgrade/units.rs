@@ -8,9 +8,9 @@ use std::sync::{Arc, Mutex};
 use quic_handoff_cluster::Member;
 use rustix::process::Signal;
 
-use super::failures::{INTERIM_START, start_slow_node};
-use super::read_reload_command;
+use super::failures::INTERIM_START;
 use super::site::{UpgradableSite, create_upgrade_command, send_signal};
+use super::{read_reload_command, stop_router};
 use crate::support::*;
 
 /// A process that was named as the main one, and its parent at that time.
@@ -122,9 +122,10 @@ fn main_process_is_never_a_child_of_the_reload_command() {
 #[test]
 fn either_process_of_a_reload_can_die_without_ending_the_main_process() {
     for kills_old_process in [true, false] {
-        let mut site = start_slow_node();
+        let mut site = UpgradableSite::start(1, |_| {});
         let supervisor = Supervisor::start("node", &mut site.site.nodes[0]);
         site.site.wait_until_serving().unwrap();
+        stop_router(&mut site.site, 0);
         let reload = site.start_upgrade(supervisor.create_reload_command(&site.copy_program()));
         reload.wait_for_log(INTERIM_START);
         let mut pids = [supervisor.first_pid, site.list_new_pids()[0]];
@@ -133,6 +134,7 @@ fn either_process_of_a_reload_can_die_without_ending_the_main_process() {
         });
         pids.rotate_left(usize::from(!kills_old_process));
         send_signal(pids[0], Signal::KILL);
+        site.site.routers[0].start().unwrap();
         assert_ne!(reload.wait_for_outcome().exit_code, Some(0));
         supervisor.wait_for_main_pid(pids[1]);
         assert_eq!(site.get_first_pid(), pids[1]);
