@@ -239,3 +239,26 @@ fn expired_certificate_is_renewed_without_a_restart() {
     assert_eq!(site.drain(0).unwrap().moved, 10);
     verify_clients(clients);
 }
+
+#[test]
+fn node_that_starts_with_other_connection_id_keys_exits() {
+    let mut site = TestSite::start(2);
+    let clients = site.connect_clients_to_node(0, 4);
+    wait_until("node 1 announces its connections", || {
+        let members = site.connect_admin(1).unwrap().list_members().unwrap();
+        members.iter().any(|member| member.connections > 0)
+    });
+    site.drain(1).unwrap();
+    site.nodes[1].kill().unwrap();
+    let path = site.directory().join("keyring.toml");
+    let mut keyring = SiteKeyring::load(&path).unwrap();
+    keyring.connection_id_keys = SiteKeyring::generate(Default::default()).connection_id_keys;
+    keyring.save(&path).unwrap();
+    site.nodes[1].start().unwrap();
+    wait_until("node 2 has exited", || !site.nodes[1].is_running());
+    assert!(has_logged(
+        &site.nodes[1],
+        "copy the site's current keyring"
+    ));
+    verify_clients(clients);
+}

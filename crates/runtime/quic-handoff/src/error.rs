@@ -57,6 +57,11 @@ pub enum Error {
     /// An operator has told the site that this process is dead, so its clients have been reset.
     #[error("this process was declared dead by `declare-dead`; start the node again")]
     DeclaredDead,
+    /// The node and most other nodes cannot decode each other's connection IDs.
+    #[error(
+        "the connection ID keys in this node's keyring do not match those of the running nodes; copy the site's current keyring here"
+    )]
+    IncompatibleKeys,
     /// A thread of the node panicked.
     #[error("the {0} thread panicked")]
     Panic(&'static str),

@@ -107,6 +107,8 @@ pub struct Membership {
     bypass_version: u32,
     join_status: JoinStatus,
     unfitness: Option<fitness::Unfitness>,
+    /// Whether every node had answered while the local connection ID keys matched the site's.
+    has_accepted_keys: bool,
     has_member_list: bool,
     seeds: Vec<SocketAddr>,
     peers: BTreeMap<SocketAddr, Peer>,
@@ -162,6 +164,7 @@ impl Membership {
             bypass_version: 0,
             join_status: JoinStatus::Joining,
             unfitness: None,
+            has_accepted_keys: false,
             has_member_list: false,
             seeds,
             peers: BTreeMap::new(),
@@ -365,7 +368,7 @@ impl Membership {
         self.tick_count += 1;
         self.roster_digest = self.compute_roster_digest();
         self.advance_peers();
-        self.check_fitness();
+        self.check_fitness(now);
         self.update_subscription();
         if self.local.is_follower() && !self.is_state_acknowledged(|peer| peer.info.is_publisher())
         {

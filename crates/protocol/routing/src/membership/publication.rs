@@ -25,7 +25,7 @@ impl Membership {
     /// members that it is in use.
     pub fn poll_table(&mut self, now: Instant) -> Option<Arc<MemberTable>> {
         if self.is_table_stale {
-            self.check_fitness();
+            self.check_fitness(now);
             self.update_subscription();
         }
         self.advance_deaths(now);

@@ -50,7 +50,7 @@ fn set_keys(site: &mut VirtualSite, index: usize, [active, accepted]: [u32; 2]) 
 }
 
 #[test]
-fn node_that_starts_with_incompatible_id_keys_is_withheld_until_it_reloads() {
+fn node_that_starts_with_incompatible_id_keys_takes_no_traffic_and_must_exit() {
     for (site_keys, node_keys, is_withheld) in [
         ([2, 0], [1, 0], true),
         ([2, 1], [1, 0], true),
@@ -63,7 +63,7 @@ fn node_that_starts_with_incompatible_id_keys_is_withheld_until_it_reloads() {
     ] {
         let mut site = VirtualSite::start(3, 1, Duration::ZERO);
         (0..4).for_each(|index| set_keys(&mut site, index, site_keys));
-        site.run_for(3 * SECOND);
+        site.run_for(11 * SECOND);
         restart_node(&mut site, 2);
         set_keys(&mut site, 2, node_keys);
         let endpoint = site.members[2].local().endpoint;
@@ -79,7 +79,12 @@ fn node_that_starts_with_incompatible_id_keys_is_withheld_until_it_reloads() {
             !is_withheld,
             "{site_keys:?}, {node_keys:?}"
         );
-        set_keys(&mut site, 2, site_keys);
-        site.run_until(SECOND, is_serving);
+        assert_eq!(site.members[2].has_rejected_keys(), is_withheld);
+        site.stopped.insert(2);
+        site.run_for(2 * SECOND);
+        assert_eq!(
+            site.members[0].count_silent_nodes(),
+            usize::from(!is_withheld)
+        );
     }
 }

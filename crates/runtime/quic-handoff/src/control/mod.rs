@@ -175,6 +175,9 @@ impl ControlThread {
                     site_address,
                 });
             }
+            if self.controller.membership().has_rejected_keys() {
+                return Err(Error::IncompatibleKeys);
+            }
             if self.controller.membership().is_declared_dead() {
                 return Err(Error::DeclaredDead);
             }
