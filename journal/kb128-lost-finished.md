@@ -16,3 +16,7 @@ allowance.
 
 **Cost.** The 1-RTT packet is not authenticated, so whoever knows a handshake's connection ID can keep it for 30 s instead of 10. All 200
 clients now complete, after a median of 13 s, which quinn's backoff sets.
+
+**The checker.** One `backed-up-queue` trial then failed P6. The source's qdisc had dropped a whole flight, the handshake had moved, and its
+new owner sent these PINGs. No key log has their keys. The checker already accepted such a Handshake packet from the node that got the
+Initial packet, and now also from another node after that one's drain has begun. A stateless reset has a short header, so it is judged as before.

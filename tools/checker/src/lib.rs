@@ -41,7 +41,7 @@ pub fn format_timeline(
     number: u64,
     thread_count: usize,
 ) -> Option<String> {
-    let wire = wire::decode_wire(&histories.wire, histories.key_log, thread_count);
+    let wire = wire::decode_wire(histories, thread_count);
     let clients = clients::group_client_records(&histories.clients);
     let connections =
         connection::join_histories(histories, &clients, &wire.traces, &mut Report::default());
@@ -53,7 +53,7 @@ pub fn format_timeline(
 
 /// Checks `histories` on `thread_count` threads. The report does not depend on `thread_count`.
 pub fn check_histories(histories: &Histories<'_>, thread_count: usize) -> Report {
-    let wire = wire::decode_wire(&histories.wire, histories.key_log, thread_count);
+    let wire = wire::decode_wire(histories, thread_count);
     let clients = clients::group_client_records(&histories.clients);
     let mut report = Report::default();
     report.counts.datagrams = histories.wire.len() as u64;

@@ -11,6 +11,7 @@ use super::trace::{KeyId, ReceivedPacket, SentPacket, StreamFrame, Trace};
 /// What decoders of one thread share.
 pub(super) struct Context<'a> {
     pub key_log: &'a KeyLog<'a>,
+    pub drains: &'a [crate::Drain],
     pub scratch: Vec<u8>,
     /// Connection IDs found in the last datagram, with the direction of the packets that use them.
     pub new_ids: Vec<(Direction, Vec<u8>)>,
@@ -173,7 +174,12 @@ impl Decoder {
                 let is_unaccepted = record.direction == Direction::ToClient
                     && self.trace.accepted_source_id.as_deref() != Some(packet.source_id)
                     && self.answers.iter().any(|(_, id)| id == packet.source_id);
-                is_unaccepted || self.is_first_flight_missing(record)
+                let is_moved = self.trace.accepted_source_id.as_deref() != Some(packet.source_id)
+                    && context.drains.iter().any(|drain| {
+                        drain.start_us <= record.time_us
+                            && self.is_first_flight_missing(record, drain.server_id)
+                    });
+                is_unaccepted || is_moved || self.is_first_flight_missing(record, record.server_id)
             }
         }
     }
@@ -211,12 +217,12 @@ impl Decoder {
             })
     }
 
-    /// Whether the sender got the client's Initial packet, but a firewall kept its own from leaving
+    /// Whether `sender_id` got the client's Initial packet, but a firewall kept its own from leaving
     /// its machine. The client then has no Handshake keys from it, and neither has the key log.
-    fn is_first_flight_missing(&self, record: &WireRecord) -> bool {
+    fn is_first_flight_missing(&self, record: &WireRecord, sender_id: u16) -> bool {
         record.direction == Direction::ToClient
-            && self.initial_receivers.contains(&record.server_id)
-            && (self.answers.iter()).all(|(server_id, _)| *server_id != record.server_id)
+            && self.initial_receivers.contains(&sender_id)
+            && (self.answers.iter()).all(|(server_id, _)| *server_id != sender_id)
     }
 
     fn install_keys(&mut self, key_log: &KeyLog) {

@@ -19,6 +19,7 @@ use quic_handoff_history::{Direction, WireRecord};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::parallel::map_shards;
+use crate::{Drain, Histories};
 use decoder::{Context, Decoder};
 use header::{LongPacket, LongType, has_long_header, parse_long_packet};
 use tls::KeyLog;
@@ -30,19 +31,15 @@ pub(crate) struct Wire<'a> {
     pub undecryptable: Vec<WireRecord<'a>>,
 }
 
-pub(crate) fn decode_wire<'a>(
-    records: &[WireRecord<'a>],
-    key_log: &str,
-    thread_count: usize,
-) -> Wire<'a> {
-    let key_log = KeyLog::parse(key_log);
+pub(crate) fn decode_wire<'a>(histories: &Histories<'a>, thread_count: usize) -> Wire<'a> {
+    let (records, key_log) = (&histories.wire, KeyLog::parse(histories.key_log));
     let claims: Vec<AtomicBool> = records.iter().map(|_| AtomicBool::new(false)).collect();
     let list_unclaimed = || {
         let entries = records.iter().zip(&claims);
         entries.filter(|(_, is_claimed)| !is_claimed.load(Ordering::Relaxed))
     };
     let shards = map_shards(0..thread_count, |index| {
-        let mut shard = Shard::new(index, thread_count, &key_log);
+        let mut shard = Shard::new(index, thread_count, &key_log, &histories.run.drains);
         shard.claim_records(list_unclaimed());
         shard
     });
@@ -91,12 +88,13 @@ struct Shard<'a> {
 }
 
 impl<'a> Shard<'a> {
-    fn new(index: usize, shard_count: usize, key_log: &'a KeyLog<'a>) -> Self {
+    fn new(index: usize, shard_count: usize, key_log: &'a KeyLog<'a>, drains: &'a [Drain]) -> Self {
         Self {
             index,
             shard_count,
             context: Context {
                 key_log,
+                drains,
                 scratch: Vec::new(),
                 new_ids: Vec::new(),
             },

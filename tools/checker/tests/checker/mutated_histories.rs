@@ -455,16 +455,31 @@ fn undecryptable_datagram_violates_p6() {
 fn handshake_packet_without_server_hello_is_allowed_only_from_the_node_that_got_the_initial() {
     for (server_id, expected) in [(1, &[Evidence][..]), (3, &[P6, Evidence])] {
         assert_violates(expected, "no completed handshake", |histories| {
-            let replies =
-                (histories.wire.iter()).filter(|record| record.direction == Direction::ToClient);
-            let mut remainders = replies.map(|record| skip_initial_packet(record.datagram));
-            let handshake_packet = remainders.find(|bytes| !bytes.is_empty()).unwrap();
-            fail_handshake(histories, Outcome::Abandoned);
-            let reply = histories.wire.last_mut().unwrap();
-            reply.datagram = handshake_packet;
-            reply.server_id = server_id;
+            remove_server_hello(histories, server_id);
         });
     }
+}
+
+#[test]
+fn handshake_without_server_hello_may_move_only_in_a_drain_of_the_node_that_got_the_initial() {
+    for (drained_id, expected) in [(1, &[Evidence][..]), (2, &[P6, Evidence])] {
+        assert_violates(expected, "no completed handshake", |histories| {
+            remove_server_hello(histories, 3);
+            let drain = &mut histories.run.drains[0];
+            (drain.server_id, drain.start_us) = (drained_id, 0);
+        });
+    }
+}
+
+/// Leaves one reply: a Handshake packet from node `server_id`.
+fn remove_server_hello(histories: &mut Histories, server_id: u16) {
+    let replies = (histories.wire.iter()).filter(|record| record.direction == Direction::ToClient);
+    let mut remainders = replies.map(|record| skip_initial_packet(record.datagram));
+    let handshake_packet = remainders.find(|bytes| !bytes.is_empty()).unwrap();
+    fail_handshake(histories, Outcome::Abandoned);
+    let reply = histories.wire.last_mut().unwrap();
+    reply.datagram = handshake_packet;
+    reply.server_id = server_id;
 }
 
 #[test]
