@@ -129,5 +129,5 @@ fn drain_that_closes_at_its_timeout_counts_the_unread_input_that_it_discards() {
     };
     let mut admin = site.cluster.connect_admin(0).unwrap();
     let progress = admin.run_drain(&options, |_| {}).unwrap();
-    assert_eq!(progress.closed, connection_count, "{progress:?}");
+    assert_eq!(progress.lost, connection_count, "{progress:?}");
 }

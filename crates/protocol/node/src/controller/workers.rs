@@ -172,8 +172,8 @@ impl Workers {
             totals.returned_count += status.statistics.returned_count;
             totals.lost_count += status.statistics.lost_count;
             totals.lost_group_count += status.statistics.lost_group_count;
-            totals.closed_count +=
-                status.drain_close_count + status.counters.inputs_abandoned_by_drain;
+            totals.lost_count += status.counters.inputs_abandoned_by_drain;
+            totals.closed_count += status.drain_close_count;
             totals.aborted_count += status.statistics.aborted_count;
         }
         totals
