@@ -186,9 +186,10 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
-    /// Notes that a client of another worker has confirmed `target`.
-    pub fn trust_target(&mut self, target: ServerId) {
-        self.shared.confirmations.trust_target(target);
+    /// Notes that a client of another worker has confirmed `target`. `families` says whether any IPv4 and
+    /// any IPv6 client has.
+    pub fn trust_target(&mut self, (target, families): (ServerId, [bool; 2])) {
+        self.shared.confirmations.trust_target(target, families);
         self.request_poll();
     }
 

@@ -231,3 +231,18 @@ fn node_is_not_safe_to_stop_if_the_balancer_reaches_no_other() {
     );
     assert!(outcome.count_lost_connections() < 60);
 }
+
+/// The router would hash the source's IDs to the blocked node too.
+#[test]
+fn offline_clients_keep_the_source_while_a_serving_node_gets_no_packets() {
+    let mut scenario = create_scenario(0, Ingress::Direct, 3);
+    scenario.client_count = 16;
+    let cut = Action::CutClients {
+        clients: 0..16,
+        direction: Direction::Both,
+        duration: millis(3_000),
+        rebinds: true,
+    };
+    (scenario.add_action(START, cut)).add_action(START, block_tunnel(ROUTER, 0));
+    assert_eq!(run_passing(&scenario).count_lost_connections(), 0);
+}

@@ -88,3 +88,21 @@ fn groups_on_a_target_that_dies_are_counted() {
         assert!(progress.lost_groups > 0, "{progress:?}");
     }
 }
+
+#[test]
+fn losses_are_unknown_if_a_target_returns_after_its_clients_idle_timeout() {
+    for (duration, expected) in [(millis(2_000), false), (millis(5_500), true)] {
+        let mut scenario = create_long_drain(0);
+        (scenario.node_count, scenario.client_count) = (3, 20);
+        scenario.workload.connection.idle_timeout = millis(5_000);
+        let member = Member::Node(2);
+        let pause = Action::Pause { member, duration };
+        scenario.add_action(Trigger::Emptied(1), pause.delay_by(millis(200)));
+        let (progress, lost_count) = run_drain(&scenario);
+        assert_eq!(
+            (lost_count > 0, progress.has_losses()),
+            (expected, expected),
+            "{progress:?}"
+        );
+    }
+}

@@ -383,11 +383,7 @@ impl Drain {
         // Packets of ended connections start lookups until routers stop sending them here, so
         // the announcement must not wait for those.
         if self.is_full() && !workers.have_connections() && !workers.expect_returns() {
-            // An unconfirmed client still uses this node's IDs, which routers would hash to that target.
-            let has_client_at_risk = !self.is_closing
-                && self.health.has_client_at_risk(site, workers)
-                && now < workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT;
-            if has_client_at_risk || self.is_needed_as_relay(site) {
+            if self.has_client_at_risk(now, site, workers) || self.is_needed_as_relay(site) {
                 return site.membership.set_bypassed(false);
             }
             // A drained node can take a group back only if no other node is silent.
@@ -498,6 +494,19 @@ impl Drain {
         }
     }
 
+    /// An unconfirmed client still uses this node's IDs. Once the node is drained, those are hashed to
+    /// every serving node, also to one that gets no client packets.
+    fn has_client_at_risk(&self, now: Instant, site: &SiteView, workers: &Workers) -> bool {
+        let wait_end = workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT;
+        !self.is_closing
+            && self.health.has_unconfirmed_client(workers)
+            && (now < wait_end && !site.paths.list_in_doubt().is_empty()
+                || site
+                    .paths
+                    .find_unreached_hash_target(&site.membership)
+                    .is_some())
+    }
+
     /// Members pass no client packets through a drained node.
     fn is_needed_as_relay(&self, site: &SiteView) -> bool {
         !self.is_closing && site.membership.find_dependent_link().is_some()
@@ -570,6 +579,11 @@ impl Drain {
             ),
         };
         reasons.extend(site.describe_dependent_link());
+        if self.has_client_at_risk(now, site, workers) {
+            reasons.extend(site.paths.find_unreached_hash_target(&site.membership).map(|id| {
+                format!("unconfirmed clients would depend on node {id}, which client packets do not reach; repair or cordon it")
+            }));
+        }
         reasons.insert(
             0,
             format!(

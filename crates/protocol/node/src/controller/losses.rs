@@ -9,11 +9,16 @@ use std::time::Duration;
 use quic_handoff_admin_messages::RejectedTarget;
 use quic_handoff_ownership::TargetReport;
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, NodeEntry};
-use quic_handoff_types::{Instant, ServerId};
+use quic_handoff_types::{Instant, ServerId, timing};
 
 /// How long a process can be missing from the member table before its connections count as
 /// unrecovered. A pause, an overload or a lossy link removes a live node for seconds.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An outage has lasted this long when it removes a process from the member table.
+const DETECTION_DURATION: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(7);
+/// Clients may have timed out after an outage of this part of their idle timeout.
+const FATAL_OUTAGE_FRACTION: f64 = 0.75;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Presence {
@@ -49,6 +54,9 @@ struct Holder {
     /// Whether it may hold more or fewer than those counts say.
     is_uncertain: bool,
     is_draining: bool,
+    absent_since: Option<Instant>,
+    /// Whether it has returned from an outage in which its clients may have timed out.
+    had_long_outage: bool,
     /// The other process of its upgrade in place.
     successor: Option<Incarnation>,
 }
@@ -68,6 +76,8 @@ impl Holders {
             passed_counts: [0; 2],
             is_uncertain: false,
             is_draining: false,
+            absent_since: None,
+            had_long_outage: false,
             successor: None,
         })
     }
@@ -130,6 +140,7 @@ impl Holders {
         let mut losses = Losses::default();
         for holder in self.processes.values() {
             let [connection_count, group_count] = holder.count_held();
+            losses.is_uncertain |= holder.had_long_outage;
             if holder.presence == Presence::Gone {
                 losses.connection_count += connection_count;
                 losses.group_count += group_count;
@@ -159,6 +170,9 @@ impl Holders {
                     }
                     Presence::AbsentSince(_) if has_lost_batch && is_target(incarnation) => {
                         "it stopped answering during the drain".to_owned()
+                    }
+                    _ if holder.had_long_outage => {
+                        "it stopped answering for most of its clients' idle timeout".to_owned()
                     }
                     _ if unrecovered_count > 0 => {
                         format!("it neither confirmed nor returned {unrecovered_count} connections")
@@ -191,6 +205,14 @@ impl Holder {
     fn update_presence(&mut self, now: Instant, incarnation: Incarnation, table: &MemberTable) {
         let node = table.get_node(self.server_id);
         let node = node.filter(|node| node.endpoint.incarnation == incarnation);
+        if node.is_none() {
+            self.absent_since.get_or_insert(now);
+        } else if let Some(start) = self.absent_since.take() {
+            let outage = now - start + DETECTION_DURATION;
+            self.had_long_outage |= self.count_held()[0] > 0
+                && (self.report.min_idle_timeout)
+                    .is_some_and(|it| outage >= it.mul_f64(FATAL_OUTAGE_FRACTION));
+        }
         self.is_draining = node.map_or(self.is_draining, |it| it.state == MemberState::Draining);
         self.presence = match (node, self.presence) {
             (Some(node), _) if node.state == MemberState::Drained => Presence::Drained,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
-use quic_handoff_routing::{Channel, Endpoint, MemberState, MemberTable, NodeEntry};
+use quic_handoff_routing::{Channel, Endpoint, MemberState, MemberTable, Membership, NodeEntry};
 use quic_handoff_types::{Instant, ServerId};
 
 use super::workers::Workers;
@@ -83,12 +83,37 @@ impl PathChecks {
         records.map(|(&server_id, _)| server_id).collect()
     }
 
-    /// Whether a check of the node is late, or the latest has failed.
-    pub(super) fn is_in_doubt(&self, server_id: ServerId) -> bool {
-        self.records.get(&server_id).is_some_and(|record| {
+    /// The nodes whose first check is in progress, whose check is late, or whose latest has failed.
+    pub(super) fn list_in_doubt(&self) -> Vec<ServerId> {
+        let records = self.records.iter().filter(|(_, record)| {
             record.pending.is_some_and(|(_, _, is_late)| is_late)
-                || matches!(record.verdict, Some((_, PathResult::Failed { .. })))
-        })
+                || record
+                    .verdict
+                    .is_none_or(|(_, result)| result != PathResult::Passed)
+        });
+        records.map(|(&server_id, _)| server_id).collect()
+    }
+
+    /// A serving node to which a relay hashes old connection IDs, although its packets do not arrive.
+    /// A relay that misses the node's heartbeats too does not use it.
+    pub(super) fn find_unreached_hash_target(&self, membership: &Membership) -> Option<ServerId> {
+        let is_unreached = |server_id, record: &Record| {
+            let Some((
+                _,
+                PathResult::Failed {
+                    relay: Some(relay), ..
+                },
+            )) = record.verdict
+            else {
+                return false;
+            };
+            (membership.table().get_node(server_id))
+                .is_some_and(|it| it.state == MemberState::Serving)
+                && !membership.is_link_cut(relay, record.endpoint.site_address)
+        };
+        let mut records = self.records.iter();
+        records
+            .find_map(|(&server_id, record)| is_unreached(server_id, record).then_some(server_id))
     }
 
     /// Why the latest check of a node has failed, if it has.

@@ -60,6 +60,8 @@ struct Record {
     earlier_report: TargetReport,
     /// Whether a client has confirmed it in the current attempt.
     is_trusted: bool,
+    /// The address families that the workers have been told of.
+    trusted_families: [bool; 2],
     failure_count: u32,
     /// Why the current attempt has failed, and when the next may start.
     failure: Option<(String, Instant)>,
@@ -135,9 +137,12 @@ impl TargetHealth {
                 record.reject(now, reason, workers);
             } else if record.failure.is_none()
                 && record.report.confirmed_count > record.baseline.confirmed_count
-                && !std::mem::replace(&mut record.is_trusted, true)
             {
-                workers.broadcast(&Command::TrustTarget(server_id));
+                let families = record.report.family_counts.map(|counts| counts.0 > 0);
+                let previous = std::mem::replace(&mut record.trusted_families, families);
+                if !std::mem::replace(&mut record.is_trusted, true) || previous != families {
+                    workers.broadcast(&Command::TrustTarget((server_id, families)));
+                }
             }
         }
     }
@@ -232,6 +237,11 @@ impl TargetHealth {
         site: &mut SiteView,
     ) -> bool {
         self.unreached_targets = site.paths.list_failures().collect();
+        for server_id in site.paths.list_in_doubt() {
+            if let Some(node) = site.membership.table().get_node(server_id) {
+                site.paths.request_check(now, node, min_start_time);
+            }
+        }
         let mut are_reached = true;
         for record in self
             .records
@@ -249,11 +259,13 @@ impl TargetHealth {
         are_reached
     }
 
-    /// Whether a client is unconfirmed, while client packets may not reach some target.
-    pub(super) fn has_client_at_risk(&self, site: &SiteView, workers: &Workers) -> bool {
-        let mut records = self.records.values();
-        (!workers.are_settled() || records.clone().any(|it| it.report.unconfirmed_count > 0))
-            && records.any(|it| site.paths.is_in_doubt(it.server_id))
+    /// Whether a client may still use this node's IDs, because it has not confirmed its target.
+    pub(super) fn has_unconfirmed_client(&self, workers: &Workers) -> bool {
+        !workers.are_settled()
+            || self
+                .records
+                .values()
+                .any(|it| it.report.unconfirmed_count > 0)
     }
 
     /// Describes each target that has not failed, but has missed some client more than once.
@@ -330,6 +342,7 @@ impl Record {
             baseline: TargetReport::default(),
             earlier_report: TargetReport::default(),
             is_trusted: false,
+            trusted_families: [false; 2],
             failure_count: 0,
             failure: None,
             avoidance: Avoidance::NotStarted,

@@ -176,8 +176,9 @@ pub enum Command {
     SetTargets(Vec<ServerId>),
     /// Stops freezing connections. Batches in flight run to their end.
     CancelDrain,
-    /// Reports that a client has confirmed a target, which widens every worker's window.
-    TrustTarget(ServerId),
+    /// Reports that a client has confirmed a target, which widens every worker's window, and whether
+    /// any IPv4 and any IPv6 client has.
+    TrustTarget((ServerId, [bool; 2])),
     /// Lists the targets that have just passed a [`PathCheck`](crate::PathCheck). A connection that any
     /// other returns gets new IDs at once.
     SetReachedTargets(Vec<ServerId>),

@@ -104,6 +104,24 @@ fn handshake_moves_only_to_a_target_that_has_the_feature() {
 }
 
 #[test]
+fn link_to_a_node_that_is_no_target_does_not_prolong_the_wait_for_a_handshake() {
+    let [mut source, mut target] = create_linked_workers(0);
+    let link = Command::AddLink {
+        peer: ServerId(9),
+        worker_count: 1,
+        incarnation: Incarnation(9),
+        key: [9; 32].into(),
+        features: HANDSHAKE_FEATURE,
+    };
+    source.worker.handle_command(source.network.now, link);
+    source.send_spoofed_initials("192.0.2.100", 1);
+    run_drain(&mut source, &mut target, 20);
+    assert_eq!(source.worker.get_status().handshake_count, 1);
+    source.run_for(4_100 * STEP);
+    assert_eq!(source.worker.get_status().handshake_count, 0);
+}
+
+#[test]
 fn second_half_of_a_client_hello_follows_the_first_to_the_target() {
     let [mut source, mut target] = create_linked_workers(HANDSHAKE_FEATURE);
     let mut tls = source.client_tls.clone();

@@ -62,6 +62,8 @@ pub struct TargetReport {
     pub reproduced_failure_count: u64,
     /// For IPv4 and IPv6, the clients that acknowledged the target, and the conclusive failures.
     pub family_counts: [(u64, u64); 2],
+    /// The shortest idle timeout of a connection that was committed to the target.
+    pub min_idle_timeout: Option<Duration>,
     /// Unconfirmed connections that the target neither reported on nor returned.
     pub unrecovered_count: u64,
 }
@@ -78,6 +80,11 @@ impl TargetReport {
         self.conclusive_failure_count += other.conclusive_failure_count;
         self.unreported_count += other.unreported_count;
         self.group_count += other.group_count;
+        self.min_idle_timeout = self
+            .min_idle_timeout
+            .into_iter()
+            .chain(other.min_idle_timeout)
+            .min();
         self.closed_count += other.closed_count;
         self.closed_after_input_count += other.closed_after_input_count;
         self.closing_client_mask |= other.closing_client_mask;
@@ -102,6 +109,8 @@ pub(super) struct Evidence {
     paused_until: Instant,
     /// Whether a client of any worker has confirmed the target since its last failure.
     pub is_confirmed: bool,
+    /// Whether an IPv4 and an IPv6 client of any worker have confirmed it.
+    pub confirmed_families: [bool; 2],
     /// For IPv4 and IPv6, which can fail separately, when the latest confirmed connection moved.
     confirmed_move_times: [Option<Instant>; 2],
     untested_silent_count: u64,
@@ -225,12 +234,14 @@ impl Evidence {
             return State::Pending;
         }
         let mut silent_limit = 0;
+        let has_reached_family =
+            confirmed_move_time.is_some() || self.confirmed_families[usize::from(response.is_ipv6)];
         if is_proven {
             silent_limit += self.report.confirmed_count / SILENT_SHARE_DIVISOR
                 + self.tested_silent_count * SILENCE_GROWTH as u64;
         }
-        // Without replies, most active clients would go on sending.
-        if response.was_active && self.is_confirmed {
+        // Without replies, most active clients would go on sending. One that only listens does not.
+        if response.was_active && self.is_confirmed && has_reached_family {
             silent_limit += ACTIVE_SILENT_COUNT;
         }
         if !response.is_sending && self.untested_silent_count < silent_limit {
@@ -238,5 +249,25 @@ impl Evidence {
             return State::Silent;
         }
         State::Overdue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silent_listener_is_tested_unless_its_address_family_has_confirmed_the_target() {
+        for (is_ipv6, expected) in [(false, State::Silent), (true, State::Overdue)] {
+            let (mut evidence, moved_at) = (Evidence::default(), Instant::default());
+            evidence.record_confirmation(moved_at, false);
+            let response = ClientResponse {
+                was_active: true,
+                is_ipv6,
+                ..ClientResponse::default()
+            };
+            let state = evidence.classify_client(moved_at + MAX_WAIT, moved_at, &response);
+            assert_eq!(state, expected);
+        }
     }
 }

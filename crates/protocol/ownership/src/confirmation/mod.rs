@@ -271,9 +271,18 @@ impl Confirmations {
         }
     }
 
+    /// Notes that a connection with `idle_timeout` has been committed to `target`.
+    pub fn record_idle_timeout(&mut self, target: ServerId, idle_timeout: Duration) {
+        let report = &mut self.evidence.entry(target).or_default().report;
+        report.min_idle_timeout =
+            Some(idle_timeout.min(report.min_idle_timeout.unwrap_or(Duration::MAX)));
+    }
+
     /// Notes that a client of another worker has confirmed `target`.
-    pub fn trust_target(&mut self, target: ServerId) {
-        self.evidence.entry(target).or_default().widen_window();
+    pub fn trust_target(&mut self, target: ServerId, families: [bool; 2]) {
+        let evidence = self.evidence.entry(target).or_default();
+        evidence.confirmed_families = families;
+        evidence.widen_window();
     }
 
     /// Asks for every overdue connection back.

@@ -145,8 +145,12 @@ impl Batch {
         let mut idle_timeout = Duration::ZERO;
         for (entry, frozen) in self.entries.iter().zip(connections) {
             self.insert_redirect(context, entry, Route::Direct);
-            idle_timeout =
-                idle_timeout.max(context.host.commit(entry.key, frozen, self.target.worker));
+            let timeout = context.host.commit(entry.key, frozen, self.target.worker);
+            idle_timeout = idle_timeout.max(timeout);
+            if self.needs_confirmation && entry.count_connections() > 0 {
+                (context.shared.confirmations)
+                    .record_idle_timeout(self.target.worker.server_id, timeout);
+            }
         }
         self.deadline = now + idle_timeout.min(context.shared.config.max_in_doubt_timeout);
         context.host.flush_messages();

@@ -73,6 +73,12 @@ impl Membership {
         None
     }
 
+    /// Whether the member at `sender` reports that it does not reach the node at `node`.
+    pub fn is_link_cut(&self, sender: SocketAddr, node: SocketAddr) -> bool {
+        (self.peers.get(&sender).zip(self.peers.get(&node)))
+            .is_some_and(|(sender, node)| self.has_named(sender, node))
+    }
+
     fn has_named(&self, peer: &Peer, suspect: &Peer) -> bool {
         (peer.cut_links.0.get(&suspect.info.endpoint.site_address)).is_some_and(
             |&(first, latest)| {
