@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_admin::NodeState;
 use quic_handoff_config::ReplyMode;
-use quic_handoff_load::Generator;
+use quic_handoff_load::{Generator, Workload};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -110,6 +110,27 @@ fn death_of_the_old_process_is_reported_as_a_loss() {
     (upgrade.wait_for_outcome()).expect_failure(6, &["about 100 connections are lost"]);
     assert_eq!(site.list_new_pids(), [site.get_first_pid()]);
     verify_clients(site.site.connect_clients(10));
+}
+
+#[test]
+fn clients_that_time_out_in_a_pause_are_reported_as_a_loss() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    let mut options = create_client_options(&site.site.describe(), 20);
+    let workload = "[connection]\nidle_timeout = '8s'\n[[class]]\nname = 'voice'\nrtt_ms = 2\ndatagrams = { rate_hz = 50, bytes = 100 }";
+    options.workload = Workload::parse(workload).unwrap();
+    let clients = connect_clients(options);
+    stop_router(&mut site.site, 0);
+    let upgrade = site.start_first_upgrade();
+    upgrade.wait_for_log("state=serving");
+    site.site.nodes[0].pause().unwrap();
+    site.site.routers[0].start().unwrap();
+    let resume_time = std::time::Instant::now() + Duration::from_secs(4);
+    wait_until("the clients have timed out", || {
+        clients.get_progress().failed_count == 20 && std::time::Instant::now() >= resume_time
+    });
+    site.site.nodes[0].resume().unwrap();
+    let outcome = upgrade.wait_for_outcome();
+    assert_ne!(outcome.exit_code, Some(0), "{outcome:?}");
 }
 
 #[test]

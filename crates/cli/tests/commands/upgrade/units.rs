@@ -163,3 +163,18 @@ fn reload_of_a_router_fails_if_its_site_address_has_changed() {
     let command = supervisor.create_reload_command(&get_binary());
     (site.run_upgrade(command)).expect_failure(1, &["site.address must stay"]);
 }
+
+#[test]
+#[should_panic(expected = "the reload succeeds although the router refuses its keyring")]
+fn known_issue_reload_of_a_router_hides_a_refused_keyring() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    let other_site = TestSite::prepare_with(1, |_| {}, |_| {});
+    let get_keyring = |site: &TestSite| site.directory().join(&site.layout.routers[0].keyring);
+    std::fs::copy(get_keyring(&other_site), get_keyring(&site.site)).unwrap();
+    let command = read_reload_command("router", &get_binary(), site.site.routers[0].config_path());
+    assert_ne!(
+        site.run_upgrade(command).exit_code,
+        Some(0),
+        "the reload succeeds although the router refuses its keyring"
+    );
+}

@@ -19,6 +19,7 @@
 
 mod first_drain;
 mod interim;
+mod pause_meter;
 mod predecessor;
 mod second_drain;
 
@@ -37,6 +38,7 @@ use crate::node::{Role, Supervision};
 use crate::{ApplicationError, Error, Node};
 pub(crate) use interim::create_interim_config;
 use interim::{InterimNode, get_interim_id};
+use pause_meter::PauseMeter;
 use predecessor::{Predecessor, Presence};
 
 /// How long a refusal is retried. The old node may not know the interim node's latest state yet.
@@ -44,6 +46,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the old process may be silent, or the new node unusable, before the interim node drains
 /// to the other nodes of the site.
 const FALLBACK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client that is silent after a pause of either process for this long may have timed out in it.
+const MIN_LOSSY_PAUSE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval of attempts at a step, once that has failed for as long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,6 +93,7 @@ struct Takeover<'a> {
     config: NodeConfig,
     start_successor: &'a dyn Fn() -> Result<Node, Error>,
     predecessor: Predecessor,
+    pause_meter: PauseMeter,
     interim: InterimNode,
     successor: Option<Node>,
     is_successor_receiving: bool,
@@ -135,6 +140,7 @@ pub(crate) fn take_over<A: Application>(
         config,
         start_successor: &|| start_node(Role::Successor, Supervision::Notify),
         interim: InterimNode::new(start_node(Role::Interim, Supervision::None)?, interim_id),
+        pause_meter: PauseMeter::start()?,
         successor: None,
         is_successor_receiving: false,
         step: Step::AwaitingContact,
@@ -224,6 +230,15 @@ impl Takeover<'_> {
         reach_stage(self.interim.id, Stage::InterimNodeDrained);
         drop(self.interim.node);
         self.drains.append(&mut self.interim.drains);
+        let pause = (self.pause_meter.stop()).max(self.predecessor.longest_response_time);
+        let silent_count = self.drains.last().map_or(0, |drain| drain.unconfirmed);
+        if pause >= MIN_LOSSY_PAUSE && silent_count > 0 {
+            let description = format!(
+                "{silent_count} clients are silent after a process was paused for {pause:.1?}, so their connections may be lost"
+            );
+            tracing::warn!(interim_id = %self.interim.id, "{description}");
+            self.losses.push(description);
+        }
         let Some(node) = self.successor else {
             let count = |drain: &DrainProgress| drain.lost + drain.unrecovered + drain.closed;
             let lost_count: u64 = self.drains.iter().map(count).sum();

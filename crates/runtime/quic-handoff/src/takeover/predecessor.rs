@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use quic_handoff_admin::{self as admin, Client, NodeState, Request, Response, SiteTls};
 use quic_handoff_admin::{DrainPhase, DrainProgress, MemberStatus, NodeStatus};
@@ -31,6 +32,8 @@ pub(super) struct Predecessor {
     /// While this connection is open, no other can drain, cordon or undrain the node.
     /// Release `f22cd66` has no reservations.
     reservation: Option<Client>,
+    /// The longest time until a request was answered or failed, which shows a pause.
+    pub(super) longest_response_time: Duration,
     /// The latest status.
     pub(super) status: Box<NodeStatus>,
 }
@@ -46,6 +49,7 @@ impl Predecessor {
             status: Box::new(client.get_status().map_err(describe_error)?),
             client: Some(client),
             reservation: None,
+            longest_response_time: Duration::ZERO,
             tls,
             address,
         })
@@ -176,7 +180,10 @@ impl Predecessor {
             Some(client) => client,
             None => Client::connect(&self.tls, self.address)?,
         };
-        let response = client.send_request(request)?;
+        let start_time = Instant::now();
+        let response = client.send_request(request);
+        self.longest_response_time = self.longest_response_time.max(start_time.elapsed());
+        let response = response?;
         self.client = Some(client);
         Ok(response)
     }
