@@ -3,7 +3,7 @@
 use quic_handoff_load::Outcome::Completed;
 use quic_handoff_simulator::{Direction, LinkConditions, Member};
 
-use super::overload::{DRAIN_TIME, create_site, starve_node};
+use super::overload::{DRAIN_TIME, create_site, run_rooms_with_slow_node, starve_node};
 use super::*;
 
 /// The source cannot know whether COMMIT arrived, so it must not resume the batch.
@@ -80,6 +80,17 @@ fn known_issue_first_connections_on_a_starved_target_stall() {
     assert!(
         stall <= MAX_STALL,
         "the starved target stalled a client for {stall:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "joins failed while a worker was seconds behind")]
+fn known_issue_joins_fail_on_a_worker_that_is_seconds_behind() {
+    let clients = (0..4).flat_map(|seed| run_rooms_with_slow_node(seed, 5_000).clients);
+    let failure_count: u64 = clients.map(|client| client.counters.failed_joins).sum();
+    assert!(
+        failure_count == 0,
+        "{failure_count} joins failed while a worker was seconds behind"
     );
 }
 

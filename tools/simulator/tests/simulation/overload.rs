@@ -38,31 +38,29 @@ pub(crate) fn starve_node(node: u16, percent: u32) -> Action {
     }
 }
 
-/// SIGTERM to a node with 50 clients, whose only peer needs `peer_cost_us` for each datagram.
-fn run_shutdown(seed: u64, peer_cost_us: u64) -> Outcome {
-    let mut scenario = create_site(seed, 2, 50);
-    scenario
-        .add_action(Trigger::Time(millis(1)), slow_down_node(2, peer_cost_us))
-        .add_action(DRAIN_TIME, Action::Terminate(1));
-    run_scenario(&scenario)
-}
-
 /// The clients take about 85% of the peer's core, which is where placement stops.
 #[test]
 fn sigterm_uses_the_reserve_of_its_peer_before_it_closes_connections() {
     for seed in 0..4 {
-        let outcome = run_shutdown(seed, 385);
-        assert!(outcome.is_passed(), "{outcome}");
+        let mut scenario = create_site(seed, 2, 50);
+        scenario
+            .add_action(Trigger::Time(millis(1)), slow_down_node(2, 385))
+            .add_action(DRAIN_TIME, Action::Terminate(1));
+        let outcome = run_passing(&scenario);
         assert_eq!(outcome.count_lost_connections(), 0, "seed {seed}");
     }
 }
 
-/// The peer has CPU time for about 36 clients, and each costs it twice the source's estimate.
+/// The peer's share of a core just fits the clients, and the first arrivals overload it.
 #[test]
 fn sigterm_fills_a_peer_that_was_overloaded_earlier_in_the_drain() {
     for seed in 0..4 {
-        let closed_count = run_shutdown(seed, 600).count_lost_connections();
-        assert!(closed_count <= 20, "seed {seed}: {closed_count} closed");
+        let mut scenario = create_site(seed, 2, 18);
+        scenario
+            .add_action(START, starve_node(2, 30))
+            .add_action(DRAIN_TIME, Action::Terminate(1));
+        let closed_count = run_scenario(&scenario).count_lost_connections();
+        assert!(closed_count <= 2, "seed {seed}: {closed_count} closed");
     }
 }
 
@@ -100,14 +98,19 @@ fn source_that_is_paused_repeatedly_moves_nothing_to_a_peer_without_room() {
     assert_eq!((progress.phase, progress.moved), (DrainPhase::Refused, 0));
 }
 
-#[test]
-fn joins_reach_rooms_on_a_worker_that_is_behind() {
-    let mut scenario = Scenario::new(0, create_rooms_workload(), 16);
+/// Clients change rooms for 8 s, in which node 2 needs `cost_us` for each datagram.
+pub(crate) fn run_rooms_with_slow_node(seed: u64, cost_us: u64) -> Outcome {
+    let mut scenario = Scenario::new(seed, create_rooms_workload(), 16);
     scenario.is_concentrated = false;
     scenario
-        .add_action(START, slow_down_node(2, 1_500))
+        .add_action(START, slow_down_node(2, cost_us))
         .add_action(Trigger::Time(millis(8_000)), slow_down_node(2, 0));
-    let outcome = run_scenario(&scenario);
+    run_scenario(&scenario)
+}
+
+#[test]
+fn joins_reach_rooms_on_a_worker_that_is_behind() {
+    let outcome = run_rooms_with_slow_node(0, 1_500);
     assert!(compute_max_stall(&outcome) > millis(20));
     assert_eq!(outcome.count_lost_connections(), 0);
     for client in &outcome.clients {

@@ -1,0 +1,13 @@
+# KB22: joins fail when the room's worker is behind (partly fixed)
+
+**Found by** a model testing rooms at peak load.
+
+**Cause.** A worker that was 10 ms behind answered no request for credit, and a join has no other target.
+
+**Fix.** Such a worker grants credit for joins. With a simulated worker that was 0.3 to 1.1 s behind, 1 join failed in 4 runs, against 17 without the fix.
+
+**Tests.** `room_on_a_worker_that_stays_behind_still_gets_joins` came with the fix. `joins_reach_rooms_on_a_worker_that_is_behind` shows the promise at a lighter overload, where it also holds without the fix.
+
+**Still open.** Joins fail, with `JoinFailed`, while a worker is seconds behind: `known_issue_joins_fail_on_a_worker_that_is_seconds_behind`.
+
+**Cost.** Joins add load to a worker that is behind. That is not measured.
