@@ -19,9 +19,3 @@ probe timeout. Forcing the rotation for every recalled client worked, but depart
 `connections_work_again_after_their_targets_tunnel_is_blocked_during_the_drain`, and the transport's `recall_replaces_unacknowledged_ids_once`.
 
 **Cost.** The forced rotation departs from a SHOULD NOT of RFC 9000 §5.1.2. Clients of a target that is blocked during a drain stall for 2 s and their own backoff.
-
-**Review.** A model found that offline clients were lost afterwards, because routers hash the source's IDs to the blocked node. The source now stays
-`draining` for them (`offline_clients_keep_the_source_while_a_serving_node_gets_no_packets`), so such a drain can time out.
-
-**Open.** If a second firewall rule also blocks the source's way to the router's tunnel ports, no probe can be relayed. 30 to 66 of 100 clients then
-timed out, in a drain that exited with 4. Refusing every target without a relay would refuse healthy sites with only that second rule.

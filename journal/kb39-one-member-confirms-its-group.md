@@ -12,6 +12,3 @@ confirmed the target is not tested on it again. Otherwise each move of a large g
 **Tests.** `client_paths::member_that_the_target_cannot_reach_brings_its_room_back`.
 
 **Cost.** A member that sends but acknowledges nothing costs its group two more freezes. One that no target reaches keeps its group on the source. Not measured.
-
-**Review.** A model found that members that only listen were left as silent on a target that no client of their address family had confirmed. They are
-now tested (`silent_listener_is_tested_unless_its_address_family_has_confirmed_the_target`). Within a confirmed family, up to 1 in 8 silent clients stay untested.

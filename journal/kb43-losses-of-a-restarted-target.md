@@ -13,6 +13,3 @@ members, and connections on a target of `8a0f9d9`, which were never counted, are
 **Tests.** The simulator's `losses` module, `controller::losses::tests`, and `recalls::recall_follows_a_connection_to_another_worker_of_the_target`.
 
 **Cost.** The report has two more fields. A drain waits up to 5 s for any silent node that may have got its connections from a target.
-
-**Review.** A model found that a target that returned from a pause of 5.5 s hid the timeouts of all its clients. An outage of 3/4 of a moved
-connection's idle timeout now makes the losses unknown (`losses_are_unknown_if_a_target_returns_after_its_clients_idle_timeout`).

@@ -114,16 +114,18 @@ impl Simulation<'_> {
             }
             Action::BlockTunnel {
                 sender,
-                node,
+                receiver,
                 first_worker,
             } => {
-                (simulation.blocked_tunnels).push((sender, node, first_worker));
+                (simulation.blocked_tunnels).push((sender, receiver, first_worker));
                 // Like dropped replies, it explains a stall but no loss.
-                (simulation.recorder).record_fault(
-                    FaultKind::Degradation(node),
-                    now,
-                    DRAIN_TIMEOUT,
-                );
+                if let Member::Node(node) = receiver {
+                    (simulation.recorder).record_fault(
+                        FaultKind::Degradation(node),
+                        now,
+                        DRAIN_TIMEOUT,
+                    );
+                }
             }
             Action::ActivateNewIdConfig(node) => {
                 simulation

@@ -281,11 +281,11 @@ pub enum Action {
     DropReplies(u16),
     /// From now on, a firewall drops the packets that the balancer sends to the node.
     BlockServiceAddress(u16),
-    /// From now on, a firewall drops what `sender` sends to the tunnel ports of the node's workers
+    /// From now on, a firewall drops what `sender` sends to the tunnel ports of the workers of `receiver`
     /// from `first_worker` on. Heartbeats and handoff messages pass.
     BlockTunnel {
         sender: Member,
-        node: u16,
+        receiver: Member,
         first_worker: u8,
     },
     /// The node reloads its keyring, and issues connection IDs under a new QUIC-LB config.

@@ -323,8 +323,8 @@ impl Simulation<'_> {
                 channel,
                 worker_index,
             } => {
-                let is_blocked = |&(from, node, first_worker): &(Member, u16, u8)| {
-                    (from, Member::Node(node)) == (sender, member) && worker_index >= first_worker
+                let is_blocked = |&(from, to, first_worker): &(Member, Member, u8)| {
+                    (from, to) == (sender, member) && worker_index >= first_worker
                 };
                 if channel == Channel::Tunnel && simulation.blocked_tunnels.iter().any(is_blocked) {
                     return;

@@ -31,8 +31,8 @@ pub(crate) struct SimulationState<'a> {
     pub first_server_key_update_time: Option<Instant>,
     /// The nodes whose direct replies reach no initial client.
     pub muted_nodes: Vec<u16>,
-    /// The sender, the node and the first worker of each [`Action::BlockTunnel`].
-    pub blocked_tunnels: Vec<(Member, u16, u8)>,
+    /// The sender, the receiver and the first worker of each [`Action::BlockTunnel`].
+    pub blocked_tunnels: Vec<(Member, Member, u8)>,
     /// The nodes of [`Action::BlockServiceAddress`].
     pub blocked_service_nodes: Vec<u16>,
     pub id_rotation: IdRotation,

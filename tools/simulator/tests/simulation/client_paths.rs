@@ -24,7 +24,7 @@ fn create_scenario(seed: u64, ingress: Ingress, node_count: u16) -> Scenario {
 fn block_tunnel(sender: Member, first_worker: u8) -> Action {
     Action::BlockTunnel {
         sender,
-        node: 2,
+        receiver: Member::Node(2),
         first_worker,
     }
 }
@@ -245,4 +245,19 @@ fn offline_clients_keep_the_source_while_a_serving_node_gets_no_packets() {
     };
     (scenario.add_action(START, cut)).add_action(START, block_tunnel(ROUTER, 0));
     assert_eq!(run_passing(&scenario).count_lost_connections(), 0);
+}
+
+/// No probe can be relayed, so the path check passes untested.
+#[test]
+#[should_panic(expected = "clients were lost on the blocked target")]
+fn known_issue_blocked_target_is_used_if_the_source_cannot_reach_the_routers_tunnel() {
+    let mut scenario = create_scenario(0, Ingress::Direct, 2);
+    let block_source = Action::BlockTunnel {
+        sender: Member::Node(1),
+        receiver: ROUTER,
+        first_worker: 0,
+    };
+    (scenario.add_action(START, block_source)).add_action(START, block_tunnel(ROUTER, 0));
+    let lost_count = quic_handoff_simulator::run_scenario(&scenario).count_lost_connections();
+    assert_eq!(lost_count, 0, "clients were lost on the blocked target");
 }
