@@ -86,4 +86,9 @@ async fn connector_upgrades_from_and_back_to_the_previous_release_with_full_buff
     for (_client, _receive, mut socket, size) in uploads {
         expect_end(&mut socket, &vec![1; size]).await;
     }
+    // The node does not wait for a confirmation that the previous release never sends.
+    let client = site.connect_client().await;
+    let (_send, _receive, mut socket) = backend.open_stream(&client).await;
+    client.close(0u8.into(), b"");
+    expect_socket_reset(&mut socket).await;
 }

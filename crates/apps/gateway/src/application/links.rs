@@ -240,9 +240,9 @@ impl Links {
         }
     }
 
-    pub fn set_closing_supported(&mut self, link: LinkAddress) {
+    pub fn set_closing_supported(&mut self, link: LinkAddress, is_supported: bool) {
         if let Some(link) = self.get_mut(link) {
-            link.supports_closing = true;
+            link.supports_closing = is_supported;
         }
     }
 

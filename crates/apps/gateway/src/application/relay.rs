@@ -431,8 +431,12 @@ impl Relay {
                 self.attach_all(connections, link);
             }
             NetworkEvent::Frame(link, _, Frame::Ping) => self.links.handle_ping(link),
-            NetworkEvent::Frame(link, _, Frame::SupportsClosing) => {
-                self.links.set_closing_supported(link);
+            NetworkEvent::Frame(link, _, Frame::SupportsClosing(is_supported)) => {
+                self.links.set_closing_supported(link, is_supported);
+                if !is_supported {
+                    // Closed connections that wait for an echo count their pending input again.
+                    self.attach_all(connections, link);
+                }
             }
             NetworkEvent::Frame(link, _, Frame::Cordoned(is_cordoned)) => {
                 self.links.use_endpoint(link.connector).is_cordoned = is_cordoned;

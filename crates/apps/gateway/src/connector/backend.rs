@@ -407,19 +407,33 @@ impl BackendDatagramSocket for BackendSocket {
 mod tests {
     use super::*;
 
-    #[test]
-    fn clients_get_other_loopback_addresses_while_every_port_is_in_quarantine() {
+    fn quarantine_every_port(backend_port: u16) -> Registry {
         let budget = Arc::new(DescriptorBudget::new(1));
         let registry = Registry::new(Epoll::new().unwrap(), budget, Arc::default());
-        let backend = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let address = backend.local_addr().unwrap();
         for port in 1..=u16::MAX {
             let pair = PortPair {
-                backend_port: address.port(),
+                backend_port,
                 local_address: (Ipv4Addr::LOCALHOST, port).into(),
             };
             registry.quarantine.insert(read_clock(), pair);
         }
+        registry
+    }
+
+    /// The unspecified address leads to this machine, and counts as any other than loopback.
+    #[test]
+    #[should_panic(expected = "every port is in quarantine")]
+    fn known_issue_client_of_another_machines_backend_gets_no_port_after_a_mass_reconnection() {
+        let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 9));
+        let registry = quarantine_every_port(address.port());
+        open_udp_socket(address, &registry).expect("every port is in quarantine");
+    }
+
+    #[test]
+    fn clients_get_other_loopback_addresses_while_every_port_is_in_quarantine() {
+        let backend = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = backend.local_addr().unwrap();
+        let registry = quarantine_every_port(address.port());
         let socket = std::net::UdpSocket::from(open_udp_socket(address, &registry).unwrap());
         socket.send(b"request").unwrap();
         let (_, sender) = backend.recv_from(&mut [0; 10]).unwrap();

@@ -87,7 +87,8 @@ impl Lingering {
         let Some(mut linger) = channel.linger else {
             return true;
         };
-        if channel.pipe.count_unconfirmed_bytes() > 0 {
+        let has_output = channel.pipe.count_unconfirmed_bytes() > 0;
+        if has_output {
             linger.activity_time = now;
         }
         channel.pipe.discard_unconfirmed();
@@ -108,7 +109,11 @@ impl Lingering {
         let (idle_time, has_end) = (now - linger.progress_time, channel.pipe.has_end());
         let read_time = Duration::from_secs(channel.pipe.get_delivered_offset() / MIN_READ_RATE);
         let is_pending = remaining_size > 0 || has_end && !channel.is_input_acknowledged();
+        // A backend that only writes would otherwise never learn that its client has gone.
+        let is_write_only = undelivered_size == 0 && unread_size > Some(0) && has_output;
         let timeout = match (has_end, unread_size) {
+            (true, _) if is_write_only => CLOSE_TIMEOUT,
+            (false, _) if is_write_only => MAX_RESET_DELAY,
             _ if is_pending => DELIVERY_TIMEOUT,
             (true, Some(_)) => CLOSE_TIMEOUT,
             (true, None) => DELIVERY_TIMEOUT.min(CLOSE_TIMEOUT + read_time),

@@ -223,6 +223,13 @@ impl<B: Backend> Connector<B> {
         }
     }
 
+    /// Tells every node whether the process that serves from now on handles [`Frame::Closing`].
+    pub fn announce_closing_support(&mut self, is_supported: bool) {
+        for output in self.outputs.values_mut() {
+            output.push(NO_SESSION, Frame::SupportsClosing(is_supported));
+        }
+    }
+
     /// Adds an authenticated link.
     pub fn add_link(&mut self, link: LinkId) {
         self.outputs.insert(link, Output::default());
@@ -399,7 +406,7 @@ impl<B: Backend> Connector<B> {
             Frame::Hello => {
                 self.barriers.capable_links.insert(link);
                 if let Some(output) = self.outputs.get_mut(&link) {
-                    output.push(key, Frame::SupportsClosing);
+                    output.push(key, Frame::SupportsClosing(true));
                 }
                 Frame::Cordoned(self.is_cordoned)
             }

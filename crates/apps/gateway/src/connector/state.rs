@@ -9,7 +9,6 @@ use serde::de::DeserializeOwned;
 
 use super::linger::Linger;
 use super::{Backend, BackendSession, Connector, LinkId, SocketId};
-use crate::protocol::{Frame, NO_SESSION};
 
 /// A part of the saved state ends with the session that fills this size.
 const PART_SIZE: usize = 32 << 10;
@@ -106,10 +105,8 @@ impl<B: Backend> Connector<B> {
             }
             self.lingering.keys.insert(key);
         }
-        for link in &links {
-            let output = self.outputs.entry(*link).or_default();
-            output.push(NO_SESSION, Frame::SupportsClosing);
-        }
+        links.iter().for_each(|link| self.add_link(*link));
+        self.announce_closing_support(true);
         self.schedule_unsent_output();
         self.sweep_at = Default::default();
         Ok(links)

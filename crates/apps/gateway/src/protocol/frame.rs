@@ -71,8 +71,8 @@ pub enum Frame<'a> {
     /// confirms them as soon as it has stored them. Each attachment repeats it, and the connector
     /// echoes it.
     Closing,
-    /// Connector: it handles [`Closing`](Self::Closing).
-    SupportsClosing,
+    /// Connector: whether it handles [`Closing`](Self::Closing). A rollback in place ends that.
+    SupportsClosing(bool),
 }
 
 impl<'a> Frame<'a> {
@@ -114,7 +114,7 @@ impl<'a> Frame<'a> {
             Self::Hello => put(20, &[], &[]),
             Self::Cordoned(is_cordoned) => put(19, &[is_cordoned.into()], &[]),
             Self::Closing => put(21, &[], &[]),
-            Self::SupportsClosing => put(22, &[], &[]),
+            Self::SupportsClosing(is_supported) => put(22, &[is_supported.into()], &[]),
         }
     }
 
@@ -161,7 +161,7 @@ impl<'a> Frame<'a> {
             19 => Self::Cordoned(get()? != 0),
             20 => Self::Hello,
             21 => Self::Closing,
-            22 => Self::SupportsClosing,
+            22 => Self::SupportsClosing(get()? != 0),
             _ => return None,
         };
         Some((key, frame))

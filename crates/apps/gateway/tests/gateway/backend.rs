@@ -20,6 +20,8 @@ pub struct Socket {
     pub echoed_length: usize,
     /// The backend has reset the connection.
     pub has_failed: bool,
+    /// How much of `received` counts as not read.
+    pub unread_length: usize,
     pub datagrams: VecDeque<Vec<u8>>,
     read_length: usize,
 }
@@ -114,6 +116,10 @@ impl BackendStream for SocketHandle {
             &mut self.socket.borrow_mut().has_clean_end,
             true
         ));
+    }
+
+    fn count_unread_bytes(&self) -> Option<usize> {
+        Some(self.socket.borrow().unread_length)
     }
 
     fn close(mut self) {

@@ -137,12 +137,12 @@ pub(super) fn hand_over(shared: &Shared, is_cordoned: bool, control: &UnixStream
     let mut resume_senders = Vec::new();
     for (worker, channel) in shared.workers.iter().zip(&channels) {
         let ((sender, resume), channel) = (crossbeam_channel::bounded(1), channel.clone());
-        // Release f22cd66, which takes no copies, cannot read a link of version 1 either.
-        let moves_all_links = sends_copies;
+        // Release f22cd66, which takes no copies, reads no other extension either.
+        let reads_extensions = sends_copies;
         worker.send(Message::HandOver {
             channel,
             resume,
-            moves_all_links,
+            reads_extensions,
         });
         resume_senders.push(sender);
     }

@@ -54,7 +54,7 @@ pub(super) enum Message {
     HandOver {
         channel: Arc<UnixStream>,
         resume: Receiver<()>,
-        moves_all_links: bool,
+        reads_extensions: bool,
     },
     Stop,
 }
@@ -213,15 +213,17 @@ impl Worker {
                 Message::HandOver {
                     channel,
                     resume,
-                    moves_all_links,
+                    reads_extensions,
                 } => {
+                    self.connector.announce_closing_support(reads_extensions);
                     self.flush(now);
                     self.registry.is_owner.set(false);
-                    self.send_state(&channel, moves_all_links);
+                    self.send_state(&channel, reads_extensions);
                     if resume.recv().is_err() {
                         return false;
                     }
                     self.registry.is_owner.set(true);
+                    self.connector.announce_closing_support(true);
                 }
                 Message::Stop => return false,
             }

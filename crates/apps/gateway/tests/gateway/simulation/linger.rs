@@ -102,3 +102,21 @@ fn closed_client_stays_on_its_node_until_the_connector_knows_of_the_close() {
     simulation.run_until_idle();
     assert_eq!(count_pending_input(&simulation), 0);
 }
+
+#[test]
+fn backend_with_unread_input_is_reset_soon_only_if_it_keeps_writing() {
+    for is_writing in [true, false] {
+        let mut simulation = Simulation::start_traffic(0);
+        simulation.send_on_stream(0, StreamId(4), b"unread", None);
+        simulation.run_until_idle();
+        let socket = simulation.backend.0.borrow()[&SOCKET].clone();
+        socket.borrow_mut().unread_length = 6;
+        simulation.remove_client();
+        for _ in 0..15 {
+            socket.borrow_mut().received.extend(is_writing.then_some(1));
+            simulation.run_backend(SOCKET, 1);
+            simulation.advance_connector_time(Duration::from_secs(1));
+        }
+        assert_eq!(socket.borrow().is_reset, is_writing);
+    }
+}
