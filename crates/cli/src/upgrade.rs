@@ -89,6 +89,7 @@ fn upgrade_router(arguments: &Arguments, config: &RouterConfig) -> Result<()> {
         return reload_router(pid, "; its release needs a restart for an upgrade");
     }
     let router = RunningRouter::find(config).context("site.address must stay in an upgrade")?;
+    router.check_keyring()?;
     let (old_pid, is_current) = (router.pid, router.is_current);
     // The router serves one such connection at a time.
     drop(router);

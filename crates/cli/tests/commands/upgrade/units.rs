@@ -165,16 +165,13 @@ fn reload_of_a_router_fails_if_its_site_address_has_changed() {
 }
 
 #[test]
-#[should_panic(expected = "the reload succeeds although the router refuses its keyring")]
-fn known_issue_reload_of_a_router_hides_a_refused_keyring() {
+fn reload_of_a_router_fails_if_it_refuses_its_keyring() {
     let mut site = UpgradableSite::start(1, |_| {});
     let other_site = TestSite::prepare_with(1, |_| {}, |_| {});
     let get_keyring = |site: &TestSite| site.directory().join(&site.layout.routers[0].keyring);
     std::fs::copy(get_keyring(&other_site), get_keyring(&site.site)).unwrap();
-    let command = read_reload_command("router", &get_binary(), site.site.routers[0].config_path());
-    assert_ne!(
-        site.run_upgrade(command).exit_code,
-        Some(0),
-        "the reload succeeds although the router refuses its keyring"
-    );
+    for program in [get_binary(), site.copy_program()] {
+        let command = read_reload_command("router", &program, site.site.routers[0].config_path());
+        (site.run_upgrade(command)).expect_failure(1, &["lacks the key that the router uses"]);
+    }
 }

@@ -78,6 +78,10 @@ fn run_instance(config: &RouterConfig, lifecycle: Arc<Lifecycle>) -> anyhow::Res
         poller.waker(),
         lifecycle,
     )?);
+    shared
+        .lifecycle
+        .shared
+        .get_or_init(|| Arc::downgrade(&shared));
     let control = ControlThread::new(
         config,
         &keyrings,

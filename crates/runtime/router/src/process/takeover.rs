@@ -7,7 +7,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,7 @@ use quic_handoff_routing::{Channel, MemberInfo};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::run_instance;
+use super::shared::Shared;
 use super::upgrade_socket::{RunningRouter, start_listeners};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,6 +45,8 @@ pub(super) struct Lifecycle {
     pub is_stop_requested: Arc<AtomicBool>,
     /// For an interim router, the site address of the old one.
     pub predecessor_address: Option<SocketAddr>,
+    /// The router's state, once it has started.
+    pub shared: OnceLock<Weak<Shared>>,
     /// The ID of the process that has asked it to leave, and that process if it can be watched.
     pub successor: Mutex<Option<(u32, Option<WatchedProcess>)>>,
 }
@@ -136,6 +139,7 @@ pub fn take_over_router(config: &RouterConfig) -> Result<()> {
 
 /// Checks what the interim router does not show, because it has other ports.
 fn check_predecessor(config: &RouterConfig, predecessor: RunningRouter) -> Result<()> {
+    predecessor.check_keyring()?;
     let details = predecessor.details.as_ref();
     ensure!(
         is_supervised() || details.is_none_or(|it| !it.is_supervised),

@@ -8,12 +8,13 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Read, Write};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use quic_handoff_config::RouterConfig;
+use anyhow::{Context, Result, bail, ensure};
+use quic_handoff_config::{RouterConfig, RoutingKeyrings};
 use quic_handoff_io::{is_supervised, read_program_id};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
@@ -41,11 +42,13 @@ pub struct RunningRouter {
     stream: UnixStream,
 }
 
-/// The three bytes that follow a router's fingerprint.
+/// The four bytes that follow a router's fingerprint.
 pub(super) struct Details {
     pub is_supervised: bool,
     /// The port of its `metrics_address`, or 0.
     pub metrics_port: u16,
+    /// Whether it would refuse its keyring file as that is now.
+    pub refuses_keyring: bool,
 }
 
 impl RunningRouter {
@@ -93,6 +96,15 @@ impl RunningRouter {
         }))
     }
 
+    /// Fails if the router's keyring file lacks a key that it uses.
+    pub fn check_keyring(&self) -> Result<()> {
+        ensure!(
+            self.details.as_ref().is_none_or(|it| !it.refuses_keyring),
+            "the keyring lacks the key that the router uses; install the site's current keyring, or restart the router to replace all keys at once"
+        );
+        Ok(())
+    }
+
     /// Asks the router to leave. Any byte does that.
     pub(super) fn request_exit(mut self) -> io::Result<()> {
         self.stream.write_all(&[1])
@@ -106,7 +118,7 @@ impl RunningRouter {
     ) -> io::Result<Self> {
         stream.set_nonblocking(false)?;
         stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
-        let (mut fingerprint, mut details) = ([0; 8], [0; 3]);
+        let (mut fingerprint, mut details) = ([0; 8], [0; 4]);
         stream.read_exact(&mut fingerprint)?;
         if has_details {
             stream.read_exact(&mut details)?;
@@ -117,6 +129,7 @@ impl RunningRouter {
             details: has_details.then(|| Details {
                 is_supervised: details[0] != 0,
                 metrics_port: u16::from_be_bytes([details[1], details[2]]),
+                refuses_keyring: details[3] != 0,
             }),
             stream,
         })
@@ -174,15 +187,39 @@ pub(super) fn start_listeners(config: &RouterConfig, lifecycle: &Arc<Lifecycle>)
     let details = [&[is_supervised().into()], &metrics_port.to_be_bytes()[..]].concat();
     let name = format!("{plain_name}{SUFFIX_SEPARATOR}{suffix:016x}");
     let greeting = [fingerprint.clone(), details].concat();
-    if let Err(error) = start_listener(&name, greeting, lifecycle.clone()) {
+    let path = config.keyring.clone();
+    let create_greeting = move |lifecycle: &Lifecycle| {
+        [
+            &greeting[..],
+            &[is_keyring_refused(lifecycle, &path).into()],
+        ]
+        .concat()
+    };
+    if let Err(error) = start_listener(&name, create_greeting, lifecycle.clone()) {
         tracing::warn!(%error, "this router cannot be upgraded in place");
     }
-    if let Err(error) = start_listener(&plain_name, fingerprint, lifecycle.clone()) {
+    if let Err(error) = start_listener(&plain_name, move |_| fingerprint.clone(), lifecycle.clone())
+    {
         tracing::warn!(%error, "this router cannot be rolled back in place to release f22cd66");
     }
 }
 
-fn start_listener(name: &str, greeting: Vec<u8>, lifecycle: Arc<Lifecycle>) -> io::Result<()> {
+/// A client reads the file itself, and so reports any other error in it.
+fn is_keyring_refused(lifecycle: &Lifecycle, path: &Path) -> bool {
+    let shared = lifecycle.shared.get().and_then(|shared| shared.upgrade());
+    (shared.zip(RoutingKeyrings::load(path).ok())).is_some_and(|(shared, next)| {
+        shared
+            .get_keyrings()
+            .check_replacement(&next, path)
+            .is_err()
+    })
+}
+
+fn start_listener(
+    name: &str,
+    create_greeting: impl Fn(&Lifecycle) -> Vec<u8> + Send + 'static,
+    lifecycle: Arc<Lifecycle>,
+) -> io::Result<()> {
     let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
     let serve_clients = move || {
         for stream in listener.incoming() {
@@ -190,7 +227,7 @@ fn start_listener(name: &str, greeting: Vec<u8>, lifecycle: Arc<Lifecycle>) -> i
                 sleep(ACCEPT_RETRY_DELAY);
                 continue;
             };
-            if let Ok(pid) = receive_request(stream, &greeting) {
+            if let Ok(pid) = receive_request(stream, || create_greeting(&lifecycle)) {
                 lifecycle.accept_successor(pid);
             }
         }
@@ -200,13 +237,16 @@ fn start_listener(name: &str, greeting: Vec<u8>, lifecycle: Arc<Lifecycle>) -> i
 }
 
 /// Returns the ID of the process that asks the router to leave.
-fn receive_request(mut stream: UnixStream, greeting: &[u8]) -> io::Result<u32> {
+fn receive_request(
+    mut stream: UnixStream,
+    create_greeting: impl FnOnce() -> Vec<u8>,
+) -> io::Result<u32> {
     let peer = socket_peercred(&stream)?;
     if peer.uid != geteuid() {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
-    stream.write_all(greeting)?;
+    stream.write_all(&create_greeting())?;
     stream.read_exact(&mut [0])?;
     Ok(peer.pid.as_raw_pid() as u32)
 }
