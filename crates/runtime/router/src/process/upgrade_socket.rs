@@ -207,12 +207,10 @@ pub(super) fn start_listeners(config: &RouterConfig, lifecycle: &Arc<Lifecycle>)
 /// A client reads the file itself, and so reports any other error in it.
 fn is_keyring_refused(lifecycle: &Lifecycle, path: &Path) -> bool {
     let shared = lifecycle.shared.get().and_then(|shared| shared.upgrade());
-    (shared.zip(RoutingKeyrings::load(path).ok())).is_some_and(|(shared, next)| {
-        shared
-            .get_keyrings()
-            .check_replacement(&next, path)
-            .is_err()
-    })
+    (shared.zip(RoutingKeyrings::load(path).ok()))
+        .and_then(|(shared, next)| shared.get_keyrings().check_replacement(&next, path).err())
+        .inspect(|error| tracing::error!(%error, "refusing a reload or an upgrade"))
+        .is_some()
 }
 
 fn start_listener(
