@@ -25,6 +25,8 @@ const MAX_RESET_DELAY: Duration = Duration::from_secs(10);
 pub(super) const MAX_LINGERING_COUNT: usize = 256;
 /// The most bytes of closed clients that a worker stores ahead of their backends.
 const MAX_STORED_SIZE: usize = 128 << 20;
+/// The most queries for a backend's unread bytes in one [`SWEEP_INTERVAL`]. Each takes a netlink socket.
+const MAX_QUERY_COUNT: u32 = 256;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The progress of a channel that no node has.
@@ -35,6 +37,8 @@ pub(super) struct Linger {
     progress_time: Instant,
     /// The latest progress, or output of the backend.
     activity_time: Instant,
+    /// The latest answer about the unread bytes, and when to ask again.
+    query: Option<(Option<usize>, Instant)>,
 }
 
 impl Linger {
@@ -43,6 +47,7 @@ impl Linger {
         remaining_size: usize::MAX,
         progress_time: Instant::NEVER,
         activity_time: Instant::NEVER,
+        query: None,
     };
 }
 
@@ -54,6 +59,10 @@ pub(super) struct Lingering {
     pub check_at: Instant,
     /// An upper bound of the stored bytes, which each check makes exact.
     stored_size: usize,
+    /// The channels of the sessions in `keys`, as of the latest check.
+    channel_count: u32,
+    /// The queries so far in the interval that ends at this time.
+    queries: (u32, Instant),
     undelivered_count: u64,
     next_warning_time: Instant,
 }
@@ -74,6 +83,24 @@ impl Lingering {
     /// Takes the input of a closing client's `channel`, as far as the worker's limit allows.
     pub fn store_input(&mut self, channel: &mut Channel<impl BackendStream>) {
         self.stored_size += channel.store_input(MAX_STORED_SIZE.saturating_sub(self.stored_size));
+    }
+
+    /// Asks what the backend has not read, unless that is final or it is another channel's turn.
+    fn query_unread_size(
+        &mut self,
+        now: Instant,
+        linger: &mut Linger,
+        channel: &Channel<impl BackendStream>,
+    ) {
+        if now >= self.queries.1 {
+            self.queries = (0, now + SWEEP_INTERVAL);
+        }
+        let is_due = (linger.query).is_none_or(|(size, time)| size > Some(0) && now >= time);
+        if is_due && self.queries.0 < MAX_QUERY_COUNT {
+            self.queries.0 += 1;
+            let interval = SWEEP_INTERVAL * (1 + self.channel_count / MAX_QUERY_COUNT);
+            linger.query = Some((channel.count_unread_bytes(), now + interval));
+        }
     }
 
     /// Serves a lingering `channel`. Returns `false` if it has ended, and must be dropped.
@@ -99,8 +126,10 @@ impl Lingering {
             self.record_loss(now, key, undelivered_size, cause);
             return false;
         }
-        let unread_size = channel.count_unread_bytes();
-        // A byte that has arrived and is not acknowledged yet counts twice.
+        if undelivered_size == 0 {
+            self.query_unread_size(now, &mut linger, channel);
+        }
+        let unread_size = linger.query.and_then(|(size, _)| size);
         let remaining_size = undelivered_size + unread_size.unwrap_or(0);
         if std::mem::replace(&mut linger.remaining_size, remaining_size) > remaining_size {
             (linger.progress_time, linger.activity_time) = (now, now);
@@ -108,7 +137,9 @@ impl Lingering {
         channel.linger = Some(linger);
         let (idle_time, has_end) = (now - linger.progress_time, channel.pipe.has_end());
         let read_time = Duration::from_secs(channel.pipe.get_delivered_offset() / MIN_READ_RATE);
-        let is_pending = remaining_size > 0 || has_end && !channel.is_input_acknowledged();
+        let is_pending = remaining_size > 0
+            || linger.query.is_none()
+            || has_end && !channel.is_input_acknowledged();
         // A backend that only writes would otherwise never learn that its client has gone.
         let is_write_only = undelivered_size == 0 && unread_size > Some(0) && has_output;
         let timeout = match (has_end, unread_size) {
@@ -182,6 +213,7 @@ impl<B: Backend> Connector<B> {
         }
         let sessions = (self.lingering.keys.iter()).filter_map(|key| self.sessions.get(key));
         let channels = sessions.flat_map(|session| &session.channels);
+        self.lingering.channel_count = channels.clone().count() as u32;
         self.lingering.stored_size = channels.map(Channel::count_stored_bytes).sum();
     }
 }

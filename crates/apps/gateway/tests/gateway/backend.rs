@@ -22,6 +22,8 @@ pub struct Socket {
     pub has_failed: bool,
     /// How much of `received` counts as not read.
     pub unread_length: usize,
+    /// How often the connector has asked for that.
+    pub query_count: usize,
     pub datagrams: VecDeque<Vec<u8>>,
     read_length: usize,
 }
@@ -119,6 +121,7 @@ impl BackendStream for SocketHandle {
     }
 
     fn count_unread_bytes(&self) -> Option<usize> {
+        self.socket.borrow_mut().query_count += 1;
         Some(self.socket.borrow().unread_length)
     }
 

@@ -120,3 +120,29 @@ fn backend_with_unread_input_is_reset_soon_only_if_it_keeps_writing() {
         assert_eq!(socket.borrow().is_reset, is_writing);
     }
 }
+
+#[test]
+fn many_lingering_sockets_are_queried_in_turn_at_a_bounded_rate() {
+    let mut simulation = Simulation::start_traffic(0);
+    for number in 1..1_000 {
+        simulation.send_on_stream(0, StreamId(4 * number), b"unread", None);
+    }
+    simulation.run_until_idle();
+    let sockets: Vec<_> = (simulation.backend.0.borrow().iter())
+        .filter(|(id, _)| id.key == KEY)
+        .map(|(_, socket)| socket.clone())
+        .collect();
+    sockets
+        .iter()
+        .for_each(|it| it.borrow_mut().unread_length = 1);
+    simulation.remove_client();
+    (0..10).for_each(|_| simulation.advance_connector_time(Duration::from_millis(100)));
+    let query_count: usize = sockets.iter().map(|it| it.borrow().query_count).sum();
+    assert!(query_count < 3_000, "{query_count}");
+    assert!(sockets.iter().all(|it| !it.borrow().is_reset));
+    sockets
+        .iter()
+        .for_each(|it| it.borrow_mut().unread_length = 0);
+    (0..10).for_each(|_| simulation.advance_connector_time(Duration::from_millis(100)));
+    assert!(sockets.iter().all(|it| it.borrow().is_reset));
+}
