@@ -19,4 +19,6 @@ clients now complete, after a median of 13 s, which quinn's backoff sets.
 
 **The checker.** One `backed-up-queue` trial then failed P6. The source's qdisc had dropped a whole flight, the handshake had moved, and its
 new owner sent these PINGs. No key log has their keys. The checker already accepted such a Handshake packet from the node that got the
-Initial packet, and now also from another node after that one's drain has begun. A stateless reset has a short header, so it is judged as before.
+Initial packet, and now also from another node after that one's drain has begun. A model that reviewed this agreed that the checker was
+wrong, but found the first version too wide. The Initial packet must now precede the drain's end, all such packets must have one source ID,
+and a former owner must not send again. A stateless reset has a short header, so it is judged as before.

@@ -53,8 +53,8 @@ pub(super) fn check_streams(
     Ok(())
 }
 
-/// Whether the client has gone without a close that a node saw, and the history ends before the
-/// owner's idle timeout. An application that waits to send its reply has then not read on yet.
+/// Whether the client has gone without a close that a node saw, and the history ends before twice
+/// the owner's idle timeout. An application that waits to send its reply has then not read on yet.
 fn may_outlive_history(connection: &Connection) -> bool {
     let trace = connection.trace;
     let last_packet_us = (trace.received.last().map(|packet| packet.time_us))

@@ -7,11 +7,12 @@ use super::header::{LongPacket, LongType, parse_long_packet};
 use super::keys::{Decrypted, Decryptor};
 use super::tls::{CryptoPrefix, KeyLog};
 use super::trace::{KeyId, ReceivedPacket, SentPacket, StreamFrame, Trace};
+use crate::Drain;
 
 /// What decoders of one thread share.
 pub(super) struct Context<'a> {
     pub key_log: &'a KeyLog<'a>,
-    pub drains: &'a [crate::Drain],
+    pub drains: &'a [Drain],
     pub scratch: Vec<u8>,
     /// Connection IDs found in the last datagram, with the direction of the packets that use them.
     pub new_ids: Vec<(Direction, Vec<u8>)>,
@@ -31,8 +32,10 @@ pub(super) struct Decoder {
     id_lengths: [usize; 2],
     /// Each node that answered the client's Initial packet, with the connection ID that it chose.
     answers: Vec<(u16, Vec<u8>)>,
-    /// The node that got each of the client's Initial packets.
-    initial_receivers: Vec<u16>,
+    /// The node that got each of the client's Initial packets, and when.
+    initial_receivers: Vec<(u16, u64)>,
+    /// The source ID and the successive senders of a handshake whose first flight is missing.
+    keyless_senders: Vec<(Vec<u8>, u16)>,
 }
 
 impl Decoder {
@@ -124,7 +127,8 @@ impl Decoder {
             if record.direction == Direction::ToClient {
                 self.record_answer(record.server_id, packet.source_id);
             } else {
-                self.initial_receivers.push(record.server_id);
+                self.initial_receivers
+                    .push((record.server_id, record.time_us));
             }
             // Another node's late refusal can have an ID of another length.
             if record.direction == Direction::FromClient || self.trace.accepted_source_id.is_none()
@@ -174,12 +178,8 @@ impl Decoder {
                 let is_unaccepted = record.direction == Direction::ToClient
                     && self.trace.accepted_source_id.as_deref() != Some(packet.source_id)
                     && self.answers.iter().any(|(_, id)| id == packet.source_id);
-                let is_moved = self.trace.accepted_source_id.as_deref() != Some(packet.source_id)
-                    && context.drains.iter().any(|drain| {
-                        drain.start_us <= record.time_us
-                            && self.is_first_flight_missing(record, drain.server_id)
-                    });
-                is_unaccepted || is_moved || self.is_first_flight_missing(record, record.server_id)
+                is_unaccepted
+                    || self.accept_keyless_packet(record, packet.source_id, context.drains)
             }
         }
     }
@@ -217,12 +217,42 @@ impl Decoder {
             })
     }
 
-    /// Whether `sender_id` got the client's Initial packet, but a firewall kept its own from leaving
-    /// its machine. The client then has no Handshake keys from it, and neither has the key log.
-    fn is_first_flight_missing(&self, record: &WireRecord, sender_id: u16) -> bool {
-        record.direction == Direction::ToClient
-            && self.initial_receivers.contains(&sender_id)
-            && (self.answers.iter()).all(|(server_id, _)| *server_id != sender_id)
+    /// Whether a Handshake packet belongs to a handshake whose first flight is missing, and comes from
+    /// its one owner: the node that began it, or one to which that node's drain has moved it.
+    fn accept_keyless_packet(
+        &mut self,
+        record: &WireRecord,
+        source_id: &[u8],
+        drains: &[Drain],
+    ) -> bool {
+        let is_moved = self.trace.accepted_source_id.as_deref() != Some(source_id)
+            && self.keyless_senders.iter().all(|(id, _)| id == source_id)
+            && drains.iter().any(|drain| {
+                drain.start_us <= record.time_us
+                    && self.is_first_flight_missing(drain.server_id, drain.end_us)
+            });
+        let senders = self
+            .keyless_senders
+            .iter()
+            .filter(|(id, _)| id == source_id);
+        let is_former_owner =
+            (senders.rev().skip(1)).any(|(_, sender)| *sender == record.server_id);
+        let is_accepted = record.direction == Direction::ToClient
+            && !is_former_owner
+            && (is_moved || self.is_first_flight_missing(record.server_id, u64::MAX));
+        let entry = (source_id.to_vec(), record.server_id);
+        if is_accepted && !self.keyless_senders.contains(&entry) {
+            self.keyless_senders.push(entry);
+        }
+        is_accepted
+    }
+
+    /// Whether node `server_id` got the client's Initial packet by `deadline_us`, but a firewall or a
+    /// queue dropped its own. The client then has no Handshake keys from it, and neither has the key log.
+    fn is_first_flight_missing(&self, server_id: u16, deadline_us: u64) -> bool {
+        (self.initial_receivers.iter())
+            .any(|&(id, time_us)| id == server_id && time_us <= deadline_us)
+            && self.answers.iter().all(|(id, _)| *id != server_id)
     }
 
     fn install_keys(&mut self, key_log: &KeyLog) {

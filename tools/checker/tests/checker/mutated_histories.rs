@@ -1,6 +1,6 @@
 use quic_handoff_checker::Promise::{self, Evidence, P1, P2, P3, P4, P5, P6};
 use quic_handoff_checker::{Fault, FaultKind, Histories, OwnerChange, check_histories};
-use quic_handoff_history::{ApplicationRecord, ClientRecord, Direction, Outcome};
+use quic_handoff_history::{ApplicationRecord, ClientRecord, Direction, Outcome, WireRecord};
 
 use crate::recording::{CLOSE_US, CONNECTION_KEY, HANDOFF_US, Options, record_histories};
 
@@ -462,11 +462,28 @@ fn handshake_packet_without_server_hello_is_allowed_only_from_the_node_that_got_
 
 #[test]
 fn handshake_without_server_hello_may_move_only_in_a_drain_of_the_node_that_got_the_initial() {
-    for (drained_id, expected) in [(1, &[Evidence][..]), (2, &[P6, Evidence])] {
+    let (passes, fails) = (&[Evidence][..], &[P6, Evidence][..]);
+    for (drained_id, period_us, senders, expected) in [
+        (1, (0, HANDOFF_US), &[1, 3, 3][..], passes),
+        (2, (0, HANDOFF_US), &[3], fails),
+        (1, (HANDOFF_US, HANDOFF_US), &[3], fails),
+        (1, (0, 0), &[3], fails),
+        (1, (0, HANDOFF_US), &[1, 3, 1], fails),
+    ] {
         assert_violates(expected, "no completed handshake", |histories| {
-            remove_server_hello(histories, 3);
+            remove_server_hello(histories, 1);
+            let reply = histories.wire.pop().unwrap();
+            histories.wire.iter_mut().for_each(|it| it.time_us += 1);
+            for (delay_us, &server_id) in (2..).zip(senders) {
+                let time_us = reply.time_us + delay_us;
+                histories.wire.push(WireRecord {
+                    server_id,
+                    time_us,
+                    ..reply
+                });
+            }
             let drain = &mut histories.run.drains[0];
-            (drain.server_id, drain.start_us) = (drained_id, 0);
+            (drain.server_id, (drain.start_us, drain.end_us)) = (drained_id, period_us);
         });
     }
 }
