@@ -1,0 +1,13 @@
+# What the fixes since f22cd66 cost the reference drain
+
+`quic-handoff bench --parts drain --duration 1s` ran three times for each commit, alternately, on an otherwise idle machine with 32 AMD EPYC vCPUs.
+Each run has three drains of 15,000 connections, and a cell has each run's median and range. No run lost a connection, a byte or a datagram.
+
+| | `f22cd66` | `bd70a91` |
+|---|---|---|
+| Safe to stop, ms | 998 (947-1052), 869 (744-1003), 780 (759-813) | 994 (809-1022), 853 (725-870), 1049 (892-1062) |
+| Largest freeze, ms | 5.9 (3.2-6.9), 7.1 (2.5-20.7), 2.7 (2.3-5.0) | 2.6 (2.1-2.8), 2.3 (2.1-4.3), 3.1 (2.7-5.2) |
+| Largest stall of the source's loss-free clients, ms | 50 (31-65), 23 (8.5-70), 30 (18-51) | 12 (9.2-58), 9.9 (8.7-59), 61 (15-66) |
+| The source's load before the first drain, % | 63, 58, 56 | 62, 62, 62 |
+
+The ranges overlap. The load generator lagged by up to 43 ms, which decides the stalls. The gateway, rooms and peak load were not measured.
