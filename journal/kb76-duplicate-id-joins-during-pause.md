@@ -12,6 +12,7 @@ pause of over 5 s, the duplicate's own connections are therefore lost. Waiting f
 service until an operator acts.
 
 **Tests.** `unfit_nodes::duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns`.
+`known_issue_duplicate_takes_traffic_during_a_pause_of_over_5_seconds` shows what remains.
 
 **Cost.** A node that returns from a crash at another address is ready 5 s later. Announcements have a new flag; earlier releases see such a
 node as cordoned.

@@ -11,6 +11,12 @@ use crate::virtual_site::{VirtualSite, get_address};
 const ROUTER: usize = 3;
 const DUPLICATE: usize = 4;
 
+fn is_duplicate_serving(site: &VirtualSite) -> bool {
+    site.get_entry(ROUTER, 2).is_some_and(|node| {
+        node.endpoint.site_address == get_address(DUPLICATE) && node.state == MemberState::Serving
+    })
+}
+
 #[test]
 fn duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns() {
     for (delay, wait) in [(0, 2), (2, 2), (0, 7)] {
@@ -18,15 +24,9 @@ fn duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns() 
         site.stopped.insert(2);
         site.run_for(delay * SECOND);
         site.start_member(DUPLICATE, Role::Node(ServerId(2)));
-        let is_serving = |site: &VirtualSite| {
-            site.get_entry(ROUTER, 2).is_some_and(|node| {
-                node.endpoint.site_address == get_address(DUPLICATE)
-                    && node.state == MemberState::Serving
-            })
-        };
-        site.run_while_asserting(2 * SECOND, |site| !is_serving(site));
+        site.run_while_asserting(2 * SECOND, |site| !is_duplicate_serving(site));
         site.run_for((wait - 2) * SECOND);
-        assert_eq!(is_serving(&site), wait > 5);
+        assert_eq!(is_duplicate_serving(&site), wait > 5);
 
         site.stopped.clear();
         let site_address = get_address(2);
@@ -39,6 +39,20 @@ fn duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns() 
         assert_eq!(site.members[2].join_status(), JoinStatus::Joined);
         assert!(!site.members[2].local().is_withheld);
     }
+}
+
+/// After 5 s of silence, the duplicate is taken for the replacement of a dead machine.
+#[test]
+#[should_panic(expected = "the router sends traffic to the duplicate of a paused node")]
+fn known_issue_duplicate_takes_traffic_during_a_pause_of_over_5_seconds() {
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    site.stopped.insert(2);
+    site.start_member(DUPLICATE, Role::Node(ServerId(2)));
+    site.run_for(7 * SECOND);
+    assert!(
+        !is_duplicate_serving(&site),
+        "the router sends traffic to the duplicate of a paused node"
+    );
 }
 
 fn set_keys(site: &mut VirtualSite, index: usize, [active, accepted]: [u32; 2]) {
