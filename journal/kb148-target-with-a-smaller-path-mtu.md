@@ -8,4 +8,5 @@
 
 **Not fixed.** Lowering it at each handoff, or at the first loss after one, would drop the long DATAGRAM frames of healthy clients. Neither was tried.
 
-**Test.** None. One simulated scenario, with responses of 3,000 bytes, stayed within the bound.
+**Test.** `known_issue_target_with_a_smaller_path_mtu_stalls_its_clients`: responses of 1,380 bytes at 20 Hz stall for 621 ms in virtual time.
+The size matters: responses of 1,420 or 3,000 bytes stayed within the bound.

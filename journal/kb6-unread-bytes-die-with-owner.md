@@ -16,6 +16,7 @@
 
 The client never sees a clean end of the connection, so it knows that the outcome is open. Every other way to lose such bytes is KB32.
 
-**Tests.** None shows it as a failure. The checker excuses these bytes only after a fault of their holder.
+**Tests.** `owner_death::known_issue_acknowledged_unread_bytes_die_with_their_owner` shows it in the transport, without a process crash.
+The checker excuses these bytes only after a fault of their holder.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. Each test asserts the promise, and is expected to fail.
 
 use quic_handoff_load::Outcome::Completed;
-use quic_handoff_simulator::{Direction, LinkConditions, Member};
+use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
 
 use super::overload::{DRAIN_TIME, create_site, run_rooms_with_slow_node, starve_node};
 use super::*;
@@ -160,5 +160,88 @@ fn known_issue_replies_that_the_target_overtakes_are_discarded() {
     assert!(
         lost_count == 0,
         "{lost_count} DATAGRAM frames were lost only because of the drain"
+    );
+}
+
+/// The clients are offline while node 1 drains to node 2 and stops, so they return with node 1's IDs.
+/// The router hashes some of those to node 3, which owns no connection. Returns each client's stall.
+fn measure_stalls_with_old_ids(kills_third_node: bool) -> Vec<Option<Duration>> {
+    const CLIENT_COUNT: usize = 100;
+    const OFFLINE_DURATION: Duration = millis(3_000);
+    let text = r#"
+        [connection]
+        idle_timeout = "30s"
+        keep_alive_interval = "15s"
+
+        [[class]]
+        name = "lobby"
+        rtt_ms = [40, 40]
+        echo = { rate_hz = 0.1, request_bytes = [40, 90], response_bytes = [150, 500] }
+    "#;
+    let mut scenario = create_drain(0, Workload::parse(text).unwrap(), CLIENT_COUNT);
+    scenario.node_count = 3;
+    scenario.actions[0].1 = Action::Drain {
+        node: 1,
+        targets: vec![2],
+    };
+    let cut = Action::CutClients {
+        clients: 0..CLIENT_COUNT,
+        direction: Direction::Both,
+        duration: OFFLINE_DURATION,
+        rebinds: false,
+    };
+    scenario.add_action(START, cut);
+    if kills_third_node {
+        scenario.add_action(Trigger::Time(OFFLINE_DURATION), Action::kill(3));
+    }
+    let outcome = run_lossless(&scenario);
+    outcome.clients.iter().map(|client| client.stall).collect()
+}
+
+/// Only the clients that stay within the bound while node 3 lives count. The others sent while offline.
+#[test]
+#[should_panic(expected = "the death of a node without connections stalled a client")]
+fn known_issue_old_id_that_is_hashed_to_a_dead_node_stalls_its_client() {
+    let control_stalls = measure_stalls_with_old_ids(false);
+    let stall = (control_stalls
+        .into_iter()
+        .zip(measure_stalls_with_old_ids(true)))
+    .filter(|(control_stall, _)| control_stall.is_some_and(|stall| stall <= MAX_STALL))
+    .filter_map(|(_, stall)| stall)
+    .max()
+    .unwrap();
+    assert!(
+        stall <= MAX_STALL,
+        "the death of a node without connections stalled a client for {stall:?}"
+    );
+}
+
+/// The source has a second to raise the path MTU, so that each response fits in one packet.
+fn measure_stall_with_large_responses(has_smaller_mtu: bool) -> Duration {
+    /// The MTU of 1,400 bytes, without the IPv4 and UDP headers.
+    const MAX_PAYLOAD_LENGTH: usize = 1_400 - 28;
+    let text = r#"
+        [[class]]
+        name = "echo"
+        rtt_ms = [40, 40]
+        echo = { rate_hz = 20, request_bytes = [40, 90], response_bytes = [1380, 1380] }
+    "#;
+    let mut scenario = create_drain(0, Workload::parse(text).unwrap(), 20);
+    (scenario.ingress, scenario.min_dropped_length) = (Ingress::Direct, MAX_PAYLOAD_LENGTH + 1);
+    scenario.actions[0].0 = Trigger::Time(millis(1_000));
+    if has_smaller_mtu {
+        scenario.add_action(START, Action::DropReplies(2));
+    }
+    compute_max_stall(&run_passing(&scenario))
+}
+
+#[test]
+#[should_panic(expected = "the target's smaller path MTU stalled a client")]
+fn known_issue_target_with_a_smaller_path_mtu_stalls_its_clients() {
+    assert!(measure_stall_with_large_responses(false) <= MAX_STALL);
+    let stall = measure_stall_with_large_responses(true);
+    assert!(
+        stall <= MAX_STALL,
+        "the target's smaller path MTU stalled a client for {stall:?}"
     );
 }

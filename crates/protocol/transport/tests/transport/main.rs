@@ -24,6 +24,7 @@ mod late_input;
 mod liveness;
 mod moving_handshakes;
 mod outages;
+mod owner_death;
 mod parsers;
 mod path_changes;
 mod paths;
