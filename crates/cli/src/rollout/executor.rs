@@ -304,8 +304,14 @@ impl<'a> Executor<'a> {
         }
         let mut problems = process.takeover_losses.clone();
         problems.extend(process.takeover_failure.clone());
+        let successful_drain_count = (process.takeover_drains.iter())
+            .filter(|drain| drain.phase.is_success())
+            .count();
         if process.takeover_drains.is_empty() {
             problems.push("it was restarted, not upgraded in place, so an unknown number of connections may be lost".into());
+        } else if !process.accepts_reservations && successful_drain_count < 2 {
+            // Release `f22cd66` has no `takeover_losses`. Its complete takeover has two drains.
+            problems.push("its old process did not complete its handover, so an unknown number of connections may be lost".into());
         } else if (process.takeover_drains.iter()).any(|drain| drain.closed > 0) {
             problems.push("connections were closed in its upgrade".into());
         }

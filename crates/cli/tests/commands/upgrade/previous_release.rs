@@ -1,20 +1,35 @@
 //! Upgrades in place from the first release that can hand over, and rollbacks to it.
 
+use std::path::PathBuf;
 use std::process::Command;
+use std::sync::OnceLock;
+use std::time::Duration;
 
-use super::CLIENT_COUNT;
-use super::site::UpgradableSite;
+use rustix::process::Signal;
+
+use super::failures::INTERIM_START;
+use super::site::{UpgradableSite, send_signal};
+use super::{CLIENT_COUNT, stop_router};
 use crate::mixed_releases::earlier_release::build_revision;
 use crate::support::*;
+
+/// Builds it once, because concurrent builds would share a directory.
+fn build_previous_release() -> PathBuf {
+    static BINARY: OnceLock<PathBuf> = OnceLock::new();
+    let build = || {
+        build_revision(
+            "f22cd66",
+            "QUIC_HANDOFF_PREVIOUS_BINARY",
+            "previous-release",
+        )
+    };
+    BINARY.get_or_init(build).clone()
+}
 
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
 fn site_of_the_previous_release_is_upgraded_in_place_and_rolled_back() {
-    let old_binary = build_revision(
-        "f22cd66",
-        "QUIC_HANDOFF_PREVIOUS_BINARY",
-        "previous-release",
-    );
+    let old_binary = build_previous_release();
     let mut site = UpgradableSite::start(2, |options| options.binary = old_binary.clone());
     let clients = site.site.connect_clients(CLIENT_COUNT as usize);
 
@@ -40,4 +55,44 @@ fn site_of_the_previous_release_is_upgraded_in_place_and_rolled_back() {
         assert!(outcome.stdout.contains("now runs as"), "{outcome:?}");
     }
     verify_clients(clients);
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn rollout_stops_if_the_old_process_dies_in_a_rollback() {
+    let old_binary = build_previous_release();
+    let mut site = UpgradableSite::start(1, |_| {});
+    let _clients = site.site.connect_clients(10);
+    // Without a router the interim node is not ready, which holds the rollback before its handover.
+    stop_router(&mut site.site, 0);
+    let rollout = site.start_upgrade(site.create_rollout_command(&old_binary, ""));
+    rollout.wait_for_log(INTERIM_START);
+    site.site.nodes[0].kill().unwrap();
+    site.site.routers[0].start().unwrap();
+    (rollout.wait_for_outcome()).expect_failure(1, &["did not complete its handover"]);
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+#[should_panic(expected = "the upgrade restarted a drained and stopped node")]
+fn known_issue_paused_upgrade_restarts_a_drained_and_stopped_node() {
+    let old_binary = build_previous_release();
+    let mut site = UpgradableSite::start(2, |options| options.binary = old_binary);
+    // Without a router the interim node is not ready, which holds the upgrade before its handover.
+    stop_router(&mut site.site, 0);
+    let upgrade = site.start_first_upgrade();
+    upgrade.wait_for_log("state=serving");
+    let pid = site.list_new_pids()[0];
+    send_signal(pid, Signal::STOP);
+    site.site.routers[0].start().unwrap();
+    wait_until("node 1 is safe to stop", || {
+        site.site.run_on_node(0, "drain").exit_code == Some(0)
+    });
+    (site.site.nodes[0].terminate(Duration::from_secs(60))).unwrap();
+    send_signal(pid, Signal::CONT);
+    upgrade.wait_for_outcome();
+    assert!(
+        site.site.get_status(0).is_err(),
+        "the upgrade restarted a drained and stopped node"
+    );
 }
