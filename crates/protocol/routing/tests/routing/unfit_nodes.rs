@@ -102,3 +102,38 @@ fn node_that_starts_with_incompatible_id_keys_takes_no_traffic_and_must_exit() {
         );
     }
 }
+
+/// Restarts node 2 with a retired key, after the site has run for `uptime`.
+fn start_site_with_retired_key(uptime: Duration) -> VirtualSite {
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    (0..4).for_each(|index| set_keys(&mut site, index, [2, 0]));
+    site.run_for(uptime);
+    restart_node(&mut site, 2);
+    set_keys(&mut site, 2, [1, 0]);
+    site
+}
+
+#[test]
+#[should_panic(expected = "a node with a retired key serves in a new site")]
+fn known_issue_retired_key_is_accepted_in_a_new_idle_site() {
+    let mut site = start_site_with_retired_key(2 * SECOND);
+    site.run_for(20 * SECOND);
+    assert!(
+        site.members[2].local().is_withheld,
+        "a node with a retired key serves in a new site"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a node with a retired key serves after an outage")]
+fn known_issue_retired_key_is_accepted_after_an_outage_at_startup() {
+    let mut site = start_site_with_retired_key(30 * SECOND);
+    site.stopped.extend([0, 1, ROUTER]);
+    site.run_for(3 * SECOND);
+    site.stopped.clear();
+    site.run_for(20 * SECOND);
+    assert!(
+        site.members[2].local().is_withheld,
+        "a node with a retired key serves after an outage"
+    );
+}
