@@ -7,8 +7,7 @@
 **Fix.** The old process copies the buffers in batches while it serves (`connector/copies.rs`). The freeze carries only what was appended since. That
 covers uploads and a closed client's stored bytes too. With 3,000 downloads, three upgrades stalled other clients for 59 to 72 ms, against 26 to 37 ms before them.
 
-**Limit.** An upgrade from `f22cd66` has no copy, because the old process must send it. Each batch is a blocking write, so a new process that is
-paused during the copy stalls the old one for 2 s, after which the upgrade fails. That is open.
+**Limit.** An upgrade from `f22cd66` has no copy, because the old process must send it. This fix caused KB183.
 
 **Tests.** `freeze_carries_no_buffered_bytes_of_slow_readers_and_slow_backends` and
 `streams_are_exact_if_their_buffers_change_between_the_copy_and_the_freeze`.

@@ -4,7 +4,7 @@
 
 **Cause.** They take UDP, and `Close` takes TCP, which the connector could read first.
 
-**Fix.** It reads its UDP socket before it handles a `Close`. A network that reorders the two can still lose them. So can a backlog of over 1,024 packets on that socket, which is open.
+**Fix.** It reads its UDP socket before it handles a `Close`. A network that reorders the two can still lose them. KB184 covers a backlog of over 1,024 packets on that socket.
 
 **Test.** `closed_clients::last_datagram_precedes_the_close_even_if_the_connector_finds_both_at_once`.
 

@@ -36,7 +36,7 @@ pub(crate) use handshake::{LINK_TIMEOUT, REDIAL_TIME};
 /// The size of a buffer that holds any UDP packet.
 pub const READ_BUFFER_SIZE: usize = 64 << 10;
 /// A limit, not an allocation: a socket uses memory only for the datagrams that wait in it.
-const DATAGRAM_BUFFER_SIZE: usize = 4 << 20;
+pub const DATAGRAM_BUFFER_SIZE: usize = 4 << 20;
 /// Datagrams are dropped while the TCP connection is this far behind.
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 

@@ -1,7 +1,10 @@
 //! The event loop of one connector thread.
 
+mod copy_sender;
 mod liveness;
 mod migration;
+#[cfg(test)]
+mod tests;
 mod transfer;
 
 use std::io;
@@ -11,11 +14,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender};
-use quic_handoff_application::{Instant, Metrics};
+use quic_handoff_application::{ConnectionKey, Instant, Metrics};
 use quic_handoff_io::{read_clock, read_thread_cpu_time};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{Event, EventFlags};
 
+use self::copy_sender::CopySender;
 use self::liveness::Liveness;
 use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
@@ -24,7 +28,8 @@ use super::ports::PortQuarantine;
 use super::{Connector, CopyProgress, LinkId, Readiness};
 use crate::ConnectorConfig;
 use crate::link::{
-    Epoll, LinkCounters, LinkEnd, Mailbox, READ_BUFFER_SIZE, REDIAL_TIME, get_link_id,
+    DATAGRAM_BUFFER_SIZE, Epoll, LinkCounters, LinkEnd, Mailbox, READ_BUFFER_SIZE, REDIAL_TIME,
+    get_link_id,
 };
 use crate::pacer::{CONNECTOR_TICK, Pacer};
 use crate::protocol::{Frame, read_frames};
@@ -37,6 +42,10 @@ const DATAGRAM_TOKEN: u64 = MAILBOX_TOKEN + 1;
 const MAX_EVENT_COUNT: usize = 32 << 10;
 /// The most reads of the UDP socket before the backend's sockets get their turn.
 const MAX_PACKETS_PER_EVENT: usize = 1024;
+/// The capacity of the UDP socket's receive buffer. Linux doubles the requested size.
+const MAX_BACKLOG_SIZE: usize = 2 * DATAGRAM_BUFFER_SIZE;
+/// A lower bound of what Linux charges to that buffer for a packet, besides its payload.
+const MIN_PACKET_OVERHEAD: usize = 512;
 
 /// A node of link version 1 tells no packet size. This one fits every IPv6 path.
 const FALLBACK_PACKET_SIZE: usize = 1232;
@@ -56,6 +65,8 @@ pub(super) enum Message {
         resume: Receiver<()>,
         reads_extensions: bool,
     },
+    /// Only ends the wait for events.
+    Wake,
     Stop,
 }
 
@@ -87,8 +98,8 @@ pub(super) struct Worker {
     links: FxHashMap<LinkId, Box<Link>>,
     counters: LinkCounters,
     buffer: Vec<u8>,
-    /// The channel of a handover that has more copies to get.
-    copy_channel: Option<Arc<UnixStream>>,
+    /// It exists while a handover has more copies to get.
+    copy_sender: Option<CopySender>,
     copy_progress: CopyProgress,
 }
 
@@ -116,7 +127,7 @@ impl Worker {
             links: FxHashMap::default(),
             counters: LinkCounters::default(),
             buffer: vec![0; READ_BUFFER_SIZE],
-            copy_channel: None,
+            copy_sender: None,
             copy_progress: CopyProgress::default(),
         })
     }
@@ -183,9 +194,9 @@ impl Worker {
     }
 
     fn next_timeout(&self) -> Instant {
-        match self.copy_channel {
-            Some(_) => Instant::default(),
-            None => self.connector.next_timeout(),
+        match &self.copy_sender {
+            Some(sender) if sender.has_capacity() => Instant::default(),
+            _ => self.connector.next_timeout(),
         }
     }
 
@@ -225,6 +236,7 @@ impl Worker {
                     self.registry.is_owner.set(true);
                     self.connector.announce_closing_support(true);
                 }
+                Message::Wake => {}
                 Message::Stop => return false,
             }
         }
@@ -253,16 +265,20 @@ impl Worker {
         let epoll = &self.registry.epoll;
         let result = (end.stream).handle_event(socket, epoll, &mut self.buffer, handle);
         let backlog_size = end.stream.count_unsent_stream_bytes();
-        if !closed_keys.is_empty() {
-            // A client's last datagrams left its node before the close, but by UDP.
-            self.read_packets(now);
-        }
-        for key in closed_keys {
-            self.connector.handle_frame(now, id, key, Frame::Close);
-        }
+        self.close_sessions(now, id, closed_keys);
         match result {
             Ok(()) => self.connector.set_backlog_size(id, backlog_size),
             Err(error) => self.remove_link(now, id, &error),
+        }
+    }
+
+    fn close_sessions(&mut self, now: Instant, id: LinkId, keys: Vec<ConnectionKey>) {
+        if !keys.is_empty() {
+            // A client's last datagrams left its node before the close, but by UDP.
+            self.read_packet_backlog(now);
+        }
+        for key in keys {
+            self.connector.handle_frame(now, id, key, Frame::Close);
         }
     }
 
@@ -280,26 +296,42 @@ impl Worker {
 
     fn read_packets(&mut self, now: Instant) {
         for _ in 0..MAX_PACKETS_PER_EVENT {
-            let Ok((length, address)) = self.socket.recv_from(&mut self.buffer) else {
+            if self.read_packet(now).is_none() {
                 return;
-            };
-            let packet = &mut self.buffer[..length];
-            let id = get_link_id(packet).unwrap_or(0) | LINK_TOKEN_BIT;
-            let mut end = self.links.get_mut(&id).map(|link| &mut link.end);
-            let frames = self.counters.open_packet(end.as_deref_mut(), packet);
-            let (Some(frames), Some(end)) = (frames, end) else {
-                continue;
-            };
-            end.datagram_address = Some(address);
-            if frames.is_empty() {
-                end.packet_size = FALLBACK_PACKET_SIZE;
-                end.send_probe(&self.socket, length);
             }
-            read_frames(frames, |key, frame| match frame {
-                Frame::Probe(_) => end.send_probe(&self.socket, length),
-                frame => self.connector.handle_frame(now, id, key, frame),
-            });
         }
+    }
+
+    /// Reads every packet that is queued now. It ends even if new ones keep arriving.
+    fn read_packet_backlog(&mut self, now: Instant) {
+        let mut size = 0;
+        while size <= MAX_BACKLOG_SIZE
+            && let Some(length) = self.read_packet(now)
+        {
+            size += length + MIN_PACKET_OVERHEAD;
+        }
+    }
+
+    /// Handles the next packet of the UDP socket, if there is one, and returns its length.
+    fn read_packet(&mut self, now: Instant) -> Option<usize> {
+        let (length, address) = self.socket.recv_from(&mut self.buffer).ok()?;
+        let packet = &mut self.buffer[..length];
+        let id = get_link_id(packet).unwrap_or(0) | LINK_TOKEN_BIT;
+        let mut end = self.links.get_mut(&id).map(|link| &mut link.end);
+        let frames = self.counters.open_packet(end.as_deref_mut(), packet);
+        let (Some(frames), Some(end)) = (frames, end) else {
+            return Some(length);
+        };
+        end.datagram_address = Some(address);
+        if frames.is_empty() {
+            end.packet_size = FALLBACK_PACKET_SIZE;
+            end.send_probe(&self.socket, length);
+        }
+        read_frames(frames, |key, frame| match frame {
+            Frame::Probe(_) => end.send_probe(&self.socket, length),
+            frame => self.connector.handle_frame(now, id, key, frame),
+        });
+        Some(length)
     }
 
     fn flush(&mut self, now: Instant) {

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use quic_handoff_io::read_clock;
 use serde_bytes::ByteBuf;
 
+use super::copy_sender::CopySender;
 use super::{Link, Worker};
 use crate::connector::backend::{BackendSocket, SocketBackend};
 use crate::connector::handover::{
@@ -30,7 +31,7 @@ type SavedWorker<End, Peer> = (Vec<(End, Peer)>, Vec<(SocketId, bool)>);
 pub(in crate::connector) struct EarlySockets(BTreeMap<SocketId, BackendSocket>, Vec<BufferCopy>);
 
 /// The end of the channel ends the new process.
-fn close_on_error(channel: &UnixStream, result: Result<()>) {
+pub(super) fn close_on_error(channel: &UnixStream, result: Result<()>) {
     if let Err(error) = result {
         tracing::warn!(
             cause = format!("{error:#}"),
@@ -55,17 +56,22 @@ impl Worker {
             .unzip();
         close_on_error(&channel, send_message(&channel, &ids, &descriptors));
         self.copy_progress = self.connector.start_copy();
-        self.copy_channel = sends_copies.then_some(channel);
+        self.copy_sender = None;
+        if sends_copies {
+            let result = CopySender::start(channel.clone(), self.mailbox.create_sender())
+                .map(|sender| self.copy_sender = Some(sender));
+            close_on_error(&channel, result.context("start the thread for the copies"));
+        }
     }
 
-    /// Sends the next batch of copies, if a handover waits for one.
+    /// Queues the next batch of copies, if a handover waits for one. It never blocks.
     pub(super) fn send_copies(&mut self) {
-        if let Some(channel) = self.copy_channel.take() {
+        self.copy_sender.take_if(|sender| sender.has_failed());
+        if let Some(sender) = self.copy_sender.take_if(|sender| sender.has_capacity()) {
             let copies = self.connector.copy_buffers(&mut self.copy_progress);
-            let result = send_message(&channel, &copies, &[]);
-            let has_more = result.is_ok() && !copies.is_empty();
-            close_on_error(&channel, result);
-            self.copy_channel = has_more.then_some(channel);
+            let has_more = !copies.is_empty();
+            sender.queue_batch(copies);
+            self.copy_sender = has_more.then_some(sender);
         }
     }
 
