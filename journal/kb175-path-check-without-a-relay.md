@@ -1,12 +1,20 @@
-# KB175 (open): a path check passes if no relay answers
+# KB175: a path check passed if no relay answered
 
 **Found by** a model reviewing the fixes of the confirmation.
 
 **Symptom.** With one firewall rule between the source and the router's tunnel ports, and one between the router and the target's, 30 to 66 of 100 clients
 timed out. The drain exited with 4, and counted no loss.
 
-**Cause.** A relay that does not return the source's own probe is left out, and a check without relays passes.
+**Cause.** Probes entered a relay only by its tunnel ports, which `direct` mode does not otherwise need. A relay that did not return the source's own probe was left out,
+and a check without relays passed.
 
-**Not fixed.** Failing that check would refuse every drain of a healthy site with only the first rule. No fix was tried.
+**Fix.** After three unanswered attempts the probes also go to the relay's control port, which heartbeats reach. Its control thread sends them on to the target's tunnel ports.
+So the blocked target gets no connection, and a site with only the first rule still drains.
 
-**Test.** `client_paths::known_issue_blocked_target_is_used_if_the_source_cannot_reach_the_routers_tunnel`.
+**Rejected.** Failing a check without relays refuses every drain of a site with only the first rule.
+
+**Still open.** A relay of an earlier release ignores such probes, and a router whose link to the source is wholly cut gets none.
+
+**Tests.** `client_paths::blocked_target_is_not_used_if_the_source_cannot_reach_the_routers_tunnel`, and `..._the_tunnel_of_a_relaying_node`.
+
+**Cost.** The control port takes one more kind of record, which needs no negotiation. Healthy sites send none.

@@ -247,17 +247,39 @@ fn offline_clients_keep_the_source_while_a_serving_node_gets_no_packets() {
     assert_eq!(run_passing(&scenario).count_lost_connections(), 0);
 }
 
-/// No probe can be relayed, so the path check passes untested.
-#[test]
-#[should_panic(expected = "clients were lost on the blocked target")]
-fn known_issue_blocked_target_is_used_if_the_source_cannot_reach_the_routers_tunnel() {
-    let mut scenario = create_scenario(0, Ingress::Direct, 2);
-    let block_source = Action::BlockTunnel {
+fn block_relay_from_source(relay: Member) -> Action {
+    Action::BlockTunnel {
         sender: Member::Node(1),
-        receiver: ROUTER,
+        receiver: relay,
         first_worker: 0,
+    }
+}
+
+/// The probes then enter the router by its control port.
+#[test]
+fn blocked_target_is_not_used_if_the_source_cannot_reach_the_routers_tunnel() {
+    for (router_count, first_worker) in [(1, 0), (1, 1), (2, 0)] {
+        let mut scenario = create_scenario(0, Ingress::Direct, 2);
+        scenario.router_count = router_count;
+        scenario.add_action(START, block_relay_from_source(ROUTER));
+        assert_eq!(run_lossless(&scenario).drains[0].progress.confirmed, 60);
+
+        scenario.add_action(START, block_tunnel(ROUTER, first_worker));
+        let lost_count = quic_handoff_simulator::run_scenario(&scenario).count_lost_connections();
+        assert_eq!(lost_count, 0, "clients were lost on the blocked target");
+        assert_eq!(run_refused(&scenario).returned, 0);
+    }
+}
+
+#[test]
+fn blocked_target_is_not_used_if_the_source_cannot_reach_the_tunnel_of_a_relaying_node() {
+    let mut scenario = create_scenario(0, Ingress::Ecmp, 3);
+    scenario.actions[0].1 = Action::Drain {
+        node: 1,
+        targets: vec![2],
     };
-    (scenario.add_action(START, block_source)).add_action(START, block_tunnel(ROUTER, 0));
-    let lost_count = quic_handoff_simulator::run_scenario(&scenario).count_lost_connections();
-    assert_eq!(lost_count, 0, "clients were lost on the blocked target");
+    scenario
+        .add_action(START, block_relay_from_source(Member::Node(3)))
+        .add_action(START, block_tunnel(Member::Node(3), 0));
+    assert_eq!(run_refused(&scenario).returned, 0);
 }

@@ -5,7 +5,8 @@
 //! padded probe to the target's tunnel sockets. Every release relays and acknowledges such a probe.
 //!
 //! The same relay also gets a probe for this worker. While that one is unanswered too, the fault is the
-//! relay's or this node's, and says nothing about the target.
+//! relay's or this node's, and says nothing about the target. The probes then also go to the relay's
+//! control socket, which heartbeats reach. Releases up to `f22cd66` ignore them there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -22,6 +23,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_MISS_COUNT: u8 = 80;
 /// From this many on, the check is [`PathResult::Late`].
 const LATE_MISS_COUNT: u8 = 4;
+/// A relay also gets probes on its control socket after this many attempts without an answer.
+const CONTROL_SOCKET_MISS_COUNT: u8 = 3;
 /// A relay is left out after this many retries in a row in which it has not reached this worker.
 const MAX_RELAY_MISS_COUNT: u8 = 12;
 /// With more pairs of a relay and a worker, a check tests a sample that covers each relay and worker.
@@ -98,6 +101,8 @@ struct Relay {
     silent_count: u8,
     /// The attempts in which it has, and has not reached all of the target's workers.
     miss_count: u8,
+    /// Whether `silent_count` has reached [`CONTROL_SOCKET_MISS_COUNT`] during this check.
+    uses_control_socket: bool,
 }
 
 impl PathProber {
@@ -124,6 +129,7 @@ impl PathProber {
             has_answered: false,
             silent_count: 0,
             miss_count: 0,
+            uses_control_socket: false,
         };
         let check = Check {
             id: request.id,
@@ -229,6 +235,7 @@ impl Check {
                 (relay.silent_count, relay.miss_count) = (0, relay.miss_count.saturating_add(1));
             } else {
                 relay.silent_count = relay.silent_count.saturating_add(1);
+                relay.uses_control_socket |= relay.silent_count >= CONTROL_SOCKET_MISS_COUNT;
             }
         }
         self.unanswered_indexes.retain(|&index| {
@@ -242,26 +249,33 @@ impl Check {
             0 => Route::Direct,
             _ => Route::Relayed(self.attempt / 2),
         };
-        let mut send_probe = |index: u16, relay: Option<Endpoint>, worker: WorkerId| {
+        let mut send_probe = |index: u16, relay: &Relay, worker: WorkerId| {
             let kind = RecordKind::ForwardProbe(ForwardTag {
                 origin: local,
                 sequence: SEQUENCE_FLAG | u64::from(self.id) << 16 | u64::from(index),
                 route: answer_route.to_byte(),
             });
-            let Some(relay) = relay else {
-                return egress.send_record(worker, Route::Direct, kind, &PADDING);
+            let Some(endpoint) = relay.endpoint else {
+                egress.send_record(worker, Route::Direct, kind, &PADDING);
+                return;
             };
             let relay_to = Some(worker);
-            let destination =
-                relay.get_destination(worker.index % relay.worker_count, Channel::Tunnel);
             let header = RecordHeader { kind, relay_to };
-            (egress.sender).push_from_channel(Channel::Handoff, &destination, header, &PADDING)
+            let tunnel =
+                endpoint.get_destination(worker.index % endpoint.worker_count, Channel::Tunnel);
+            let control =
+                (relay.uses_control_socket).then(|| endpoint.get_destination(0, Channel::Control));
+            for destination in [tunnel].into_iter().chain(control) {
+                (egress.sender).push_from_channel(Channel::Handoff, &destination, header, &PADDING);
+            }
         };
         let mut previous_relay_index = None;
         for (probe_index, relay_index, index) in self.list_unanswered() {
-            let relay = self.relays[relay_index].endpoint;
+            let relay = &self.relays[relay_index];
             send_probe(probe_index, relay, WorkerId { server_id, index });
-            if previous_relay_index.replace(relay_index) != Some(relay_index) && relay.is_some() {
+            if previous_relay_index.replace(relay_index) != Some(relay_index)
+                && relay.endpoint.is_some()
+            {
                 send_probe(RELAY_INDEX_FLAG | relay_index as u16, relay, local);
             }
         }

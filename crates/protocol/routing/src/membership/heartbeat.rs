@@ -64,6 +64,13 @@ impl Membership {
             if header.kind == RecordKind::Census && !is_discovery {
                 (self.handle_census_record(now, payload)).ok_or(OpenError::Malformed)?;
             }
+            // A node that cannot reach this member's tunnel sockets still has to test the paths from here.
+            if let (RecordKind::ForwardProbe(_), Some(worker)) = (header.kind, header.relay_to)
+                && !is_discovery
+            {
+                let (table, kind) = (&self.table, header.kind);
+                (self.sender).push_to_worker(table, worker, Channel::Tunnel, kind, payload);
+            }
             if header.kind != RecordKind::Membership {
                 continue;
             }
