@@ -1,13 +1,17 @@
-# KB185: a stop after a rollback to `f22cd66` kills the node without a drain (open)
+# KB185: a stop after a rollback to `f22cd66` killed the node without a drain
 
 **Found by** a model reviewing the fixes of upgrades.
 
 **Symptom.** After a rollback by `systemctl reload`, `systemctl stop` lost 200 of 200 connections.
 
-**Cause.** The rollback runs the `upgrade` of `f22cd66`, which has KB36.
+**Cause.** The rollback runs the `upgrade` of `f22cd66`, which has [KB36](kb36-stop-after-reload.md): it is the new process's parent when that becomes the main one.
+The rollback also installs that release's units, so only the old process can help.
 
-**Workaround.** The rollback in `docs/upgrades.md` now adds `systemctl daemon-reload`, with which the stop drains. No code has changed.
+**Fix.** A node, router or connector whose successor is a child of `upgrade` executes `watch-upgrade` instead of exiting. That is the main process until the command has
+exited, and then names the successor, which systemd has adopted by then.
 
-**Tests.** None: it needs a running systemd.
+**Still open.** That release's `upgrade` exits with 0 after a loss, which no later build can change. `rollout --in-place` notices a dead old process ([KB186](kb186-rollback-rollout-hides-losses.md)).
 
-**Cost.** One more command in a rollback.
+**Test.** `upgrade::units::main_process_is_named_again_after_a_rollback_to_the_previous_release` tests the cause. CI does not boot systemd.
+
+**Cost.** None measured.

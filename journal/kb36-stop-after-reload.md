@@ -16,4 +16,4 @@ all three units. A stop during a reload waits for both processes ([KB8](kb8-old-
 **Tests.** `upgrade::units::main_process_is_never_a_child_of_the_reload_command` tests the cause in CI. `check_stops_after_reloads` in `tests/systemd` tests the effect
 for each unit; CI does not boot systemd.
 
-**Cost.** A reload under systemd needs `/bin/sh` and Linux 5.3. A rollback runs the earlier release's `upgrade`, which has the bug: run `systemctl daemon-reload` after it.
+**Cost.** A reload under systemd needs `/bin/sh` and Linux 5.3. A rollback runs the earlier release's `upgrade`, which has the bug ([KB185](kb185-stop-after-rollback.md)).

@@ -4,6 +4,9 @@
 //! So the new process starts as an orphan, which systemd adopts at once. And either process may die
 //! during the upgrade while the other serves on. So a third one, `watch-upgrade`, is the main
 //! process until only one of them is left.
+//!
+//! The `upgrade` of release `f22cd66` stays the new process's parent. In a rollback to that release,
+//! the old process therefore becomes the watcher, until that command has exited.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -13,7 +16,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quic_handoff_io::{WatchedProcess, notify_supervisor};
+use quic_handoff_io::{WatchedProcess, get_successor, is_supervised, notify_supervisor};
+use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::SIGTERM;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -58,13 +62,44 @@ pub fn spawn_watcher(old_pid: u32, new_pid: u32) -> Result<WatchedProcess> {
     spawn_orphan(&["watch-upgrade", &old_pid, &new_pid].map(OsString::from))
 }
 
+/// Replaces this process with `watch-upgrade`, if its successor took over as the child of an `upgrade`.
+pub fn watch_unadopted_successor() -> Result<()> {
+    let successor = get_successor().filter(|it| it.is_child_of_upgrade && is_supervised());
+    let Some(successor) = successor else {
+        return Ok(());
+    };
+    // The installed program is the successor's by now.
+    let error = Command::new("/proc/self/exe")
+        .arg0("quic-handoff")
+        .arg("watch-upgrade")
+        .args([successor.parent_pid, successor.pid].map(|pid| pid.to_string()))
+        .exec();
+    Err(error).context("cannot start watch-upgrade")
+}
+
 pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {
     let is_stopping = Arc::<AtomicBool>::default();
     signal_hook::flag::register(SIGTERM, is_stopping.clone())?;
     let old = WatchedProcess::open(arguments.old_pid)?;
     let new = WatchedProcess::open(arguments.new_pid)?;
     notify_supervisor(&format!("MAINPID={}", std::process::id()));
+    let mut has_stopped = false;
+    // A supervisor or an operator may signal only the main process. A second SIGTERM changes nothing.
+    let mut forward_sigterm = |processes: &[&WatchedProcess]| {
+        if is_stopping.swap(false, Ordering::Relaxed) {
+            has_stopped = true;
+            let running = processes
+                .iter()
+                .filter(|it| !it.wait_for_exit(Duration::ZERO));
+            for pid in running.filter_map(|it| Pid::from_raw(it.pid as i32)) {
+                // It may have exited meanwhile.
+                let _ = kill_process(pid, Signal::TERM);
+            }
+        }
+        has_stopped
+    };
     let survivor = loop {
+        forward_sigterm(&[&old, &new]);
         if old.wait_for_exit(Duration::ZERO) {
             break new;
         }
@@ -74,7 +109,7 @@ pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {
         }
     };
     // systemd accepts no new main process while it stops a unit, and kills what outlives this one.
-    if is_stopping.load(Ordering::Relaxed) {
+    if forward_sigterm(&[&survivor]) {
         while !survivor.wait_for_exit(POLL_INTERVAL) {}
         return Ok(ExitCode::SUCCESS);
     }

@@ -1,10 +1,13 @@
 //! Handoffs between this build and a build of an earlier commit.
 
+use std::path::Path;
+
 use quic_handoff_load::Workload;
 
 use self::earlier_release::build_earlier_release;
 use crate::crashes::{CLIENT_COUNT, count_resets, verify_resets};
 use crate::support::*;
+use crate::upgrade::previous_release::build_previous_release;
 
 #[path = "../earlier_release/mod.rs"]
 pub mod earlier_release;
@@ -12,23 +15,29 @@ pub mod earlier_release;
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
 fn connections_survive_an_upgrade_and_a_rollback() {
-    upgrade_and_roll_back(Workload::reference());
+    let old_binary = build_earlier_release();
+    upgrade_and_roll_back(&old_binary, Workload::reference());
     // The earlier release neither sends nor takes a copy, so these large snapshots travel whole.
     let downloads = Workload::load_by_name("downloads").unwrap();
-    upgrade_and_roll_back(downloads.scale_rates(3.0).unwrap());
+    upgrade_and_roll_back(&old_binary, downloads.scale_rates(3.0).unwrap());
 }
 
-fn upgrade_and_roll_back(workload: Workload) {
-    let old_binary = build_earlier_release();
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn connections_survive_a_rollout_from_the_previous_release_and_back() {
+    upgrade_and_roll_back(&build_previous_release(), Workload::reference());
+}
+
+fn upgrade_and_roll_back(old_binary: &Path, workload: Workload) {
     let edit_options = |options: &mut quic_handoff_cluster::ClusterOptions| {
-        options.binary = old_binary.clone();
+        options.binary = old_binary.to_owned();
         options.workers = 2;
     };
     let mut site = TestSite::start_with(3, edit_options, |_| {});
     let mut options = create_client_options(&site.describe(), 500);
     options.workload = workload;
     let clients = connect_clients(options);
-    for binary in [get_binary(), old_binary.clone()] {
+    for binary in [get_binary(), old_binary.to_owned()] {
         site.iter_members()
             .for_each(|member| member.binary = binary.clone());
         let report = site
@@ -42,7 +51,7 @@ fn upgrade_and_roll_back(workload: Workload) {
     println!("{}", verify_clients(clients));
 }
 
-/// The earlier release answers no census, and drops a snapshot's list of owners.
+/// Release `8a0f9d9` answers no census, and drops a snapshot's list of owners. Later ones do not.
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
 fn crash_resets_no_connection_that_is_on_or_has_passed_through_the_earlier_release() {
@@ -72,6 +81,7 @@ fn crash_resets_no_connection_that_is_on_or_has_passed_through_the_earlier_relea
     verify_clients(survivors);
 }
 
+/// Only release `8a0f9d9` takes no open handshake.
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
 fn handshakes_complete_on_the_source_if_the_target_has_the_earlier_release() {

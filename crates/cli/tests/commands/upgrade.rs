@@ -1,7 +1,7 @@
 //! In-place upgrades of nodes and routers.
 
 mod failures;
-mod previous_release;
+pub mod previous_release;
 mod routers;
 mod site;
 mod units;

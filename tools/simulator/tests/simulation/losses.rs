@@ -106,3 +106,25 @@ fn losses_are_unknown_if_a_target_returns_after_its_clients_idle_timeout() {
         );
     }
 }
+
+#[test]
+fn losses_are_unknown_if_the_source_pauses_with_connections_for_their_idle_timeout() {
+    let first_move = crate::at_step(Step::DoneReceived);
+    for (trigger, delay, duration, expected) in [
+        (first_move, millis(0), millis(2_000), false),
+        (first_move, millis(0), millis(5_500), true),
+        (Trigger::Emptied(1), millis(200), millis(5_500), false),
+    ] {
+        let mut scenario = create_long_drain(0);
+        (scenario.client_count, scenario.routing_lag) = (40, millis(300));
+        scenario.workload.connection.idle_timeout = millis(5_000);
+        let member = Member::Node(1);
+        scenario.add_action(trigger, Action::Pause { member, duration }.delay_by(delay));
+        let (progress, lost_count) = run_drain(&scenario);
+        assert_eq!(
+            (lost_count > 0, progress.has_losses()),
+            (expected, expected),
+            "{progress:?}"
+        );
+    }
+}

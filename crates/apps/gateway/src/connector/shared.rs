@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use quic_handoff::{encode_metrics, list_application_metrics};
 use quic_handoff_application::Metrics;
 use quic_handoff_config::{Role, read_certificates};
-use quic_handoff_io::{Monitored, bind_listener};
+use quic_handoff_io::{Monitored, bind_listener, record_successor};
+use rustix::net::sockopt::socket_peercred;
 
 use super::admin::serve_request;
 use super::descriptors::DescriptorBudget;
@@ -164,6 +165,9 @@ impl Shared {
             let cause = format!("{error:#}");
             tracing::warn!(cause, "a handover failed, so this process goes on serving");
             return false;
+        }
+        if let Ok(peer) = socket_peercred(control) {
+            record_successor(peer.pid.as_raw_pid() as u32);
         }
         *has_ended = true;
         true

@@ -134,6 +134,36 @@ fn clients_that_time_out_in_a_pause_are_reported_as_a_loss() {
 }
 
 #[test]
+fn clients_that_time_out_after_confirming_the_last_drain_are_reported_as_a_loss() {
+    const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+    let site = UpgradableSite::start(1, |options| options.routing_lag = Duration::from_secs(1));
+    let mut options = create_client_options(&site.site.describe(), 10);
+    options.workload.connection.idle_timeout = IDLE_TIMEOUT;
+    options.workload.connection.keep_alive_interval = Duration::from_millis(200);
+    options.replaces_failed_connections = true;
+    let _clients = connect_clients(options);
+    // On a busy machine, an upgrade can end before the signal arrives.
+    let (upgrade, pid) = std::iter::repeat_with(|| site.start_first_upgrade())
+        .take(5)
+        .find_map(|upgrade| {
+            upgrade.wait_for_log("state=drained");
+            let pid = site.get_first_pid();
+            std::thread::sleep(Duration::from_millis(300));
+            send_signal(pid, Signal::STOP);
+            std::thread::sleep(IDLE_TIMEOUT + Duration::from_millis(500));
+            if !upgrade.read_log().contains("the drain has ended") {
+                return Some((upgrade, pid));
+            }
+            send_signal(pid, Signal::CONT);
+            upgrade.wait_for_outcome();
+            None
+        })
+        .unwrap();
+    send_signal(pid, Signal::CONT);
+    (upgrade.wait_for_outcome()).expect_failure(6, &["number of lost connections is unknown"]);
+}
+
+#[test]
 fn death_of_the_new_process_is_reported_as_a_loss() {
     let site = start_slow_node();
     let _clients = site.site.connect_clients(10);

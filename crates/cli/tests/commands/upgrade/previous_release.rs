@@ -14,7 +14,7 @@ use crate::mixed_releases::earlier_release::build_revision;
 use crate::support::*;
 
 /// Builds it once, because concurrent builds would share a directory.
-fn build_previous_release() -> PathBuf {
+pub fn build_previous_release() -> PathBuf {
     static BINARY: OnceLock<PathBuf> = OnceLock::new();
     let build = || {
         build_revision(
@@ -74,8 +74,7 @@ fn rollout_stops_if_the_old_process_dies_in_a_rollback() {
 
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
-#[should_panic(expected = "the upgrade restarted a drained and stopped node")]
-fn known_issue_paused_upgrade_restarts_a_drained_and_stopped_node() {
+fn paused_upgrade_does_not_restart_a_drained_and_stopped_node() {
     let old_binary = build_previous_release();
     let mut site = UpgradableSite::start(2, |options| options.binary = old_binary);
     // Without a router the interim node is not ready, which holds the upgrade before its handover.
@@ -90,9 +89,10 @@ fn known_issue_paused_upgrade_restarts_a_drained_and_stopped_node() {
     });
     (site.site.nodes[0].terminate(Duration::from_secs(60))).unwrap();
     send_signal(pid, Signal::CONT);
-    upgrade.wait_for_outcome();
+    let outcome = upgrade.wait_for_outcome();
     assert!(
         site.site.get_status(0).is_err(),
         "the upgrade restarted a drained and stopped node"
     );
+    outcome.expect_failure(1, &["may have been drained and stopped"]);
 }

@@ -9,6 +9,7 @@ use quic_handoff_cluster::Member;
 use rustix::process::Signal;
 
 use super::failures::INTERIM_START;
+use super::previous_release::build_previous_release;
 use super::site::{UpgradableSite, create_upgrade_command, send_signal};
 use super::{read_reload_command, stop_router};
 use crate::support::*;
@@ -139,6 +140,51 @@ fn either_process_of_a_reload_can_die_without_ending_the_main_process() {
         supervisor.wait_for_main_pid(pids[1]);
         assert_eq!(site.get_first_pid(), pids[1]);
     }
+}
+
+/// The new process is a child of that release's `upgrade`. systemd checks the parent of a main process
+/// only when the main process changes.
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn main_process_is_named_again_after_a_rollback_to_the_previous_release() {
+    let old_binary = build_previous_release();
+    for role in ["node", "router"] {
+        let mut site = UpgradableSite::start(1, |_| {});
+        let member = match role {
+            "node" => &mut site.site.nodes[0],
+            _ => &mut site.site.routers[0],
+        };
+        let supervisor = Supervisor::start(role, member);
+        site.site.wait_until_serving().unwrap();
+        let reload = site.start_upgrade(supervisor.create_reload_command(&old_binary));
+        reload.wait_for_outcome().expect_success();
+        let pid = site.list_new_pids()[0];
+        wait_until("the adopted process has become the main one", || {
+            matches!(
+                supervisor.main_processes.lock().unwrap()[..],
+                [.., previous, last] if previous.pid != pid
+                    && (last.pid, last.parent_pid) == (pid, read_parent_pid(pid))
+            )
+        });
+    }
+}
+
+#[test]
+fn sigterm_to_the_main_process_of_a_reload_stops_both_processes() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    let supervisor = Supervisor::start("node", &mut site.site.nodes[0]);
+    site.site.wait_until_serving().unwrap();
+    stop_router(&mut site.site, 0);
+    let reload = site.start_upgrade(supervisor.create_reload_command(&site.copy_program()));
+    reload.wait_for_log(INTERIM_START);
+    wait_until("the watcher is the main process", || {
+        supervisor.get_main_pid() != supervisor.first_pid
+    });
+    send_signal(supervisor.get_main_pid(), Signal::TERM);
+    site.site.routers[0].start().unwrap();
+    wait_until("both processes have exited", || {
+        !site.site.nodes[0].is_running() && site.list_new_pids().is_empty()
+    });
 }
 
 #[test]

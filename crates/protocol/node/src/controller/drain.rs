@@ -9,6 +9,7 @@ use quic_handoff_types::{Cost, Instant, ServerId, timing};
 use super::DrainTotals;
 use super::bypass::Bypass;
 use super::census::seal_issued_ids;
+use super::losses::may_time_out;
 use super::overload_recall::OverloadRecall;
 use super::site_view::{Selection, SiteView};
 use super::stop_conditions::{BalancerCheck, StopConditions};
@@ -41,6 +42,8 @@ const PARTIAL_PATH_PERIOD: Duration = Duration::from_secs(5);
 const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The extra time that a drain gets to become safe to stop, after it closed connections.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Stands for the idle timeout of connections that have all ended before any could move.
+const ASSUMED_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) struct Drain {
     options: DrainOptions,
@@ -62,6 +65,8 @@ pub(super) struct Drain {
     /// The consecutive rounds in which nothing fitted a worker's share of the limit.
     empty_round_count: usize,
     initial_totals: DrainTotals,
+    /// The longest pause of this process while it had connections.
+    longest_pause: Duration,
     stop_conditions: StopConditions,
     balancer_check: BalancerCheck,
     health: TargetHealth,
@@ -114,6 +119,7 @@ impl Drain {
             is_closing: false,
             empty_round_count: 0,
             initial_totals: workers.sum_drains(),
+            longest_pause: Duration::ZERO,
             stop_conditions: StopConditions::new(now),
             balancer_check: BalancerCheck::default(),
             health: TargetHealth::default(),
@@ -174,6 +180,8 @@ impl Drain {
         let refusals = totals.refused_counts.iter();
         let moved = totals.moved_count.saturating_sub(totals.returned_count);
         let confirmed = self.health.count_confirmed().min(moved);
+        let idle_timeout = (self.health.find_min_idle_timeout())
+            .or((workers.count_connections() == 0).then_some(ASSUMED_IDLE_TIMEOUT));
         DrainProgress {
             phase: self.phase(),
             moved,
@@ -186,7 +194,8 @@ impl Drain {
             remaining: workers.count_connections(),
             lost: totals.lost_count,
             lost_groups: totals.lost_group_count + losses.group_count,
-            has_unknown_losses: losses.is_uncertain,
+            has_unknown_losses: losses.is_uncertain
+                || idle_timeout.is_some_and(|it| may_time_out(self.longest_pause, it)),
             closed: totals.closed_count,
             aborted: totals.aborted_count,
             refusals: refusals
@@ -214,6 +223,7 @@ impl Drain {
         if self.phase().is_finished() {
             return;
         }
+        self.longest_pause = site.pauses.longest_duration;
         site.paths.allows_partial = self.options.on_timeout == TimeoutAction::Close
             && now + PARTIAL_PATH_PERIOD >= self.deadline;
         if self.phase() != DrainPhase::Starting {

@@ -210,8 +210,7 @@ impl Holder {
         } else if let Some(start) = self.absent_since.take() {
             let outage = now - start + DETECTION_DURATION;
             self.had_long_outage |= self.count_held()[0] > 0
-                && (self.report.min_idle_timeout)
-                    .is_some_and(|it| outage >= it.mul_f64(FATAL_OUTAGE_FRACTION));
+                && (self.report.min_idle_timeout).is_some_and(|it| may_time_out(outage, it));
         }
         self.is_draining = node.map_or(self.is_draining, |it| it.state == MemberState::Draining);
         self.presence = match (node, self.presence) {
@@ -224,6 +223,11 @@ impl Holder {
             (None, presence) => presence,
         };
     }
+}
+
+/// Whether a client with `idle_timeout` may have timed out in an `outage` of its connection's owner.
+pub(super) fn may_time_out(outage: Duration, idle_timeout: Duration) -> bool {
+    outage >= idle_timeout.mul_f64(FATAL_OUTAGE_FRACTION)
 }
 
 fn add_counts(totals: &mut [u64; 2], counts: [u64; 2]) {

@@ -17,6 +17,7 @@ mod links;
 mod losses;
 mod overload_recall;
 mod path_checks;
+mod pauses;
 mod plan;
 mod site_view;
 mod stop_conditions;
@@ -343,6 +344,7 @@ impl Controller {
 
     /// Makes every decision that is due. Pass in all received datagrams first.
     pub fn make_due_decisions(&mut self, now: Instant) {
+        self.measure_pause(now);
         self.site.membership.set_load(
             self.workers
                 .count_connections()

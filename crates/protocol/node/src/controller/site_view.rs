@@ -11,6 +11,7 @@ use super::bypass::RoutingLag;
 use super::demand::{Demand, get_spare};
 use super::links::{DialState, Links};
 use super::path_checks::PathChecks;
+use super::pauses::Pauses;
 use super::plan::{Candidate, choose_targets};
 use super::target_health::TargetHealth;
 use super::workers::Workers;
@@ -21,6 +22,7 @@ pub(super) struct SiteView {
     pub(super) membership: Membership,
     pub(super) links: Links,
     pub(super) paths: PathChecks,
+    pub(super) pauses: Pauses,
     pub(super) capabilities: Capabilities,
     pub(super) environment: Option<Environment>,
     pub(super) demand: Demand,
@@ -75,6 +77,7 @@ impl SiteView {
             membership: Membership::new(membership, now, random),
             links: Links::default(),
             paths: PathChecks::default(),
+            pauses: Pauses::default(),
             capabilities,
             environment: None,
             has_had_peer: false,

@@ -305,6 +305,15 @@ impl TargetHealth {
         (self.records.values().map(|r| r.report.confirmed_count)).sum()
     }
 
+    /// The shortest idle timeout of a connection that was committed to any target.
+    pub(super) fn find_min_idle_timeout(&self) -> Option<Duration> {
+        (self
+            .records
+            .values()
+            .filter_map(|it| it.report.min_idle_timeout))
+        .min()
+    }
+
     pub(super) fn count_losses(&self) -> Losses {
         let mut losses = self.holders.count_losses();
         for record in self.records.values().filter(|it| it.failure_count > 0) {

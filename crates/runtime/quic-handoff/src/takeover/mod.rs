@@ -15,7 +15,8 @@
 //! | the old process | check the interim node as its target, hand over, and ask it to exit |
 //! | the old process, after a failure | empty the interim node, and fail |
 //! | a process that a supervisor has started since | treat it as the old process |
-//! | no process | start the new node, and empty the interim node into it |
+//! | no process, which an operator may have drained and stopped unseen | empty the interim node, and fail |
+//! | no process otherwise | start the new node, and empty the interim node into it |
 
 mod first_drain;
 mod interim;
@@ -124,6 +125,7 @@ pub(crate) fn take_over<A: Application>(
     create_application: impl Fn(WorkerContext) -> Result<A, ApplicationError> + Send + Sync + 'static,
     is_stop_requested: impl FnMut() -> bool,
 ) -> Result<Node, Error> {
+    let pause_meter = PauseMeter::start()?;
     let config = NodeConfig::load(config_path)?;
     let mut predecessor = Predecessor::connect(&config)?;
     predecessor.reserve(&config).map_err(Error::Takeover)?;
@@ -140,7 +142,7 @@ pub(crate) fn take_over<A: Application>(
         config,
         start_successor: &|| start_node(Role::Successor, Supervision::Notify),
         interim: InterimNode::new(start_node(Role::Interim, Supervision::None)?, interim_id),
-        pause_meter: PauseMeter::start()?,
+        pause_meter,
         successor: None,
         is_successor_receiving: false,
         step: Step::AwaitingContact,
@@ -214,6 +216,7 @@ impl Takeover<'_> {
             Ok(Presence::Running) if self.step != Step::Ended => self.advance_predecessor(),
             Ok(Presence::Running) => Err("a process that had ended has answered".into()),
             Ok(Presence::Replaced(status)) => self.adopt_predecessor(status),
+            Ok(Presence::Absent) if self.may_be_stopped_by_operator() => self.leave_node_stopped(),
             Ok(Presence::Absent) => self.start_successor(),
             // The old process is paused or exiting. It may still carry out a request to exit.
             Err(error) if self.step < Step::Exiting && self.has_failed_for(FALLBACK_TIMEOUT) => {
@@ -230,7 +233,8 @@ impl Takeover<'_> {
         reach_stage(self.interim.id, Stage::InterimNodeDrained);
         drop(self.interim.node);
         self.drains.append(&mut self.interim.drains);
-        let pause = (self.pause_meter.stop()).max(self.predecessor.longest_response_time);
+        let pause =
+            (self.pause_meter.get_longest_pause()).max(self.predecessor.longest_response_time);
         let silent_count = self.drains.last().map_or(0, |drain| drain.unconfirmed);
         if pause >= MIN_LOSSY_PAUSE && silent_count > 0 {
             let description = format!(

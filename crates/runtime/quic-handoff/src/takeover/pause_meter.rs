@@ -1,43 +1,62 @@
-//! Measures how long the process has been paused.
+//! Measures when and for how long the process has been paused.
 
 use std::io;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread::{self, JoinHandle};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The other members can miss a node that has been paused for this long.
+const MIN_VISIBLE_PAUSE: Duration = Duration::from_millis(500);
 
-/// A thread that only sleeps, so that a late wake-up shows a pause.
-pub(super) struct PauseMeter {
-    stop_sender: Sender<()>,
-    thread: JoinHandle<Duration>,
+/// Has a thread that only sleeps, so that a late wake-up shows a pause. The thread ends with it.
+pub(super) struct PauseMeter(Arc<Mutex<Samples>>);
+
+struct Samples {
+    latest_time: Instant,
+    longest_pause: Duration,
+    /// The end of the latest pause of at least [`MIN_VISIBLE_PAUSE`].
+    resume_time: Option<Instant>,
 }
 
 impl PauseMeter {
     pub(super) fn start() -> io::Result<Self> {
-        let (stop_sender, stop_receiver) = mpsc::channel();
+        let samples = Arc::new(Mutex::new(Samples {
+            latest_time: Instant::now(),
+            longest_pause: Duration::ZERO,
+            resume_time: None,
+        }));
+        let weak_samples = Arc::downgrade(&samples);
         let measure_pauses = move || {
-            let (mut longest, mut sample_time) = (Duration::ZERO, Instant::now());
-            loop {
-                let result = stop_receiver.recv_timeout(SAMPLE_INTERVAL);
-                let previous_time = std::mem::replace(&mut sample_time, Instant::now());
-                longest = longest.max(sample_time - previous_time);
-                if result != Err(RecvTimeoutError::Timeout) {
-                    return longest;
-                }
+            while let Some(samples) = weak_samples.upgrade() {
+                drop(add_sample(&samples));
+                thread::sleep(SAMPLE_INTERVAL);
             }
         };
         let builder = thread::Builder::new().name("pause-meter".into());
-        let thread = builder.spawn(measure_pauses)?;
-        Ok(Self {
-            stop_sender,
-            thread,
-        })
+        builder.spawn(measure_pauses)?;
+        Ok(Self(samples))
     }
 
-    /// Returns the longest pause since the start.
-    pub(super) fn stop(self) -> Duration {
-        drop(self.stop_sender);
-        self.thread.join().unwrap_or_default()
+    /// The longest pause since the start.
+    pub(super) fn get_longest_pause(&self) -> Duration {
+        add_sample(&self.0).longest_pause
     }
+
+    /// Whether a pause of at least [`MIN_VISIBLE_PAUSE`] has ended after `time`.
+    pub(super) fn has_paused_since(&self, time: Instant) -> bool {
+        add_sample(&self.0).resume_time > Some(time)
+    }
+}
+
+/// Readers call it too, because they can wake from a pause before the thread does.
+fn add_sample(samples: &Mutex<Samples>) -> MutexGuard<'_, Samples> {
+    let mut samples = samples.lock().unwrap_or_else(PoisonError::into_inner);
+    let now = Instant::now();
+    let interval = now - std::mem::replace(&mut samples.latest_time, now);
+    samples.longest_pause = samples.longest_pause.max(interval);
+    if interval >= MIN_VISIBLE_PAUSE {
+        samples.resume_time = Some(now);
+    }
+    samples
 }

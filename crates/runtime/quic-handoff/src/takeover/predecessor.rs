@@ -34,8 +34,9 @@ pub(super) struct Predecessor {
     reservation: Option<Client>,
     /// The longest time until a request was answered or failed, which shows a pause.
     pub(super) longest_response_time: Duration,
-    /// The latest status.
+    /// The latest status, and when it was requested.
     pub(super) status: Box<NodeStatus>,
+    pub(super) status_time: Instant,
 }
 
 impl Predecessor {
@@ -46,6 +47,7 @@ impl Predecessor {
         let describe_error = |error: admin::Error| Error::Takeover(error.to_string());
         let mut client = Client::connect(&tls, address).map_err(describe_error)?;
         Ok(Self {
+            status_time: Instant::now(),
             status: Box::new(client.get_status().map_err(describe_error)?),
             client: Some(client),
             reservation: None,
@@ -114,6 +116,11 @@ impl Predecessor {
         self.reservation.is_some()
     }
 
+    /// Whether its release accepts `drain` during an upgrade, while the interim node is silent.
+    pub(super) fn lacks_reservations(&self) -> bool {
+        (self.status.process.as_ref()).is_none_or(|process| !process.accepts_reservations)
+    }
+
     /// Whether the latest status has an unfinished drain.
     pub(super) fn is_draining(&self) -> bool {
         (self.status.drain.iter()).any(|drain| !drain.phase.is_finished())
@@ -140,6 +147,7 @@ impl Predecessor {
 
     /// Requests the status of whichever process has the site address.
     pub(super) fn poll_presence(&mut self) -> Result<Presence, String> {
+        let request_time = Instant::now();
         let status = match self.exchange_messages(&Request::GetStatus) {
             Err(admin::Error::Connection { cause, .. })
                 if cause.kind() == io::ErrorKind::ConnectionRefused =>
@@ -148,6 +156,7 @@ impl Predecessor {
             }
             response => expect_status(response.map_err(|error| error.to_string())?)?,
         };
+        self.status_time = request_time;
         if status.incarnation != self.status.incarnation {
             return Ok(Presence::Replaced(status));
         }

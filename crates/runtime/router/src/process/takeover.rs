@@ -75,6 +75,7 @@ impl Lifecycle {
     /// Names the successor, if there is one, to systemd as the main process.
     pub fn announce_successor(&self) {
         if let Some((pid, _)) = *self.lock_successor() {
+            quic_handoff_io::record_successor(pid);
             notify_supervisor(&format!("MAINPID={pid}"));
         }
     }
