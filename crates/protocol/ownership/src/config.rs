@@ -49,6 +49,8 @@ pub struct Config {
     pub redirect_lifetime: Duration,
     /// The most bytes of packets that a worker holds for lookups.
     pub max_lookup_bytes: usize,
+    /// How long a client packet waits for its connection's owner. No connection survives a longer silence.
+    pub packet_lifetime: Duration,
 }
 
 impl Config {
@@ -83,7 +85,8 @@ impl Default for Config {
             refusal_timeout: Duration::from_secs(5),
             capacity_timeout: Duration::from_secs(1),
             redirect_lifetime: timing::HANDOFF_RECORD_LIFETIME,
-            max_lookup_bytes: 8 << 20,
+            max_lookup_bytes: 32 << 20,
+            packet_lifetime: Duration::from_secs(120),
         }
     }
 }

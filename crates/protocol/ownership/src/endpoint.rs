@@ -452,7 +452,8 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
     }
 
     /// Holds a packet of `size` bytes and asks the site who owns `key`. The packet returns through
-    /// [`Host::forward_packet`], or is dropped if nobody answers or the buffer is full.
+    /// [`Host::forward_packet`], unless it exceeds [`Config::packet_lifetime`] or
+    /// [`Config::max_lookup_bytes`] before an owner answers.
     pub fn hold_for_lookup(&mut self, now: Instant, key: ConnectionKey, packet: P, size: usize) {
         self.hold_for_search(now, key, Search::default(), packet, size);
     }
@@ -471,27 +472,13 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         packet: P,
         size: usize,
     ) {
-        let statistics = &mut self.shared.statistics;
-        match self.lookups.hold(
-            now,
-            (key, search),
-            Some(packet),
-            size,
-            self.shared.config.max_lookup_bytes,
-        ) {
-            Some(is_new) => statistics.lookup_count += u64::from(is_new),
-            None => statistics.dropped_packet_count += u64::from(!search.is_reset),
-        }
+        (self.lookups).hold(now, (key, search), (packet, size), &mut self.shared);
         self.next_timeout = self.next_timeout.min(self.lookups.next_timeout());
     }
 
     /// Asks the site who owns `key`. [`get_redirect`](Self::get_redirect) then has the answer.
     pub fn start_lookup(&mut self, now: Instant, key: ConnectionKey) {
-        let max_bytes = self.shared.config.max_lookup_bytes;
-        let is_new = self
-            .lookups
-            .hold(now, (key, Search::default()), None, 0, max_bytes)
-            == Some(true);
+        let is_new = self.lookups.start_lookup(now, key, Search::default());
         self.shared.statistics.lookup_count += u64::from(is_new);
         self.next_timeout = self.next_timeout.min(self.lookups.next_timeout());
     }

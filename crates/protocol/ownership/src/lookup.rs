@@ -4,8 +4,8 @@
 //! worker, with which owners register. Asking every node is the last resort, and is rate-limited.
 //! The directory is only a cache of redirects, so losing it costs time, never a connection.
 
+mod backlog;
 mod failures;
-mod last_packets;
 mod message;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,20 +14,19 @@ use std::time::Duration;
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 use rand::RngExt;
 
-use crate::context::Context;
+use crate::context::{Context, Shared};
 use crate::redirect::{Redirect, Redirects};
 use crate::{Host, Route};
+use backlog::Backlog;
 use failures::Failures;
-use last_packets::LastPackets;
 pub(crate) use message::answer_query;
 pub use message::encode_registrations;
 use message::{
     HEADER_SIZE, count_query_keys, decode_answer, encode_queries, encode_query, pass_query_on,
 };
 
-const MAX_PACKETS_PER_KEY: usize = 256;
-/// The least that a held packet counts against the byte limit, which so bounds the keys too.
-const MIN_PACKET_COST: usize = 256;
+/// The most keys that are looked up at once. Keys that have probably ended get half of that.
+const MAX_PENDING_COUNT: usize = 32_768;
 /// The wait after a key's first query. It doubles after each one.
 const FIRST_QUERY_TIMEOUT: Duration = Duration::from_millis(5);
 const MAX_QUERY_COUNT: u8 = 7;
@@ -83,10 +82,9 @@ pub struct Member {
     pub worker_count: u8,
 }
 
-struct Lookup<P> {
-    packets: Vec<P>,
-    cost: usize,
-    last_packet_cost: usize,
+struct Lookup {
+    /// Whether a packet has arrived since the previous lookup of the key failed.
+    has_new_packet: bool,
     search: Search,
     query_count: u8,
     expires_at: Instant,
@@ -99,18 +97,17 @@ struct Lookup<P> {
 /// The unfinished lookups of one worker.
 pub(crate) struct Lookups<P> {
     members: Vec<Member>,
-    pending: BTreeMap<ConnectionKey, Lookup<P>>,
+    pending: BTreeMap<ConnectionKey, Lookup>,
     /// The pending keys by `due_at`. That is 0 for a new key, so it precedes all repetitions.
     schedule: BTreeSet<(Instant, ConnectionKey)>,
     failures: Failures,
-    last_packets: LastPackets<P>,
-    /// A node has joined or returned since the keys of `last_packets` were looked up.
+    backlog: Backlog<P>,
+    /// A node has joined or returned since the keys of `backlog` were looked up.
     has_new_member: bool,
     /// The pending keys of [`Search::is_unlikely`] that wait for a round.
     unlikely_keys: BTreeSet<ConnectionKey>,
     last_unlikely_key: ConnectionKey,
     next_unlikely_round_at: Instant,
-    total_cost: usize,
     next_round_at: Instant,
 }
 
@@ -121,12 +118,11 @@ impl<P> Lookups<P> {
             pending: BTreeMap::new(),
             schedule: BTreeSet::new(),
             failures: Failures::default(),
-            last_packets: LastPackets::new(),
+            backlog: Backlog::new(),
             has_new_member: false,
             unlikely_keys: BTreeSet::new(),
             last_unlikely_key: ConnectionKey::from_bits(0),
             next_unlikely_round_at: Instant::default(),
-            total_cost: 0,
             next_round_at: Instant::default(),
         }
     }
@@ -184,11 +180,15 @@ impl<P> Lookups<P> {
     /// Whether no packet waits for an answer. The lookup of a message's recipient holds none, and
     /// one that waits for the end of a backoff has already failed twice.
     pub fn is_empty(&self) -> bool {
-        let is_backed_off = |it: &Lookup<P>| it.query_count == 0 && it.due_at > Instant::default();
-        (self.pending.values()).all(|it| it.packets.is_empty() || is_backed_off(it))
+        let is_backed_off = |it: &Lookup| it.query_count == 0 && it.due_at > Instant::default();
+        (self.pending.values()).all(|it| !it.has_new_packet || is_backed_off(it))
     }
 
     pub fn next_timeout(&self) -> Instant {
+        self.compute_round_time().min(self.backlog.next_timeout())
+    }
+
+    fn compute_round_time(&self) -> Instant {
         let unlikely = (!self.unlikely_keys.is_empty()).then_some(self.next_unlikely_round_at);
         let due_times = self
             .schedule
@@ -199,69 +199,73 @@ impl<P> Lookups<P> {
         (due_times.min()).map_or(Instant::NEVER, |due_at| due_at.max(self.next_round_at))
     }
 
-    /// Holds `packet`, and returns whether that started a lookup, or `None` if it is dropped.
+    /// Holds `packet`, which has `size` bytes, until the owner of `key` is found.
     pub fn hold(
         &mut self,
         now: Instant,
         (key, search): (ConnectionKey, Search),
-        packet: Option<P>,
-        size: usize,
-        max_bytes: usize,
-    ) -> Option<bool> {
-        let cost = size.max(MIN_PACKET_COST);
-        let backoff_end = self.failures.get_backoff_end(now, key);
-        // A failed lookup has confirmed the reset. Keys that have probably ended leave room for others.
-        let max_bytes = match (search.is_reset, self.failures.contains(key)) {
-            (true, true) => return None,
-            (false, false) => max_bytes,
-            _ => max_bytes / 2,
+        (packet, size): (P, usize),
+        shared: &mut Shared,
+    ) {
+        let has_failed = self.failures.contains(key);
+        // A failed lookup has confirmed the reset.
+        if search.is_reset && has_failed {
+            return;
+        }
+        let Shared {
+            config, statistics, ..
+        } = shared;
+        statistics.dropped_packet_count +=
+            (self.backlog).insert(now, (key, search), (packet, size), has_failed, config);
+        statistics.lookup_count += u64::from(self.add_lookup(now, key, search));
+        if let Some(lookup) = self.pending.get_mut(&key) {
+            (lookup.search, lookup.has_new_packet) = (search, true);
+        }
+    }
+
+    /// Looks up `key` without a packet, unless it has a backoff. Returns whether that started a lookup.
+    pub fn start_lookup(&mut self, now: Instant, key: ConnectionKey, search: Search) -> bool {
+        self.failures.get_backoff_end(now, key).is_none() && self.add_lookup(now, key, search)
+    }
+
+    fn add_lookup(&mut self, now: Instant, key: ConnectionKey, search: Search) -> bool {
+        let max_count = match search.is_reset || self.failures.contains(key) {
+            true => MAX_PENDING_COUNT / 2,
+            false => MAX_PENDING_COUNT,
         };
-        if self.total_cost + cost > max_bytes || backoff_end.is_some() && packet.is_none() {
-            if let Some(packet) = packet.filter(|_| !search.is_reset) {
-                self.last_packets.insert(now, (key, search), packet, cost);
-            }
-            return None;
+        if self.pending.len() >= max_count || self.pending.contains_key(&key) {
+            return false;
         }
-        let is_new = !self.pending.contains_key(&key);
-        if packet.is_none() && !is_new {
-            return Some(false);
-        }
-        let lookup = self.pending.entry(key).or_insert_with(|| {
-            let due_at = backoff_end.unwrap_or_default();
-            self.schedule.insert((due_at, key));
-            Lookup {
-                packets: Vec::new(),
-                cost: 0,
-                last_packet_cost: 0,
-                search,
-                query_count: 0,
-                expires_at: now.max(due_at) + LOOKUP_TIMEOUT,
-                due_at,
-                hint: None,
-            }
-        });
-        if lookup.packets.len() == MAX_PACKETS_PER_KEY {
-            return None;
-        }
-        lookup.search = search;
-        lookup.packets.extend(packet);
-        lookup.last_packet_cost = cost;
-        lookup.cost += cost;
-        self.total_cost += cost;
-        Some(is_new)
+        let due_at = self.failures.get_backoff_end(now, key).unwrap_or_default();
+        self.schedule.insert((due_at, key));
+        let lookup = Lookup {
+            has_new_packet: false,
+            search,
+            query_count: 0,
+            expires_at: now.max(due_at) + LOOKUP_TIMEOUT,
+            due_at,
+            hint: None,
+        };
+        self.pending.insert(key, lookup);
+        true
     }
 
     /// Sends one round of queries, if it is due.
     pub fn poll<H: Host<Packet = P>>(&mut self, context: &mut Context<'_, H>) {
         let now = context.now;
+        context.shared.statistics.dropped_packet_count += self.backlog.remove_expired(now);
         if std::mem::take(&mut self.has_new_member) {
-            // The other half of the buffer stays free for new packets.
-            let max_bytes = context.shared.config.max_lookup_bytes / 2;
-            for search in self.last_packets.list_searches(now) {
-                self.hold(now, search, None, 0, max_bytes);
+            // The other half of the lookups stays free for new packets.
+            for (key, search) in self
+                .backlog
+                .list_searches()
+                .into_iter()
+                .take(MAX_PENDING_COUNT / 2)
+            {
+                self.start_lookup(now, key, search);
             }
         }
-        if now < self.next_timeout() {
+        if now < self.compute_round_time() {
             return;
         }
         self.failures.remove_expired(now);
@@ -388,35 +392,27 @@ impl<P> Lookups<P> {
         Some((lookup.query_count, lookup.search))
     }
 
-    /// Forwards the packets of `key` to `owner`, or drops them if there is none.
+    /// Forwards the packets of `key` to `owner`. If there is none, they wait for a later lookup.
     fn finish<H: Host<Packet = P>>(
         &mut self,
         context: &mut Context<'_, H>,
         key: ConnectionKey,
         owner: Option<WorkerId>,
     ) {
-        let Some(mut lookup) = self.pending.remove(&key) else {
-            return;
-        };
-        self.schedule.remove(&(lookup.due_at, key));
-        self.unlikely_keys.remove(&key);
-        self.total_cost -= lookup.cost;
+        let lookup = self.pending.remove(&key);
+        if let Some(lookup) = &lookup {
+            self.schedule.remove(&(lookup.due_at, key));
+            self.unlikely_keys.remove(&key);
+        }
         if let Some(owner) = owner {
             self.failures.remove(key);
-            let last_packet = (self.last_packets.remove(key)).filter(|_| lookup.packets.is_empty());
-            for packet in lookup.packets.into_iter().chain(last_packet) {
+            for packet in self.backlog.take_packets(key) {
                 context.host.forward_packet(key, owner, packet);
             }
-        } else {
+        } else if let Some(lookup) = lookup {
             self.failures.insert(context.now, key);
-            if !lookup.search.is_reset {
-                context.shared.statistics.failed_lookup_count += 1;
-                context.shared.statistics.dropped_packet_count += lookup.packets.len() as u64;
-                if let Some(packet) = lookup.packets.pop() {
-                    let (search, cost) = ((key, lookup.search), lookup.last_packet_cost);
-                    self.last_packets.insert(context.now, search, packet, cost);
-                }
-            }
+            self.backlog.record_failure(key);
+            context.shared.statistics.failed_lookup_count += u64::from(!lookup.search.is_reset);
         }
     }
 
@@ -465,7 +461,10 @@ impl<P> Lookups<P> {
             let redirects = &mut context.shared.redirects;
             let lookup = self.pending.get_mut(&key);
             if redirect.owner == origin {
-                if is_registration || lookup.is_some() || redirects.get(context.now, key).is_some()
+                if is_registration
+                    || lookup.is_some()
+                    || self.backlog.contains(key)
+                    || redirects.get(context.now, key).is_some()
                 {
                     redirects.insert(context.now, key, redirect);
                     self.finish(context, key, Some(origin));

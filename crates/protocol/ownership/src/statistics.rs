@@ -103,6 +103,6 @@ pub struct Statistics {
     pub lookup_count: u64,
     /// Lookups that nobody answered.
     pub failed_lookup_count: u64,
-    /// Packets dropped because their lookup failed or its buffer was full.
+    /// Packets dropped because no owner answered within their lifetime, or the lookup buffer was full.
     pub dropped_packet_count: u64,
 }

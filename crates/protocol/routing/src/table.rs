@@ -106,6 +106,7 @@ pub struct MemberTable {
     pub(crate) relays: Vec<(ServerId, Relay)>,
     /// See [`Self::may_await_verdict`].
     pub(crate) may_await_verdict: bool,
+    has_drain: bool,
     mtu_limit: Option<usize>,
     nodes_without_ingress: Vec<ServerId>,
     deaths: Arc<DeathTable>,
@@ -139,7 +140,10 @@ impl MemberTable {
         nodes.sort_by_key(|node| node.server_id);
         nodes.dedup_by_key(|node| node.server_id);
         let key_hash = Rendezvous::new(&nodes, |node| node.capacity.into());
+        let is_in_drain =
+            |node: &NodeEntry| matches!(node.state, MemberState::Draining | MemberState::Drained);
         Self {
+            has_drain: nodes.iter().any(is_in_drain),
             nodes,
             routers,
             unapplied_nodes: Vec::new(),
@@ -269,6 +273,12 @@ impl MemberTable {
     /// may later be found to have ended.
     pub fn may_await_verdict(&self) -> bool {
         self.may_await_verdict
+    }
+
+    /// Whether a live node is draining or drained.
+    #[inline]
+    pub fn has_drain(&self) -> bool {
+        self.has_drain
     }
 
     /// The live node with this ID.

@@ -1,14 +1,21 @@
 //! Passes client datagrams to other workers, and repairs their loss on the way.
 
+use std::time::Duration;
+
 use quic_handoff_ownership::{Route, list_routes};
-use quic_handoff_routing::{ForwardTag, RecordKind};
+use quic_handoff_routing::{Channel, ForwardTag, RecordKind};
 use quic_handoff_types::{Instant, WorkerId};
 
 use super::Counters;
 use super::egress::Egress;
+use super::held::HeldPacket;
 use super::packet::Packet;
 use super::path_probes::PathProber;
 use super::unacknowledged::UnacknowledgedPackets;
+
+/// A node that returns from a pause can answer before it is a member again, so it gets this many
+/// probes, which take about 100 ms.
+const MIN_DEPARTURE_PROBE_COUNT: u8 = 8;
 
 pub(crate) struct Forwarder {
     local: WorkerId,
@@ -18,17 +25,17 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub(crate) fn new(local: WorkerId) -> Self {
+    pub(crate) fn new(local: WorkerId, packet_lifetime: Duration) -> Self {
         Self {
             local,
-            unacknowledged: UnacknowledgedPackets::default(),
+            unacknowledged: UnacknowledgedPackets::new(packet_lifetime),
             prober: PathProber::new(local),
         }
     }
 
-    /// Whether every forwarded packet is acknowledged or has expired.
+    /// Whether every forwarded packet is acknowledged or overdue.
     pub(crate) fn is_idle(&self) -> bool {
-        self.unacknowledged.is_empty()
+        self.unacknowledged.are_all_overdue()
     }
 
     #[inline]
@@ -45,11 +52,10 @@ impl Forwarder {
         egress: &mut Egress,
         counters: &mut Counters,
     ) {
-        let expects_ack = packet.arrival.origin.can_forward()
-            && egress.members().get_node(worker.server_id).is_some();
-        let sequence = expects_ack
-            .then(|| self.unacknowledged.insert(now, worker, &packet))
-            .flatten();
+        let sequence = packet.arrival.origin.can_forward().then(|| {
+            counters.forward_timeouts += self.unacknowledged.evict_excess();
+            self.unacknowledged.insert(now, worker, &packet)
+        });
         let tag = sequence.map(|sequence| create_tag(self.local, sequence, route));
         count_packet(send_packet(egress, worker, route, tag, packet), counters);
     }
@@ -83,21 +89,35 @@ impl Forwarder {
         });
     }
 
-    /// Probes the workers whose acknowledgments are late.
+    /// Probes the workers whose acknowledgments are late. Returns the packets of those that are no
+    /// longer members, because their connections may be elsewhere.
     #[inline]
-    pub(crate) fn poll(&mut self, now: Instant, egress: &mut Egress, counters: &mut Counters) {
+    pub(crate) fn poll(
+        &mut self,
+        now: Instant,
+        egress: &mut Egress,
+        counters: &mut Counters,
+    ) -> Vec<HeldPacket> {
         self.prober.poll(now, egress);
+        let mut departed_workers = Vec::new();
         counters.forward_timeouts += self.unacknowledged.poll(now, |worker, sequence, attempt| {
             for route in list_routes(attempt) {
                 let probe = RecordKind::ForwardProbe(create_tag(self.local, sequence, route));
                 egress.send_record(worker, route, probe, &[]);
             }
+            let destination = egress.members().get_destination(worker, Channel::Tunnel);
+            if attempt >= MIN_DEPARTURE_PROBE_COUNT && destination.is_none() {
+                departed_workers.push(worker);
+            }
         });
+        (departed_workers.into_iter())
+            .flat_map(|worker| self.unacknowledged.take_packets(worker))
+            .collect()
     }
 }
 
 /// Sends a client datagram to `worker` once, as a router would. Behind a balancer that does not
-/// decode connection IDs, most packets take this path.
+/// decode connection IDs, most packets take this path while no node drains.
 #[inline]
 pub(crate) fn route_packet(
     worker: WorkerId,

@@ -107,6 +107,10 @@ impl<A: Application> Worker<A> {
                 core.counters.dropped_packets += u64::from(!is_queued);
             }
             Action::Forward(owner, route) => core.forward_packet(now, owner, route, packet),
+            // A drain makes the balancer's routing lag, so any of these packets may be a lagging one.
+            Action::Route(issuer) if core.egress.members().has_drain() => {
+                core.forward_packet(now, issuer, Route::Direct, packet);
+            }
             Action::Route(issuer) => {
                 route_packet(issuer, packet, &mut core.egress, &mut core.counters);
             }
@@ -122,6 +126,21 @@ impl<A: Application> Worker<A> {
                 self.hold_for_search(now, key, self.plan_search(id, &packet), &packet);
             }
             Action::Discard => core.counters.invalid_packets += 1,
+        }
+    }
+
+    /// Repairs the loss of forwarded packets, and looks up those whose destination has left the site.
+    #[inline]
+    pub(super) fn poll_forwarder(&mut self, now: Instant) {
+        let core = &mut self.core;
+        for mut held in (core.forwarder).poll(now, &mut core.egress, &mut core.counters) {
+            let packet = held.as_packet(now);
+            match self.core.decode_id(packet.bytes) {
+                Some(id) => {
+                    self.hold_for_search(now, id.key, self.plan_search(Some(id), &packet), &packet);
+                }
+                None => self.core.counters.forward_timeouts += 1,
+            }
         }
     }
 

@@ -117,7 +117,10 @@ impl<A: Application> Worker<A> {
         let WorkerConfig { id, .. } = config;
         let worker_count = config.handoff.worker_count;
         let sender = SiteSender::new(config.site_keyring.clone(), config.site_mtu, &mut random);
+        // The liveness test keeps a silent client's connection for up to twice the idle timeout.
+        let packet_lifetime = config.transport.idle_timeout.saturating_mul(2);
         let handoff_config = quic_handoff_ownership::Config {
+            packet_lifetime,
             max_message_size: sender.max_peer_message_length(),
             ..config.handoff
         };
@@ -155,7 +158,7 @@ impl<A: Application> Worker<A> {
                 },
                 egress: Egress::new(id, worker_count, config.reply_mode, sender),
                 hold_budget: HoldBudget::default(),
-                forwarder: Forwarder::new(id),
+                forwarder: Forwarder::new(id, packet_lifetime),
                 meter: Meter::new(now),
                 scratch: vec![0; MAX_DATAGRAM_SIZE].into(),
                 event_count: 0,
@@ -384,8 +387,8 @@ impl<A: Application> Worker<A> {
         self.balance_workers(now, output);
         self.poll_handoffs(now, output);
         self.serve_initials(now, output);
+        self.poll_forwarder(now);
         let core = &mut self.core;
-        (core.forwarder).poll(now, &mut core.egress, &mut core.counters);
         self.transfers.lineages.remove_stale(&core.table);
         self.directory.poll(now, &core.table, &mut core.egress);
         core.timers.expire(now, &mut self.expired_slots);

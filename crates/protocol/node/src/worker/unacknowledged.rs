@@ -12,21 +12,26 @@ use quic_handoff_types::{Instant, WorkerId};
 use super::held::HeldPacket;
 use super::packet::Packet;
 
-/// The most bytes that a worker keeps. Further packets are forwarded once.
-const MAX_BYTES: usize = 8 << 20;
-/// By this age, a client has retransmitted the packet's content itself.
-const PACKET_LIFETIME: Duration = Duration::from_secs(1);
+/// The most bytes that a worker keeps.
+const MAX_BYTES: usize = 32 << 20;
+/// A flow that has had no new packet for this long is *overdue*: it is probed at
+/// [`OVERDUE_PROBE_INTERVAL`], and keeps no drained node from stopping.
+const OVERDUE_AGE: Duration = Duration::from_secs(1);
+const OVERDUE_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A link can pass the probes and drop the packets. After this many retransmissions, a packet is
+/// therefore sent only once in each [`SLOW_RETRANSMISSION_INTERVAL`].
 const MAX_RETRANSMISSION_COUNT: u8 = 8;
+const SLOW_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The unacknowledged packets of one worker.
-#[derive(Default)]
 pub(crate) struct UnacknowledgedPackets {
     flows: BTreeMap<WorkerId, Flow>,
     /// The latest sequence number of a packet or a probe.
     last_sequence: u64,
     byte_count: usize,
+    packet_lifetime: Duration,
 }
 
 /// The packets for one destination. It is never empty.
@@ -35,7 +40,12 @@ struct Flow {
     /// The `last_sequence` at each transmission, and the packet's own number, oldest first. A packet
     /// keeps its number, so that a late acknowledgment of any copy counts.
     transmissions: VecDeque<(u64, u64)>,
+    /// The packets that wait for `next_slow_round`, instead of being in `transmissions`.
+    deferred_sequences: Vec<u64>,
+    next_slow_round: Instant,
     probe: Backoff,
+    overdue_at: Instant,
+    is_overdue: bool,
 }
 
 struct SentPacket {
@@ -45,8 +55,17 @@ struct SentPacket {
 }
 
 impl UnacknowledgedPackets {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.flows.is_empty()
+    pub(crate) fn new(packet_lifetime: Duration) -> Self {
+        Self {
+            flows: BTreeMap::new(),
+            last_sequence: 0,
+            byte_count: 0,
+            packet_lifetime,
+        }
+    }
+
+    pub(crate) fn are_all_overdue(&self) -> bool {
+        self.flows.values().all(|flow| flow.is_overdue)
     }
 
     #[inline]
@@ -54,32 +73,64 @@ impl UnacknowledgedPackets {
         (self.flows.values()).fold(Instant::NEVER, |first, flow| first.min(flow.probe.due_at))
     }
 
-    /// Copies `packet` and returns its sequence number, unless the buffer is full.
+    /// Removes the oldest packets while the buffer is full, and returns their number.
+    pub(crate) fn evict_excess(&mut self) -> u64 {
+        let mut evicted_count = 0;
+        while self.byte_count >= MAX_BYTES
+            && let Some((&destination, flow)) =
+                (self.flows.iter_mut()).min_by_key(|(_, flow)| flow.packets.keys().next().copied())
+            && let Some((_, oldest)) = flow.packets.pop_first()
+        {
+            self.byte_count -= oldest.packet.size();
+            evicted_count += 1;
+            if flow.packets.is_empty() {
+                self.flows.remove(&destination);
+            }
+        }
+        evicted_count
+    }
+
+    /// Removes the packets for `destination`, oldest first.
+    pub(crate) fn take_packets(&mut self, destination: WorkerId) -> Vec<HeldPacket> {
+        let flow = self.flows.remove(&destination).into_iter();
+        (flow.flat_map(|flow| flow.packets.into_values()))
+            .map(|sent| sent.packet)
+            .inspect(|packet| self.byte_count -= packet.size())
+            .collect()
+    }
+
+    /// Copies `packet` and returns its sequence number.
     pub(crate) fn insert(
         &mut self,
         now: Instant,
         destination: WorkerId,
         packet: &Packet<'_>,
-    ) -> Option<u64> {
-        if self.byte_count >= MAX_BYTES {
-            return None;
-        }
+    ) -> u64 {
+        let expires_at = now + self.packet_lifetime.saturating_sub(packet.arrival.held_for);
         let packet = HeldPacket::new(now, packet);
         self.byte_count += packet.size();
         self.last_sequence += 1;
         let flow = self.flows.entry(destination).or_insert_with(|| Flow {
             packets: BTreeMap::new(),
             transmissions: VecDeque::new(),
+            deferred_sequences: Vec::new(),
+            next_slow_round: now + SLOW_RETRANSMISSION_INTERVAL,
             probe: start_probe_timer(now),
+            overdue_at: now,
+            is_overdue: false,
         });
+        flow.overdue_at = now + OVERDUE_AGE;
+        if std::mem::take(&mut flow.is_overdue) {
+            flow.probe = start_probe_timer(now);
+        }
         let sent = SentPacket {
             packet,
-            expires_at: now + PACKET_LIFETIME,
+            expires_at,
             retransmission_count: 0,
         };
         flow.packets.insert(self.last_sequence, sent);
         (flow.transmissions).push_back((self.last_sequence, self.last_sequence));
-        Some(self.last_sequence)
+        self.last_sequence
     }
 
     /// Handles the acknowledgment of a packet or a probe, and passes each packet that it has
@@ -103,10 +154,13 @@ impl UnacknowledgedPackets {
         for _ in 0..overtaken_count {
             if let Some((_, lost_sequence)) = flow.transmissions.pop_front()
                 && let Some(sent) = flow.packets.get_mut(&lost_sequence)
-                && sent.retransmission_count < MAX_RETRANSMISSION_COUNT
             {
-                (flow.transmissions).push_back((self.last_sequence, lost_sequence));
-                sent.retransmission_count += 1;
+                sent.retransmission_count = sent.retransmission_count.saturating_add(1);
+                if sent.retransmission_count < MAX_RETRANSMISSION_COUNT {
+                    (flow.transmissions).push_back((self.last_sequence, lost_sequence));
+                } else {
+                    flow.deferred_sequences.push(lost_sequence);
+                }
                 flow.probe = start_probe_timer(now);
                 retransmit(lost_sequence, sent.packet.as_packet(now));
             }
@@ -140,6 +194,15 @@ impl UnacknowledgedPackets {
             }
             let is_removed = |sent: &mut (u64, u64)| !flow.packets.contains_key(&sent.1);
             while flow.transmissions.pop_front_if(is_removed).is_some() {}
+            if now >= flow.next_slow_round {
+                flow.next_slow_round = now + SLOW_RETRANSMISSION_INTERVAL;
+                let deferred = flow.deferred_sequences.drain(..);
+                (flow.transmissions).extend(deferred.map(|it| (self.last_sequence, it)));
+            }
+            flow.is_overdue = now >= flow.overdue_at;
+            if flow.is_overdue {
+                flow.probe.due_at = now + OVERDUE_PROBE_INTERVAL;
+            }
             self.last_sequence += 1;
             send_probe(destination, self.last_sequence, flow.probe.attempt);
             true
@@ -160,19 +223,24 @@ mod tests {
     use super::*;
 
     const START: Instant = Instant::from_micros(0);
+    const PACKET_LIFETIME: Duration = Duration::from_secs(10);
     const DESTINATION: WorkerId = WorkerId {
         server_id: ServerId(2),
         index: 0,
     };
 
     fn insert_packets(count: usize, length: usize) -> (UnacknowledgedPackets, usize) {
-        let mut packets = UnacknowledgedPackets::default();
+        let mut packets = UnacknowledgedPackets::new(PACKET_LIFETIME);
         let arrival = Arrival::new(([192, 0, 2, 1], 1).into(), Ecn::NotEct);
         let bytes = &mut vec![0; length];
         let packet = Packet { arrival, bytes };
-        let sequences = (0..count).filter_map(|_| packets.insert(START, DESTINATION, &packet));
-        let inserted_count = sequences.count();
-        (packets, inserted_count)
+        let mut kept_count = 0;
+        for _ in 0..count {
+            kept_count -= packets.evict_excess() as usize;
+            packets.insert(START, DESTINATION, &packet);
+            kept_count += 1;
+        }
+        (packets, kept_count)
     }
 
     fn acknowledge_sequence(packets: &mut UnacknowledgedPackets, sequence: u64) -> Vec<u64> {
@@ -195,20 +263,38 @@ mod tests {
         assert_eq!(probes, [4]);
         assert_eq!(acknowledge_sequence(&mut packets, 4), [1]);
         assert!(acknowledge_sequence(&mut packets, 1).is_empty());
-        assert!(packets.is_empty() && packets.byte_count == 0);
+        assert!(packets.flows.is_empty() && packets.byte_count == 0);
     }
 
     #[test]
     fn packets_for_a_silent_worker_are_bounded_and_expire() {
-        let (mut packets, inserted_count) = insert_packets(10_000, 1024 - size_of::<HeldPacket>());
-        assert_eq!(inserted_count, MAX_BYTES / 1024);
+        let (mut packets, kept_count) = insert_packets(40_000, 1024 - size_of::<HeldPacket>());
+        assert_eq!(kept_count, MAX_BYTES / 1024);
         let (mut now, mut expired_count, mut probe_count) = (START, 0, 0);
-        while !packets.is_empty() {
+        while !packets.are_all_overdue() {
             now = packets.next_timeout();
             expired_count += packets.poll(now, |_, _, _| probe_count += 1);
         }
-        assert!(now <= START + PACKET_LIFETIME + MAX_PROBE_INTERVAL);
-        assert_eq!((expired_count, packets.byte_count), (8192, 0));
+        assert!(now <= START + OVERDUE_AGE + MAX_PROBE_INTERVAL && expired_count == 0);
         assert!((1..60).contains(&probe_count), "{probe_count} probes");
+        while !packets.flows.is_empty() {
+            now = packets.next_timeout();
+            expired_count += packets.poll(now, |_, _, _| probe_count += 1);
+        }
+        assert!(now <= START + PACKET_LIFETIME + OVERDUE_PROBE_INTERVAL);
+        assert_eq!((expired_count, packets.byte_count), (32_768, 0));
+        assert!(probe_count < 150, "{probe_count} probes");
+    }
+
+    #[test]
+    fn packet_is_retransmitted_each_second_while_only_the_probes_arrive() {
+        let (mut packets, _) = insert_packets(1, 100);
+        let mut retransmission_count = 0;
+        while !packets.flows.is_empty() {
+            let (now, mut probe) = (packets.next_timeout(), 0);
+            packets.poll(now, |_, sequence, _| probe = sequence);
+            packets.handle_ack(now, DESTINATION, probe, |_, _| retransmission_count += 1);
+        }
+        assert_eq!(retransmission_count, MAX_RETRANSMISSION_COUNT + 9);
     }
 }

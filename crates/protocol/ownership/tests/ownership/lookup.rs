@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_ownership::{Search, encode_registrations, select_worker};
+use quic_handoff_ownership::{Config, Search, encode_registrations, select_worker};
 use quic_handoff_types::{ConnectionKey, WorkerId};
 
 use crate::network::{Fault, Network, get_worker_id, milliseconds};
@@ -97,7 +97,8 @@ fn owner_that_returns_after_the_lookups_have_failed_gets_the_newest_packet() {
         network.publish_members();
         network.run_for(milliseconds(400));
         let forwarded_packets = &network.get_process(0, 0).worker.forwarded_packets;
-        assert_eq!(*forwarded_packets, [(get_owner(1, key), packet_count - 1)]);
+        let expected = (0..packet_count).map(|number| (get_owner(1, key), number));
+        assert_eq!(*forwarded_packets, Vec::from_iter(expected));
     }
 }
 
@@ -158,14 +159,15 @@ fn unanswered_lookups_are_bounded_and_not_cached() {
         .copied()
         .chain((1..50_000).map(ConnectionKey::from_bits))
     {
-        endpoint.hold_for_lookup(now, key, 0, 1_024);
+        endpoint.hold_for_lookup(now, key, 0, 4_096);
     }
     assert_eq!(endpoint.statistics().dropped_packet_count, 50_000 - 8_192);
     network.run_for(milliseconds(500));
     assert!(network.record.take().unwrap().len() <= 10_200);
     network.run_for(milliseconds(2_000));
+    assert!(network.get_process(0, 0).endpoint.is_idle());
+    network.run_for(Config::default().packet_lifetime);
     let endpoint = &network.get_process(0, 0).endpoint;
-    assert!(endpoint.is_idle());
     assert_eq!(endpoint.statistics().dropped_packet_count, 50_000);
     network.heal();
     assert_found(&mut network, 0, &keys, 1, 2);
@@ -298,12 +300,18 @@ fn packets_that_arrive_during_a_backoff_reach_the_owner() {
             network.run_for(milliseconds(10));
         }
     }
-    assert_found(&mut network, 0, &[key; 5], 1, 3_000);
+    let now = network.now;
+    for number in 102..107 {
+        (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, number, 100);
+    }
+    network.run_for(milliseconds(3_000));
+    let expected = (100..107).map(|number| (get_owner(1, key), number));
+    let forwarded_packets = &network.get_process(0, 0).worker.forwarded_packets;
+    assert_eq!(*forwarded_packets, Vec::from_iter(expected));
 }
 
 #[test]
-#[should_panic(expected = "1 of 5 packets were forwarded")]
-fn known_issue_failed_lookup_keeps_only_its_newest_packet() {
+fn failed_lookup_keeps_all_its_packets() {
     let mut network = Network::new(2, WORKER_COUNT, 1);
     let key = network.add_connections(1, 1, 300)[0];
     network.get_process(0, 0).endpoint.set_members(&[]);
@@ -316,4 +324,36 @@ fn known_issue_failed_lookup_keeps_only_its_newest_packet() {
     network.run_for(milliseconds(100));
     let count = network.get_process(0, 0).worker.forwarded_packets.len();
     assert_eq!(count, 5, "{count} of 5 packets were forwarded");
+}
+
+#[test]
+fn lookup_holds_more_than_256_packets_of_one_connection() {
+    let mut network = Network::new(2, WORKER_COUNT, 1);
+    let key = network.add_connections(1, 1, 300)[0];
+    assert_found(&mut network, 0, &[key; 5_000], 1, 20);
+}
+
+#[test]
+fn answer_after_the_end_of_a_lookup_delivers_its_packets() {
+    let mut network = Network::new(2, WORKER_COUNT, 1);
+    let key = network.add_connections(1, 1, 300)[0];
+    network.apply_fault(Fault::Pause(1, milliseconds(800)));
+    assert_found(&mut network, 0, &[key; 5], 1, 900);
+}
+
+#[test]
+fn connection_that_fills_the_lookup_buffer_evicts_only_its_own_oldest_packets() {
+    let mut network = Network::new(2, 1, 1);
+    let keys = network.add_connections(1, 2, 300);
+    let (now, size) = (network.now, Config::default().max_lookup_bytes / 4);
+    for number in 0..10 {
+        let key = keys[usize::from(number > 0)];
+        (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, number, size);
+    }
+    network.run_for(milliseconds(20));
+    let process = network.get_process(0, 0);
+    let mut numbers = Vec::from_iter(process.worker.forwarded_packets.iter().map(|it| it.1));
+    numbers.sort_unstable();
+    assert_eq!(numbers, [0, 7, 8, 9]);
+    assert_eq!(process.endpoint.statistics().dropped_packet_count, 6);
 }
