@@ -99,6 +99,7 @@ impl RouterProcess {
         }
         let next = self.tunnel_queue.pop_front_if(|_| now >= self.idle_time);
         (self.inbox).extend(next.map(|bytes| (Origin::Site(Channel::Tunnel), bytes)));
+        self.forwarder.advance_time(now);
         for (origin, mut bytes) in self.inbox.drain(..) {
             match origin {
                 Origin::Client(address) => self.forwarder.handle_client_datagram(
@@ -128,6 +129,7 @@ impl RouterProcess {
         self.membership.handle_timeout(now);
         if let Some(table) = self.membership.poll_table(now) {
             self.forwarder.set_table(table);
+            (self.forwarder).flush(now, |gso_batch| simulation.send_batch(member, gso_batch));
         }
         self.membership
             .flush(now, |gso_batch| simulation.send_batch(member, gso_batch));

@@ -100,6 +100,8 @@ pub struct MemberTable {
     nodes: Vec<NodeEntry>,
     /// The processes that a router already hears, but that its routing lag keeps out of `nodes`.
     pub(crate) unapplied_nodes: Vec<NodeEntry>,
+    /// See [`Self::is_overdue`].
+    pub(crate) overdue_processes: Vec<Incarnation>,
     routers: Vec<Endpoint>,
     router_entries: Vec<RouterEntry>,
     /// The relay for each unreachable node that has one.
@@ -147,6 +149,7 @@ impl MemberTable {
             nodes,
             routers,
             unapplied_nodes: Vec::new(),
+            overdue_processes: Vec::new(),
             router_entries: Vec::new(),
             relays: Vec::new(),
             may_await_verdict: false,
@@ -273,6 +276,12 @@ impl MemberTable {
     /// may later be found to have ended.
     pub fn may_await_verdict(&self) -> bool {
         self.may_await_verdict
+    }
+
+    /// In a router's table, whether `node` has missed its latest heartbeat. That is often a false
+    /// alarm, so it changes no route, and does not wait for the routing lag.
+    pub fn is_overdue(&self, node: &NodeEntry) -> bool {
+        self.overdue_processes.contains(&node.endpoint.incarnation)
     }
 
     /// Whether a live node is draining or drained.

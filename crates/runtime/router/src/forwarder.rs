@@ -9,8 +9,10 @@ use quic_handoff_routing::{
     RecordKind, Route, SiteKeyring, SiteReceiver, SiteSender,
 };
 use quic_handoff_types::{Ecn, Instant, Random};
+use rustc_hash::FxHashSet;
 
 use crate::recent_clients::RecentClients;
+use crate::rerouting::{DatagramCopies, DatagramCopy};
 use crate::{Counter, Counters};
 
 /// The packet path of one router worker.
@@ -20,6 +22,9 @@ pub struct Forwarder {
     /// The latest table with a node that can take packets. If all of those have gone silent, one may
     /// only be paused, and its socket then keeps what its clients send meanwhile.
     client_table: Arc<MemberTable>,
+    /// `table` without its overdue nodes, if it has any.
+    responsive_table: Option<Arc<MemberTable>>,
+    copies: DatagramCopies,
     sender: SiteSender,
     receiver: SiteReceiver,
     recent_clients: RecentClients,
@@ -40,6 +45,8 @@ impl Forwarder {
             id_keyring,
             table: Arc::default(),
             client_table: Arc::default(),
+            responsive_table: None,
+            copies: DatagramCopies::default(),
             sender: SiteSender::new(site_keyring.clone(), site_mtu, random),
             receiver: SiteReceiver::new(site_keyring, incarnation, worker_index),
             recent_clients: RecentClients::new(),
@@ -63,7 +70,46 @@ impl Forwarder {
         self.recent_clients.has_new_verdict |=
             table.deaths().has_verdict_since(self.table.deaths());
         self.recent_clients.may_await_verdict = table.may_await_verdict();
+        self.responsive_table = (table.nodes().iter().any(|node| table.is_overdue(node)))
+            .then(|| Arc::new(table.filter_nodes(|node| !table.is_overdue(node))));
         self.table = table;
+        self.reroute_copies();
+    }
+
+    /// Call it with the current time before each batch of client datagrams, so that the first batch
+    /// after a pause is recognized.
+    #[inline]
+    pub fn advance_time(&mut self, now: Instant) {
+        self.copies.advance_time(now);
+    }
+
+    fn reroute_copies(&mut self) {
+        let nodes = self
+            .responsive_table
+            .as_ref()
+            .unwrap_or(&self.table)
+            .nodes();
+        // Without such a node, the copies wait for one that returns.
+        if nodes.iter().all(|node| node.state == MemberState::Drained) {
+            return;
+        }
+        let responsive: FxHashSet<_> = nodes.iter().map(|it| it.endpoint.incarnation).collect();
+        for copy in self.copies.take_copies(|it| !responsive.contains(&it)) {
+            self.reroute_copy(copy);
+        }
+    }
+
+    /// Sends `copy` to a node that is not overdue, if there is one, and keeps it.
+    fn reroute_copy(&mut self, mut copy: DatagramCopy) {
+        let table = self.responsive_table.as_ref().unwrap_or(&self.table);
+        if let Some(worker) = table.route_decoded_id(&copy.id)
+            && let Some(node) = table.get_node(worker.server_id)
+        {
+            let kind = build_client_record(copy.ingress, copy.client_address, copy.ecn);
+            (self.sender).push_to_worker(table, worker, Channel::Tunnel, kind, &copy.bytes);
+            copy.destination = node.endpoint.incarnation;
+        }
+        self.copies.insert(copy);
     }
 
     /// Replaces both keyrings.
@@ -96,6 +142,22 @@ impl Forwarder {
         };
         if let Some(id) = route.id {
             (self.recent_clients).record_datagram(id.key, (ingress, client_address), datagram);
+            if (id.worker != route.worker || self.copies.is_table_stale())
+                && let Some(node) = self.client_table.get_node(route.worker.server_id)
+            {
+                let copy = DatagramCopy {
+                    destination: node.endpoint.incarnation,
+                    id,
+                    ingress,
+                    client_address,
+                    ecn,
+                    bytes: datagram.into(),
+                };
+                match self.table.is_overdue(node) {
+                    true => self.reroute_copy(copy),
+                    false => self.copies.insert(copy),
+                }
+            }
         }
         let counter = match route.id.is_some_and(|id| id.worker == route.worker) {
             true => Counter::RoutedById,
@@ -112,15 +174,7 @@ impl Forwarder {
         ecn: Ecn,
         datagram: &[u8],
     ) -> Option<Route> {
-        let kind = RecordKind::Client {
-            client_address,
-            ecn,
-            held_for: Duration::ZERO,
-            hop_count: 0,
-            is_routed: true,
-            tag: None,
-            ingress: Some(ingress),
-        };
+        let kind = build_client_record(ingress, client_address, ecn);
         let table = &self.client_table;
         let route = table.route(&self.id_keyring, datagram)?;
         (self
@@ -167,6 +221,7 @@ impl Forwarder {
 
     /// Passes the queued site datagrams to `send_batch`.
     pub fn flush(&mut self, now: Instant, send_batch: impl FnMut(GsoBatch<'_>)) {
+        self.advance_time(now);
         let triggers = self.recent_clients.poll_triggers(now, |header| {
             let id = self.id_keyring.decode_datagram(header);
             id.is_some_and(|id| self.table.deaths().find_issuer_of_ended(&id).is_some())
@@ -175,5 +230,18 @@ impl Forwarder {
             self.send_client_datagram(ingress, client_address, Ecn::NotEct, &datagram);
         }
         self.sender.flush(now, send_batch);
+    }
+}
+
+#[inline]
+fn build_client_record(ingress: IngressId, client_address: SocketAddr, ecn: Ecn) -> RecordKind {
+    RecordKind::Client {
+        client_address,
+        ecn,
+        held_for: Duration::ZERO,
+        hop_count: 0,
+        is_routed: true,
+        tag: None,
+        ingress: Some(ingress),
     }
 }

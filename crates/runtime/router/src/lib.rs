@@ -9,6 +9,7 @@ mod counters;
 mod forwarder;
 mod process;
 mod recent_clients;
+mod rerouting;
 
 pub use counters::{Counter, Counters};
 pub use forwarder::Forwarder;

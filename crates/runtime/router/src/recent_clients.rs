@@ -20,6 +20,9 @@ const MAX_SHARD_LENGTH: usize = 3_584;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// By this time after a router has a verdict, the nodes' workers have it too.
 const SEARCH_DELAY: Duration = Duration::from_millis(50);
+/// An overloaded node can lose a trigger, or get it before the verdict, so the search is repeated
+/// after each of these delays. The total stays within QUIC's amplification limit of 3.
+const REPEAT_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(6)];
 /// The time between the searches of two shards, which keeps the resets from delaying other clients.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(1);
 /// The first byte and the connection ID.
@@ -32,6 +35,7 @@ struct Entry {
     client_address: SocketAddr,
     header: [u8; HEADER_LENGTH],
     trigger_length: u8,
+    trigger_count: u8,
     is_recently_used: bool,
 }
 
@@ -41,6 +45,8 @@ pub(crate) struct RecentClients {
     next_sweep: (usize, Instant),
     /// The same for a search in progress.
     next_search: Option<(usize, Instant)>,
+    /// The number of finished searches since the latest verdict.
+    search_count: usize,
     pub(crate) has_new_verdict: bool,
     /// Whether the clients that are silent may be those of a crashed node.
     pub(crate) may_await_verdict: bool,
@@ -52,6 +58,7 @@ impl RecentClients {
             shards: std::array::from_fn(|_| FxHashMap::default()),
             next_sweep: Default::default(),
             next_search: None,
+            search_count: 0,
             has_new_verdict: false,
             may_await_verdict: false,
         }
@@ -73,6 +80,7 @@ impl RecentClients {
                 client_address,
                 header,
                 trigger_length: datagram.len().min(MAX_TRIGGER_LENGTH) as u8,
+                trigger_count: 0,
                 is_recently_used: true,
             };
             shard.insert(key, entry);
@@ -80,7 +88,7 @@ impl RecentClients {
     }
 
     /// Returns a datagram for each due client whose header `has_ended` accepts. It is no longer
-    /// than the client's own, so a spoofed address gains no amplification.
+    /// than the client's own, so a spoofed address gets at most three times its bytes.
     pub(crate) fn poll_triggers(
         &mut self,
         now: Instant,
@@ -97,18 +105,25 @@ impl RecentClients {
             self.next_sweep = ((index + 1) % SHARD_COUNT, now + SWEEP_INTERVAL);
         }
         if std::mem::take(&mut self.has_new_verdict) {
-            self.next_search = Some((0, now + SEARCH_DELAY));
+            (self.next_search, self.search_count) = (Some((0, now + SEARCH_DELAY)), 0);
         }
         let mut triggers = Vec::new();
         while let Some((index, due_time)) = self.next_search.take_if(|it| it.1 <= now) {
-            let ended = self.shards[index].extract_if(|_, entry| has_ended(&entry.header));
-            triggers.extend(ended.map(|(_, entry)| {
-                let mut datagram = entry.header.to_vec();
-                datagram.resize(entry.trigger_length.into(), 0);
-                (entry.ingress, entry.client_address, datagram)
-            }));
-            self.next_search =
-                (index + 1 < SHARD_COUNT).then_some((index + 1, due_time + SEARCH_INTERVAL));
+            self.shards[index].retain(|_, entry| {
+                if has_ended(&entry.header) {
+                    let mut datagram = entry.header.to_vec();
+                    datagram.resize(entry.trigger_length.into(), 0);
+                    triggers.push((entry.ingress, entry.client_address, datagram));
+                    entry.trigger_count += 1;
+                }
+                usize::from(entry.trigger_count) <= REPEAT_DELAYS.len()
+            });
+            self.next_search = if index + 1 < SHARD_COUNT {
+                Some((index + 1, due_time + SEARCH_INTERVAL))
+            } else {
+                self.search_count += 1;
+                (REPEAT_DELAYS.get(self.search_count - 1)).map(|&delay| (0, now + delay))
+            };
         }
         triggers
     }
@@ -138,7 +153,9 @@ mod tests {
                 now += SWEEP_INTERVAL;
                 clients.poll_triggers(now, |_| true).len()
             };
-            assert_eq!((0..3).map(count_triggers).sum::<usize>(), expected_count);
+            let counts: Vec<_> = (0..200).map(count_triggers).collect();
+            assert_eq!(counts[..3].iter().sum::<usize>(), expected_count);
+            assert_eq!(counts.iter().sum::<usize>(), 3 * expected_count);
         }
     }
 }

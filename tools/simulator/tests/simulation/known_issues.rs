@@ -163,59 +163,6 @@ fn known_issue_replies_that_the_target_overtakes_are_discarded() {
     );
 }
 
-/// The clients are offline while node 1 drains to node 2 and stops, so they return with node 1's IDs.
-/// The router hashes some of those to node 3, which owns no connection. Returns each client's stall.
-fn measure_stalls_with_old_ids(kills_third_node: bool) -> Vec<Option<Duration>> {
-    const CLIENT_COUNT: usize = 100;
-    const OFFLINE_DURATION: Duration = millis(3_000);
-    let text = r#"
-        [connection]
-        idle_timeout = "30s"
-        keep_alive_interval = "15s"
-
-        [[class]]
-        name = "lobby"
-        rtt_ms = [40, 40]
-        echo = { rate_hz = 0.1, request_bytes = [40, 90], response_bytes = [150, 500] }
-    "#;
-    let mut scenario = create_drain(0, Workload::parse(text).unwrap(), CLIENT_COUNT);
-    scenario.node_count = 3;
-    scenario.actions[0].1 = Action::Drain {
-        node: 1,
-        targets: vec![2],
-    };
-    let cut = Action::CutClients {
-        clients: 0..CLIENT_COUNT,
-        direction: Direction::Both,
-        duration: OFFLINE_DURATION,
-        rebinds: false,
-    };
-    scenario.add_action(START, cut);
-    if kills_third_node {
-        scenario.add_action(Trigger::Time(OFFLINE_DURATION), Action::kill(3));
-    }
-    let outcome = run_lossless(&scenario);
-    outcome.clients.iter().map(|client| client.stall).collect()
-}
-
-/// Only the clients that stay within the bound while node 3 lives count. The others sent while offline.
-#[test]
-#[should_panic(expected = "the death of a node without connections stalled a client")]
-fn known_issue_old_id_that_is_hashed_to_a_dead_node_stalls_its_client() {
-    let control_stalls = measure_stalls_with_old_ids(false);
-    let stall = (control_stalls
-        .into_iter()
-        .zip(measure_stalls_with_old_ids(true)))
-    .filter(|(control_stall, _)| control_stall.is_some_and(|stall| stall <= MAX_STALL))
-    .filter_map(|(_, stall)| stall)
-    .max()
-    .unwrap();
-    assert!(
-        stall <= MAX_STALL,
-        "the death of a node without connections stalled a client for {stall:?}"
-    );
-}
-
 /// The source has a second to raise the path MTU, so that each response fits in one packet.
 fn measure_stall_with_large_responses(has_smaller_mtu: bool) -> Duration {
     /// The MTU of 1,400 bytes, without the IPv4 and UDP headers.

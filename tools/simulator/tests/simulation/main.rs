@@ -11,6 +11,7 @@ mod fleet;
 mod gateway;
 mod handshakes;
 mod known_issues;
+mod lagging_packets;
 mod large_drains;
 mod links;
 mod load;

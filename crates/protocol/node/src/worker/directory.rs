@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use quic_handoff_ownership::{Route, Search, encode_registrations};
-use quic_handoff_routing::{DecodedId, MemberState, MemberTable, RecordKind};
+use quic_handoff_routing::{DecodedId, Incarnation, MemberState, MemberTable, RecordKind};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId, timing};
 use rustc_hash::FxHashMap;
 
@@ -30,6 +30,10 @@ pub(crate) struct Directory {
     local: WorkerId,
     /// The state in which each node was last seen.
     last_states: FxHashMap<ServerId, MemberState>,
+    /// The serving processes, to which keys are hashed.
+    serving_processes: Vec<Incarnation>,
+    /// Whether those have changed since the latest poll.
+    has_new_placement: bool,
     /// The due time, key, epoch and latest interval of each connection that may need registering.
     schedule: BinaryHeap<Reverse<(Instant, ConnectionKey, u64, Duration)>>,
 }
@@ -39,6 +43,8 @@ impl Directory {
         Self {
             local,
             last_states: FxHashMap::default(),
+            serving_processes: Vec::new(),
+            has_new_placement: false,
             schedule: BinaryHeap::new(),
         }
     }
@@ -49,6 +55,10 @@ impl Directory {
             .iter()
             .map(|node| (node.server_id, node.state));
         self.last_states.extend(states);
+        let serving = (members.nodes().iter()).filter(|node| node.state == MemberState::Serving);
+        let processes: Vec<_> = serving.map(|node| node.endpoint.incarnation).collect();
+        self.has_new_placement |= processes != self.serving_processes;
+        self.serving_processes = processes;
     }
 
     /// Notes that the connection `key` has been activated here at `epoch`.
@@ -71,6 +81,7 @@ impl Directory {
         table: &ConnectionTable<S>,
         egress: &mut Egress,
     ) {
+        self.advance_schedule(now);
         if now >= self.next_timeout() {
             self.register_connections(now, table, egress);
         }
@@ -98,6 +109,19 @@ impl Directory {
                 .map(|worker| worker.filter(|&it| it != self.local && !origin.may_have_returned())),
             is_unlikely: server_id != self.local.server_id
                 && (self.last_states.get(&server_id)).is_some_and(|&state| !is_drained(state)),
+        }
+    }
+
+    /// A key's new directory worker knows nothing of it, and in a large site the rate limit of
+    /// [`Search::is_unlikely`] leaves a lookup no other way to the owner.
+    #[inline]
+    fn advance_schedule(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_new_placement) {
+            let mut entries = std::mem::take(&mut self.schedule).into_vec();
+            for Reverse((due_time, ..)) in &mut entries {
+                *due_time = (*due_time).min(compute_due_time(now, FIRST_INTERVAL));
+            }
+            self.schedule = entries.into();
         }
     }
 
@@ -145,14 +169,55 @@ impl Directory {
 
     fn reschedule(&mut self, now: Instant, key: ConnectionKey, epoch: u64, interval: Duration) {
         let interval = (2 * interval).clamp(FIRST_INTERVAL, MAX_INTERVAL);
-        let due_micros = (now + interval)
+        let due_time = compute_due_time(now, interval);
+        self.schedule
+            .push(Reverse((due_time, key, epoch, interval)));
+    }
+}
+
+fn compute_due_time(now: Instant, interval: Duration) -> Instant {
+    Instant::from_micros(
+        (now + interval)
             .as_micros()
-            .next_multiple_of(GRANULARITY_MICROS);
-        (self.schedule).push(Reverse((
-            Instant::from_micros(due_micros),
-            key,
-            epoch,
-            interval,
-        )));
+            .next_multiple_of(GRANULARITY_MICROS),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_routing::{Endpoint, NodeEntry};
+
+    use super::*;
+
+    #[test]
+    fn restart_of_a_directory_node_brings_the_next_registration_forward() {
+        let (server_id, now) = (ServerId(1), Instant::default());
+        let mut directory = Directory::new(WorkerId {
+            server_id,
+            index: 0,
+        });
+        let mut poll_with_process = |incarnation| {
+            let endpoint = Endpoint {
+                site_address: ([192, 0, 2, 1], 7000).into(),
+                incarnation: Incarnation(incarnation),
+                worker_count: 1,
+            };
+            let node = NodeEntry {
+                server_id,
+                endpoint,
+                state: MemberState::Serving,
+                capacity: 1,
+                is_reachable: true,
+            };
+            directory.schedule.clear();
+            directory.reschedule(now, ConnectionKey::from_bits(1), 1, MAX_INTERVAL);
+            directory.set_members(&MemberTable::new(vec![node], Vec::new()));
+            directory.advance_schedule(now);
+            directory.next_timeout() - now
+        };
+        assert_eq!(
+            [1, 1, 2].map(&mut poll_with_process),
+            [FIRST_INTERVAL, MAX_INTERVAL, FIRST_INTERVAL]
+        );
     }
 }

@@ -14,10 +14,11 @@ use super::packet::Packet;
 
 /// The most bytes that a worker keeps.
 const MAX_BYTES: usize = 32 << 20;
-/// A flow that has had no new packet for this long is *overdue*: it is probed at
-/// [`OVERDUE_PROBE_INTERVAL`], and keeps no drained node from stopping.
-const OVERDUE_AGE: Duration = Duration::from_secs(1);
-const OVERDUE_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A flow that has had no new packet for this long is probed at [`SLOW_PROBE_INTERVAL`].
+const SLOW_PROBE_AGE: Duration = Duration::from_secs(1);
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// After this long it is *overdue*, and keeps no drained node from stopping.
+const OVERDUE_AGE: Duration = Duration::from_secs(5);
 /// A link can pass the probes and drop the packets. After this many retransmissions, a packet is
 /// therefore sent only once in each [`SLOW_RETRANSMISSION_INTERVAL`].
 const MAX_RETRANSMISSION_COUNT: u8 = 8;
@@ -44,7 +45,7 @@ struct Flow {
     deferred_sequences: Vec<u64>,
     next_slow_round: Instant,
     probe: Backoff,
-    overdue_at: Instant,
+    last_insert_time: Instant,
     is_overdue: bool,
 }
 
@@ -116,12 +117,11 @@ impl UnacknowledgedPackets {
             deferred_sequences: Vec::new(),
             next_slow_round: now + SLOW_RETRANSMISSION_INTERVAL,
             probe: start_probe_timer(now),
-            overdue_at: now,
+            last_insert_time: now,
             is_overdue: false,
         });
-        flow.overdue_at = now + OVERDUE_AGE;
-        if std::mem::take(&mut flow.is_overdue) {
-            flow.probe = start_probe_timer(now);
+        if now - std::mem::replace(&mut flow.last_insert_time, now) >= SLOW_PROBE_AGE {
+            (flow.probe, flow.is_overdue) = (start_probe_timer(now), false);
         }
         let sent = SentPacket {
             packet,
@@ -199,9 +199,9 @@ impl UnacknowledgedPackets {
                 let deferred = flow.deferred_sequences.drain(..);
                 (flow.transmissions).extend(deferred.map(|it| (self.last_sequence, it)));
             }
-            flow.is_overdue = now >= flow.overdue_at;
-            if flow.is_overdue {
-                flow.probe.due_at = now + OVERDUE_PROBE_INTERVAL;
+            flow.is_overdue = now - flow.last_insert_time >= OVERDUE_AGE;
+            if now - flow.last_insert_time >= SLOW_PROBE_AGE {
+                flow.probe.due_at = now + SLOW_PROBE_INTERVAL;
             }
             self.last_sequence += 1;
             send_probe(destination, self.last_sequence, flow.probe.attempt);
@@ -275,13 +275,13 @@ mod tests {
             now = packets.next_timeout();
             expired_count += packets.poll(now, |_, _, _| probe_count += 1);
         }
-        assert!(now <= START + OVERDUE_AGE + MAX_PROBE_INTERVAL && expired_count == 0);
-        assert!((1..60).contains(&probe_count), "{probe_count} probes");
+        assert!(now <= START + OVERDUE_AGE + SLOW_PROBE_INTERVAL && expired_count == 0);
+        assert!((1..100).contains(&probe_count), "{probe_count} probes");
         while !packets.flows.is_empty() {
             now = packets.next_timeout();
             expired_count += packets.poll(now, |_, _, _| probe_count += 1);
         }
-        assert!(now <= START + PACKET_LIFETIME + OVERDUE_PROBE_INTERVAL);
+        assert!(now <= START + PACKET_LIFETIME + SLOW_PROBE_INTERVAL);
         assert_eq!((expired_count, packets.byte_count), (32_768, 0));
         assert!(probe_count < 150, "{probe_count} probes");
     }

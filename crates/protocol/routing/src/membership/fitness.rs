@@ -11,12 +11,12 @@ use quic_handoff_types::Instant;
 use super::{JoinStatus, MemberInfo, Membership, Role};
 use crate::MemberState;
 
-/// A node can become withheld only up to this tick, so a newcomer never takes an earlier node out of service.
+/// A node looks for a silent duplicate only for this many ticks after its first member list.
 const CHECK_TICKS: u64 = 20;
-/// Of members that start together, none shows which keys are the site's. One counts if it has
-/// connections, or has run for this much longer than the local node.
+/// Of members that start together, none alone shows which keys are the site's. One is *senior* if it is
+/// older and has connections, or has run for this much longer.
 const MIN_SENIORITY: Duration = Duration::from_secs(10);
-/// How long a node waits for a silent process with its server ID, which may only be paused.
+/// How long a node waits for a silent process with its server ID even if no other node serves.
 const DUPLICATE_WAIT_TICKS: u64 = 50;
 
 /// Why the local node takes no traffic.
@@ -35,20 +35,39 @@ impl Membership {
         self.unfitness == Some(Unfitness::RejectedKeys)
     }
 
+    /// Whether the local node has started, but takes no connections until a silent process with its
+    /// server ID is proven dead. It passes the packets that it gets to the serving nodes.
+    pub fn awaits_death_of_duplicate(&self) -> bool {
+        matches!(self.unfitness, Some(Unfitness::PossibleDuplicate(_)))
+            && self.tick_count > DUPLICATE_WAIT_TICKS
+            && self.join_status == JoinStatus::Joined
+    }
+
     /// Withholds the local node, or ends that.
     pub(super) fn check_fitness(&mut self, now: Instant) {
-        if self.local.role == Role::Router
-            || self.has_rejected_keys()
-            || self.tick_count > CHECK_TICKS && self.unfitness.is_none()
-        {
+        if self.local.role == Role::Router || self.has_rejected_keys() {
             return;
         }
-        let duplicate = (self.find_silent_duplicate())
-            .filter(|_| self.tick_count <= DUPLICATE_WAIT_TICKS)
-            .map(Unfitness::PossibleDuplicate);
-        let has_all_votes = self.join_status == JoinStatus::Joined && !self.awaits_node();
-        let is_incompatible = !self.has_accepted_keys && self.has_incompatible_keys(now);
-        self.has_accepted_keys |= has_all_votes && !is_incompatible;
+        if !self.has_member_list {
+            self.last_isolated_tick = self.tick_count;
+        }
+        let is_checking =
+            self.tick_count <= self.last_isolated_tick + CHECK_TICKS || self.unfitness.is_some();
+        let duplicate = (is_checking
+            .then(|| self.find_silent_duplicate(now))
+            .flatten())
+        .filter(|_| self.tick_count <= DUPLICATE_WAIT_TICKS || self.can_wait_for_proof())
+        .map(Unfitness::PossibleDuplicate);
+        let (mut has_all_votes, mut is_incompatible) = (false, false);
+        if !self.has_accepted_keys {
+            has_all_votes = self.join_status == JoinStatus::Joined
+                && self.has_member_list
+                && !self.awaits_node();
+            // Without a verdict, as during an outage, the check stays open.
+            let is_compatible = self.judge_keys(now);
+            self.has_accepted_keys = has_all_votes && is_compatible == Some(true);
+            is_incompatible = is_compatible == Some(false);
+        }
         let keys = is_incompatible.then_some(match has_all_votes && self.local.load == 0 {
             true => Unfitness::RejectedKeys,
             false => Unfitness::IncompatibleKeys,
@@ -64,7 +83,7 @@ impl Membership {
             Some(Unfitness::RejectedKeys) => self.announce_own_death(now),
             Some(Unfitness::PossibleDuplicate(site_address)) => tracing::warn!(
                 %site_address,
-                "a silent process has this node's server ID and may only be paused, so this node takes no traffic for 5 s; if that machine is off, run `quic-handoff declare-dead`"
+                "a silent process has this node's server ID and may only be paused, so this node takes no connections while another node serves; if that machine is off, run `quic-handoff declare-dead`"
             ),
             None => tracing::info!("this node takes traffic again"),
         }
@@ -72,27 +91,55 @@ impl Membership {
         self.announce_change();
     }
 
-    /// The established nodes that take traffic decide by majority. Until one has answered, the routers do.
-    fn has_incompatible_keys(&self, now: Instant) -> bool {
-        let (keys, uptime) = (&self.local.keyring_fingerprints, now - self.start_time);
-        let sum_votes = |is_router: bool| {
-            let peers = self
-                .peers
-                .values()
-                .filter(|it| it.is_heard() || it.is_live());
-            (peers
-                .filter(|peer| peer.has_joined())
-                .map(|peer| &peer.info))
-            .filter(|it| (it.role == Role::Router) == is_router)
+    /// Whether the site serves new clients without the local node. An interim node does not wait,
+    /// because its upgrade would never end.
+    fn can_wait_for_proof(&self) -> bool {
+        let is_serving =
+            |it: &MemberInfo| it.role != Role::Router && it.state == MemberState::Serving;
+        self.local
+            .role
+            .server_id()
+            .is_some_and(|id| !id.is_interim())
+            && self.members().any(is_serving)
+    }
+
+    /// Whether the local connection ID keys are compatible with the site's, if that is known. The senior
+    /// nodes that take traffic decide by majority, and until one has answered, the senior routers do.
+    /// Without those, all members do.
+    fn judge_keys(&self, now: Instant) -> Option<bool> {
+        let local = (now - self.start_time, self.local.load);
+        let peers = self.peers.values();
+        let votes: Vec<_> = (peers.filter(|it| it.has_joined() && (it.is_heard() || it.is_live())))
+            .map(|peer| &peer.info)
             .filter(|it| !it.is_withheld && it.state != MemberState::Drained)
-            .filter(|it| it.uptime > uptime + MIN_SENIORITY || it.uptime > uptime && it.load > 0)
-            .filter_map(|it| keys.is_compatible_with(&it.keyring_fingerprints))
-            .map(|is_compatible| if is_compatible { 1 } else { -1 })
-            .reduce(|sum, vote| sum + vote)
+            .filter_map(|it| {
+                let keys = &self.local.keyring_fingerprints;
+                Some((it, keys.is_compatible_with(&it.keyring_fingerprints)?))
+            })
+            .collect();
+        let sum_votes = |is_voter: &dyn Fn(&MemberInfo) -> bool| {
+            (votes.iter().filter(|vote| is_voter(vote.0)))
+                .map(|vote| if vote.1 { 1 } else { -1 })
+                .reduce(|sum: i32, vote| sum + vote)
         };
-        sum_votes(false)
-            .or_else(|| sum_votes(true).filter(|_| self.awaits_node()))
-            .is_some_and(|sum: i32| sum < 0)
+        let sum_senior_votes = |is_router: bool| {
+            sum_votes(&|it| {
+                (it.role == Role::Router) == is_router && is_senior((it.uptime, it.load), local)
+            })
+        };
+        if let Some(sum) = sum_senior_votes(false)
+            .or_else(|| sum_senior_votes(true).filter(|_| self.awaits_node()))
+        {
+            return Some(sum >= 0);
+        }
+        votes.iter().find(|vote| vote.0.role != Role::Router)?;
+        if votes.iter().all(|vote| vote.1) {
+            return Some(true);
+        }
+        // The local node counts too, and no junior takes it out of service. A tie decides nothing.
+        let has_opposing_node = (votes.iter()).any(|vote| !vote.1 && vote.0.role != Role::Router);
+        let sum = 1 + sum_votes(&|it| !is_senior(local, (it.uptime, it.load)))?;
+        (sum < 0 && has_opposing_node).then_some(false)
     }
 
     fn awaits_node(&self) -> bool {
@@ -113,4 +160,9 @@ impl Membership {
             self.announce_own_death(now);
         }
     }
+}
+
+/// Whether the member with the `first` uptime and connection count is senior to the `second`.
+fn is_senior(first: (Duration, u32), second: (Duration, u32)) -> bool {
+    first.0 > second.0 + MIN_SENIORITY || first.0 > second.0 && first.1 > 0
 }

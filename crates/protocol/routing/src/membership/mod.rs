@@ -107,9 +107,11 @@ pub struct Membership {
     bypass_version: u32,
     join_status: JoinStatus,
     unfitness: Option<fitness::Unfitness>,
-    /// Whether every node had answered while the local connection ID keys matched the site's.
+    /// Whether every node had answered while the local connection ID keys matched another member's.
     has_accepted_keys: bool,
     has_member_list: bool,
+    /// The latest tick at which the local member had no member list.
+    last_isolated_tick: u64,
     seeds: Vec<SocketAddr>,
     peers: BTreeMap<SocketAddr, Peer>,
     sender: SiteSender,
@@ -135,6 +137,8 @@ pub struct Membership {
     router_interval: u32,
     routing_lag: Duration,
     is_table_stale: bool,
+    /// The tick at which a router last looked for overdue nodes.
+    overdue_check_tick: u64,
     pending_tables: VecDeque<PendingTable>,
     table: Arc<MemberTable>,
     counters: HeartbeatCounters,
@@ -166,6 +170,7 @@ impl Membership {
             unfitness: None,
             has_accepted_keys: false,
             has_member_list: false,
+            last_isolated_tick: 0,
             seeds,
             peers: BTreeMap::new(),
             sender: SiteSender::new(keyring.clone(), site_mtu, random),
@@ -188,6 +193,7 @@ impl Membership {
             notifies_followers: false,
             routing_lag,
             is_table_stale: true,
+            overdue_check_tick: 0,
             pending_tables: VecDeque::new(),
             table: Arc::default(),
             counters: HeartbeatCounters::default(),

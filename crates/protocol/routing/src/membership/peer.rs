@@ -207,6 +207,11 @@ impl Peer {
         self.silent_ticks.is_some() && self.overdue_ticks < FAILURE_TICKS
     }
 
+    /// Whether the peer has missed its latest heartbeat.
+    pub(super) fn is_overdue(&self) -> bool {
+        self.overdue_ticks >= PROBE_TICKS
+    }
+
     /// Whether the peer's heartbeats arrive, or did within the last 5 s.
     pub(super) fn was_recently_heard(&self) -> bool {
         // `overdue_ticks` falls again whenever another member lists the peer.

@@ -10,7 +10,9 @@ use rustc_hash::FxHashMap;
 use super::peer::Peer;
 use super::{MemberInfo, Membership, Role};
 use crate::table::mix_bits;
-use crate::{Endpoint, IngressId, MemberState, MemberTable, NodeEntry, Relay, RouterEntry};
+use crate::{
+    Endpoint, Incarnation, IngressId, MemberState, MemberTable, NodeEntry, Relay, RouterEntry,
+};
 
 /// A table that waits for the routing lag.
 pub(super) struct PendingTable {
@@ -51,6 +53,11 @@ impl Membership {
         let due_count = self
             .pending_tables
             .partition_point(|table| table.due_time <= now);
+        let is_new_tick =
+            std::mem::replace(&mut self.overdue_check_tick, self.tick_count) != self.tick_count;
+        let has_changed = has_changed
+            || is_new_tick
+                && self.list_overdue_processes(&self.table) != self.table.overdue_processes;
         let (mut table, versions) = match self.pending_tables.drain(..due_count).next_back() {
             Some(due) => (due.table, due.versions),
             None if has_changed => (MemberTable::clone(&self.table), Vec::new()),
@@ -62,6 +69,7 @@ impl Membership {
         let latest = self.pending_tables.back().map(|it| it.table.nodes());
         let nodes = latest.unwrap_or_default().iter().copied();
         table.unapplied_nodes = nodes.filter(|node| !is_applied(node)).collect();
+        table.overdue_processes = self.list_overdue_processes(&table);
         for (endpoint, version) in versions {
             if let Some(peer) = self.peers.get_mut(&endpoint.site_address)
                 && peer.info.endpoint == endpoint
@@ -75,6 +83,22 @@ impl Membership {
             self.table = Arc::new(table);
             self.table.clone()
         })
+    }
+
+    /// See [`MemberTable::is_overdue`].
+    fn list_overdue_processes(&self, table: &MemberTable) -> Vec<Incarnation> {
+        if self.local.role != Role::Router {
+            return Vec::new();
+        }
+        let is_overdue = |endpoint: &Endpoint| {
+            (self.peers.get(&endpoint.site_address))
+                .is_none_or(|peer| peer.info.endpoint != *endpoint || peer.is_overdue())
+        };
+        let endpoints = table.nodes().iter().map(|node| node.endpoint);
+        endpoints
+            .filter(is_overdue)
+            .map(|it| it.incarnation)
+            .collect()
     }
 
     fn compute_member_digest(&self) -> u64 {

@@ -83,3 +83,19 @@ fn pause_or_cut_link_lowers_no_mtu() {
         (site.members.iter()).all(|member| member.table().mtu_limit().is_none())
     });
 }
+
+#[test]
+fn smaller_side_of_a_partition_declares_no_death_in_a_site_without_routers() {
+    for (node_count, minority_count) in [(3, 1), (5, 2)] {
+        let mut site = VirtualSite::start(node_count, 0, Duration::ZERO);
+        for index in 0..minority_count {
+            (minority_count..node_count).for_each(|other| site.cut_link(index, other));
+        }
+        site.run_for(3 * SECOND);
+        let last = node_count - 1;
+        let result = site.members[0].declare_dead(site.now, ServerId(last as u16));
+        assert!(result.is_err(), "{node_count} nodes: {result:?}");
+        let result = site.members[last].declare_dead(site.now, ServerId(0));
+        assert_eq!(result, Ok(vec![get_incarnation(&site, 0)]));
+    }
+}

@@ -26,7 +26,7 @@ fn duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns() 
         site.start_member(DUPLICATE, Role::Node(ServerId(2)));
         site.run_while_asserting(2 * SECOND, |site| !is_duplicate_serving(site));
         site.run_for((wait - 2) * SECOND);
-        assert_eq!(is_duplicate_serving(&site), wait > 5);
+        assert!(!is_duplicate_serving(&site));
 
         site.stopped.clear();
         let site_address = get_address(2);
@@ -41,10 +41,8 @@ fn duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns() 
     }
 }
 
-/// After 5 s of silence, the duplicate is taken for the replacement of a dead machine.
 #[test]
-#[should_panic(expected = "the router sends traffic to the duplicate of a paused node")]
-fn known_issue_duplicate_takes_traffic_during_a_pause_of_over_5_seconds() {
+fn duplicate_takes_no_traffic_during_a_pause_of_over_5_seconds() {
     let mut site = VirtualSite::start(3, 1, Duration::ZERO);
     site.stopped.insert(2);
     site.start_member(DUPLICATE, Role::Node(ServerId(2)));
@@ -53,6 +51,23 @@ fn known_issue_duplicate_takes_traffic_during_a_pause_of_over_5_seconds() {
         !is_duplicate_serving(&site),
         "the router sends traffic to the duplicate of a paused node"
     );
+}
+
+#[test]
+fn replacement_serves_once_its_predecessor_is_declared_dead_or_no_other_node_serves() {
+    for is_declared in [true, false] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        site.stopped.insert(2);
+        site.start_member(DUPLICATE, Role::Node(ServerId(2)));
+        site.run_while_asserting(60 * SECOND, |site| !is_duplicate_serving(site));
+        assert!(site.members[DUPLICATE].awaits_death_of_duplicate());
+        if is_declared {
+            site.members[0].declare_dead(site.now, ServerId(2)).unwrap();
+        } else {
+            site.stopped.extend([0, 1]);
+        }
+        site.run_until(2 * SECOND, is_duplicate_serving);
+    }
 }
 
 fn set_keys(site: &mut VirtualSite, index: usize, [active, accepted]: [u32; 2]) {
@@ -114,8 +129,7 @@ fn start_site_with_retired_key(uptime: Duration) -> VirtualSite {
 }
 
 #[test]
-#[should_panic(expected = "a node with a retired key serves in a new site")]
-fn known_issue_retired_key_is_accepted_in_a_new_idle_site() {
+fn retired_key_is_rejected_in_a_new_idle_site() {
     let mut site = start_site_with_retired_key(2 * SECOND);
     site.run_for(20 * SECOND);
     assert!(
@@ -125,8 +139,7 @@ fn known_issue_retired_key_is_accepted_in_a_new_idle_site() {
 }
 
 #[test]
-#[should_panic(expected = "a node with a retired key serves after an outage")]
-fn known_issue_retired_key_is_accepted_after_an_outage_at_startup() {
+fn retired_key_is_rejected_after_an_outage_at_startup() {
     let mut site = start_site_with_retired_key(30 * SECOND);
     site.stopped.extend([0, 1, ROUTER]);
     site.run_for(3 * SECOND);
@@ -136,4 +149,38 @@ fn known_issue_retired_key_is_accepted_after_an_outage_at_startup() {
         site.members[2].local().is_withheld,
         "a node with a retired key serves after an outage"
     );
+}
+
+#[test]
+fn node_with_connections_and_a_retired_key_exits_only_when_they_have_ended() {
+    let mut site = start_site_with_retired_key(30 * SECOND);
+    site.stopped.extend([0, 1, ROUTER]);
+    site.run_for(3 * SECOND);
+    site.members[2].set_load(1);
+    site.stopped.clear();
+    site.run_until(2 * SECOND, |site| site.members[2].local().is_withheld);
+    site.run_while_asserting(5 * SECOND, |site| !site.members[2].has_rejected_keys());
+    site.members[2].set_load(0);
+    site.run_until(SECOND, |site| site.members[2].has_rejected_keys());
+}
+
+#[test]
+fn only_the_minority_exits_when_members_start_together_with_incompatible_keys() {
+    for stale_index in 0..3 {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        for index in 0..4 {
+            set_keys(
+                &mut site,
+                index,
+                [if index == stale_index { 1 } else { 2 }, 0],
+            );
+        }
+        site.run_for(20 * SECOND);
+        for index in 0..3 {
+            assert_eq!(
+                site.members[index].has_rejected_keys(),
+                index == stale_index
+            );
+        }
+    }
 }

@@ -255,6 +255,7 @@ impl WorkerThread {
                 }
                 (self.moderator).record_datagrams(self.client_batch.receive(socket)?);
                 is_readable = self.client_batch.is_full();
+                self.forwarder.advance_time(read_clock());
                 for datagram in self.client_batch.iter_mut() {
                     self.moderator.record_client(datagram.source.port());
                     (self.forwarder).handle_client_datagram(
@@ -270,6 +271,7 @@ impl WorkerThread {
         if let Some(receiver) = self.fast_path.receiver.as_mut().filter(|_| self.is_serving) {
             has_backlog |= receiver.receive();
             self.moderator.record_datagrams(receiver.batch_size());
+            self.forwarder.advance_time(read_clock());
             for datagram in receiver.iter_mut() {
                 self.moderator.record_client(datagram.source.port());
                 let port = find_port(&mut self.service_ports, datagram.source);

@@ -1,12 +1,16 @@
 //! Deaths that are declared instead of proven by a successor.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use quic_handoff_types::{Instant, ServerId};
 
 use super::message::{Kind, Message};
 use super::roster::Process;
 use crate::{Incarnation, MemberInfo, MemberState, Membership, Role};
+
+/// Messages round the age of a process down to seconds, and it can be passed on twice.
+const AGE_PRECISION: Duration = Duration::from_secs(2);
 
 impl Membership {
     /// Takes an operator's word that node `server_id` and its interim node have stopped for good, and
@@ -31,9 +35,9 @@ impl Membership {
                 "node {server_id} is not dead: it answers heartbeats, or did within the last second"
             ));
         }
-        if !processes.is_empty() && self.is_isolated() {
+        if !processes.is_empty() && self.is_isolated(&processes) {
             return Err(format!(
-                "the node that was asked hears no router and no other node, so its own link may be cut while node {server_id} is alive"
+                "the node that was asked hears no router and at most half of the other members, so its own link may be cut while node {server_id} is alive; try again when more members run"
             ));
         }
         for &process in &processes {
@@ -43,11 +47,16 @@ impl Membership {
         Ok(processes.iter().map(Process::incarnation).collect())
     }
 
-    /// Without a router, the last node of a site cannot tell its own isolation from the others' deaths.
-    fn is_isolated(&self) -> bool {
-        let mut members = self.peers.values().map(|peer| &peer.info);
-        self.members().next().is_none()
-            && members.any(|it| it.role == Role::Router && it.state == MemberState::Serving)
+    /// Whether the local node may be on the smaller side of a partition, because it hears no router, and
+    /// no more members than are silent besides `subjects`.
+    fn is_isolated(&self, subjects: &[Process]) -> bool {
+        let silent_nodes =
+            (self.deaths.roster.iter()).filter(|it| self.is_silent(it) && !subjects.contains(it));
+        let members = self.peers.values().map(|peer| &peer.info);
+        let routers =
+            members.filter(|it| it.role == Role::Router && it.state == MemberState::Serving);
+        self.members().all(|it| it.role != Role::Router)
+            && silent_nodes.count() + routers.count() > self.members().count()
     }
 
     /// Tells every peer that the local process is about to exit with its connections.
@@ -63,11 +72,12 @@ impl Membership {
         }
     }
 
-    /// The site address of another process with the local server ID, which may hold connections.
-    pub(in crate::membership) fn find_silent_duplicate(&self) -> Option<SocketAddr> {
+    /// The site address of an older process with the local server ID, which may hold connections.
+    pub(in crate::membership) fn find_silent_duplicate(&self, now: Instant) -> Option<SocketAddr> {
         let duplicate = self.deaths.roster.iter().find(|it| {
             Role::Node(it.server_id) == self.local.role
                 && it.endpoint.site_address != self.local.endpoint.site_address
+                && it.compute_age(now) + AGE_PRECISION > now - self.start_time
                 && self.is_silent(it)
         });
         duplicate.map(|process| process.endpoint.site_address)
