@@ -34,6 +34,8 @@ spec:
         - name: node
           image: quic-handoff:0.1.0
           args: [node, --config, /etc/quic-handoff/node.toml, --log-format, json]
+          env:
+            - { name: STATE_DIRECTORY, value: /var/lib/quic-handoff-node }
           # Kubernetes grants an added capability only to root, and port 443 needs the first. The keys
           # belong to the machine's user quic-handoff, so root needs the second to read them.
           securityContext:
@@ -56,6 +58,9 @@ spec:
             failureThreshold: 6
           volumeMounts:
             - { name: config, mountPath: /etc/quic-handoff, readOnly: true }
+            - { name: state, mountPath: /var/lib/quic-handoff-node }
       volumes:
         - name: config
           hostPath: { path: /etc/quic-handoff, type: Directory }
+        - name: state
+          hostPath: { path: /var/lib/quic-handoff-daemonset, type: DirectoryOrCreate }

@@ -1,5 +1,6 @@
 //! `report-exit` and `declare-dead`: the proofs of death that come from outside the nodes.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
@@ -56,7 +57,7 @@ pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
     let live_processes: Vec<_> = (views.iter().flat_map(|(_, view)| view.iter().flatten()))
         .filter(|member| member.server_id.is_some_and(|id| ids.contains(&id)))
         .collect();
-    let (mut errors, mut refusal) = (Vec::new(), None);
+    let (mut errors, mut refusal, mut dead) = (Vec::new(), None, BTreeSet::new());
     for (address, view) in &views {
         let members = match view {
             Ok(members) => members,
@@ -75,16 +76,19 @@ pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
         let result = (site.connect_to_address(*address))
             .and_then(|mut client| Ok(client.declare_dead(server_id)?));
         match result {
-            // A node that has started since the death may never have heard of the dead process.
-            Ok(dead) if dead.is_empty() => {}
-            Ok(dead) => return print_death(server_id, dead),
+            // A node that has started since the death may never have heard of the dead process, or
+            // know only its server ID. Members do not pass such a declaration on.
+            Ok(incarnations) => dead.extend(incarnations),
             Err(error) if error.to_string().contains("does not understand") => {
                 errors.push(error.to_string());
             }
             // A process that is not live in any view may still be heard in one direction.
-            Err(error) if live_processes.is_empty() => return Err(error),
+            Err(error) if live_processes.is_empty() && dead.is_empty() => return Err(error),
             Err(error) => refusal = Some(error),
         }
+    }
+    if !dead.is_empty() {
+        return print_death(server_id, dead.into_iter().collect());
     }
     if let Some(error) = refusal {
         return Err(error);
@@ -103,9 +107,16 @@ pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
     )
 }
 
-fn print_death(server_id: ServerId, dead: Vec<u64>) -> Result<()> {
+fn print_death(server_id: ServerId, mut dead: Vec<u64>) -> Result<()> {
+    dead.retain(|incarnation| *incarnation != Incarnation::UNKNOWN.0);
+    let details = match dead.is_empty() {
+        true => String::new(),
+        false => format!(
+            " (incarnation {})",
+            format_list(dead.into_iter().map(Incarnation))
+        ),
+    };
     print_result(format_args!(
-        "the site knows that node {server_id} is dead (incarnation {})",
-        format_list(dead.into_iter().map(Incarnation))
+        "the site knows that node {server_id} is dead{details}"
     ))
 }

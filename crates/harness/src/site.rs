@@ -323,6 +323,7 @@ fn describe_group_site(local: NodeEntry, nodes: &[NodeEntry]) -> quic_handoff_di
         nodes: nodes.iter().map(describe).collect(),
         has_all_nodes: true,
         silent_nodes: Vec::new(),
+        absent_nodes: Vec::new(),
         absent_seeds: Vec::new(),
     }
 }

@@ -156,6 +156,38 @@ fn restarted_node_whose_seed_is_a_router_takes_no_groups_beside_a_paused_node() 
 }
 
 #[test]
+fn only_seed_that_restarts_with_the_router_takes_no_groups_beside_a_paused_node() {
+    let mut site = TestSite::start_with(2, select_rooms, |layout| {
+        let seeds = vec![layout.nodes[0].site.address.into()];
+        (layout.nodes.iter_mut()).for_each(|node| node.site.seeds = seeds.clone());
+        layout.routers[0].site.seeds = seeds;
+    });
+    site.cordon(0).unwrap();
+    let _members = connect_fixed_members(&site);
+    let config = &site.layout.nodes[0];
+    let name = format!("{}-1-{}.nodes", config.site.name, config.site.address);
+    let path = site.layout.node_config_path(0).with_file_name(name);
+    wait_until("node 1 has listed node 2", || {
+        std::fs::read_to_string(&path).is_ok_and(|text| text == "1\n2\n")
+    });
+    site.nodes[1].pause().unwrap();
+    site.nodes[0].kill().unwrap();
+    site.routers[0].restart().unwrap();
+    site.nodes[0].restart().unwrap();
+    wait_until("node 1 has refused to found a second site", || {
+        has_logged(&site.nodes[0], "silent_nodes=[2]")
+    });
+    // No live process has heard node 2.
+    site.nodes[1].kill().unwrap();
+    site.run_on_node(0, "declare-dead --node 2")
+        .expect_success();
+    verify_clients(connect_fixed_members(&site));
+    wait_until("node 1 has forgotten node 2", || {
+        std::fs::read_to_string(&path).unwrap() == "1\n"
+    });
+}
+
+#[test]
 fn room_above_a_workers_share_of_the_limit_gets_its_joins_and_moves() {
     let site = TestSite::start_with(2, select_rooms, |layout| {
         (layout.nodes.iter_mut()).for_each(|node| node.limits.max_connections = 60);

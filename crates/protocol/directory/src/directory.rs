@@ -42,6 +42,9 @@ pub struct Site {
     pub has_all_nodes: bool,
     /// The silent nodes that membership remembers, for the log.
     pub silent_nodes: Vec<ServerId>,
+    /// The nodes that the local node knew before its restart, and has not heard since. They may run
+    /// a directory, so this process neither founds one nor confirms another founder's roster.
+    pub absent_nodes: Vec<ServerId>,
     /// The configured seeds that are not live members.
     pub absent_seeds: Vec<SocketAddr>,
 }
@@ -328,7 +331,10 @@ impl Directory {
                 }
             }
             (Message::Hello(hello), Some(enrollment)) => {
-                let welcome = enrollment.roster.handle_hello(sender.process, &hello);
+                let mut welcome = enrollment.roster.handle_hello(sender.process, &hello);
+                if !enrollment.roster.is_enrolled() && !enrollment.site.absent_nodes.is_empty() {
+                    welcome.remove_comparison();
+                }
                 self.outbox.push((sender, Message::Welcome(welcome)));
             }
             (Message::Welcome(welcome), Some(enrollment)) => {

@@ -110,6 +110,7 @@ impl Enrollment {
         if now >= self.found_at
             && !self.roster.is_enrolled()
             && site.has_all_nodes
+            && site.absent_nodes.is_empty()
             && site.absent_seeds.is_empty()
         {
             (self.roster).found_site(site.nodes.iter().map(|node| node.process));
@@ -126,7 +127,7 @@ impl Enrollment {
             let silent_nodes: BTreeSet<_> = (members
                 .filter(|p| !self.roster.is_acknowledged_by(*p)))
             .map(|process| process.server_id.0)
-            .chain(site.silent_nodes.iter().map(|server_id| server_id.0))
+            .chain((site.silent_nodes.iter().chain(&site.absent_nodes)).map(|id| id.0))
             .collect();
             let silent_nodes = Vec::from_iter(silent_nodes);
             tracing::warn!(

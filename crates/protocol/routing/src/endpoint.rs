@@ -14,7 +14,7 @@ pub struct Incarnation(pub u64);
 
 impl Incarnation {
     /// Addresses whichever process listens. Only discovery messages use it.
-    pub(crate) const UNKNOWN: Self = Self(0);
+    pub const UNKNOWN: Self = Self(0);
 
     /// Draws the incarnation of a process that is starting.
     pub fn generate(random: &mut Random) -> Self {

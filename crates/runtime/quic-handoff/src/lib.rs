@@ -48,6 +48,7 @@ mod error;
 mod exit_proof;
 #[cfg(feature = "failpoints")]
 mod failpoints;
+mod known_nodes_file;
 mod logging;
 mod mailbox;
 mod metrics;

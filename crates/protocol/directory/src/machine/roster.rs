@@ -51,6 +51,13 @@ pub struct Welcome {
     comparison: Option<(u32, Vec<(Process, Record)>)>,
 }
 
+impl Welcome {
+    /// Makes it acknowledge the hello without confirming its roster.
+    pub fn remove_comparison(&mut self) {
+        self.comparison = None;
+    }
+}
+
 /// One process's roster.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Roster {

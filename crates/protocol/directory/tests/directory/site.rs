@@ -23,6 +23,8 @@ struct Node {
     /// Nodes reach each other if this is equal.
     side: u8,
     is_drained: bool,
+    /// The nodes that its earlier process has listed on disk.
+    known_nodes: Vec<usize>,
 }
 
 struct SiteState {
@@ -76,6 +78,7 @@ impl SiteState {
             workers: (0..WORKER_COUNT).map(create_worker).collect(),
             side: 0,
             is_drained: false,
+            known_nodes: Vec::new(),
         }
     }
 
@@ -96,6 +99,10 @@ impl SiteState {
                 nodes: self.nodes.iter().filter(is_visible).map(describe).collect(),
                 has_all_nodes: true,
                 silent_nodes: Vec::new(),
+                absent_nodes: (self.nodes[index].known_nodes.iter())
+                    .filter(|node| !is_visible(&&self.nodes[**node]))
+                    .map(|node| self.nodes[*node].process.server_id)
+                    .collect(),
                 absent_seeds: (0..SEED_COUNT)
                     .filter(|seed| !is_visible(&&self.nodes[*seed]))
                     .map(get_address)
@@ -389,6 +396,7 @@ fn drained_node_that_is_cut_off_is_not_safe_to_stop() {
     assert!(world.drain(2));
 }
 
+/// The seeds restart without their lists of known nodes.
 #[test]
 #[should_panic(expected = "two groups of one name")]
 fn known_issue_seeds_that_all_restart_while_cut_off_create_a_second_group() {
@@ -399,6 +407,23 @@ fn known_issue_seeds_that_all_restart_while_cut_off_create_a_second_group() {
     world.restart(1, true);
     world.join(0, "lobby");
     assert_eq!(world.duplicate_count, 0, "two groups of one name");
+}
+
+#[test]
+fn one_restarted_seed_that_remembers_a_cut_off_node_prevents_a_second_group() {
+    for remembering_seed in 0..SEED_COUNT {
+        let mut world = SiteState::start(3, 11);
+        assert!(is_creation(world.join(2, "lobby")));
+        world.set_side(2, 1);
+        world.restart(0, true);
+        world.restart(1, true);
+        world.nodes[remembering_seed].known_nodes = vec![0, 1, 2];
+        world.publish_membership();
+        assert_eq!([0, 1].map(|node| world.join(node, "lobby")), [None, None]);
+        world.set_side(2, 0);
+        let holder = world.groups[&NameHash::new("lobby")].1;
+        assert_eq!(world.join(0, "lobby"), Some(Resolution::Found(holder)));
+    }
 }
 
 /// Node 0 holds a group, and its only peer, node 1, has restarted while node 2 was silent.

@@ -9,6 +9,7 @@ use quic_handoff_directory::{Process, Site, SiteNode};
 use quic_handoff_routing::{Incarnation, JoinStatus, MemberState};
 use quic_handoff_types::{Instant, ServerId, timing};
 
+use super::known_nodes::KnownNodes;
 use super::links::DialState;
 use super::site_view::SiteView;
 use super::workers::Workers;
@@ -55,6 +56,7 @@ impl Peer {
 pub(super) struct GroupSite {
     seeds: Vec<SocketAddr>,
     pub(super) seed_aliases: Vec<SocketAddr>,
+    pub(super) known_nodes: KnownNodes,
     peers: BTreeMap<ServerId, Peer>,
     /// When each node was last dialled on request, and the dependencies of that dial until it ends.
     requested_dials: BTreeMap<ServerId, (Instant, Option<Vec<String>>)>,
@@ -71,6 +73,7 @@ impl GroupSite {
         config.capabilities.uses_groups.then(|| Self {
             seeds: config.membership.seeds.clone(),
             seed_aliases: Vec::new(),
+            known_nodes: KnownNodes::default(),
             peers: BTreeMap::new(),
             requested_dials: BTreeMap::new(),
             unlinked_times: BTreeMap::new(),
@@ -178,7 +181,9 @@ impl GroupSite {
             view.membership.request_silent_nodes();
         }
         let mut commands = Vec::new();
-        let site = self.describe_site(view);
+        let mut site = self.describe_site(view);
+        let is_enrolled = workers.statuses().any(|status| status.can_hold_groups);
+        self.known_nodes.update(&mut site, is_enrolled);
         // A table can also differ by a proof of death.
         if has_new_table || self.published.as_ref() != Some(&site) {
             commands.push(Command::SetGroupSite(self.published.insert(site).clone()));
@@ -257,6 +262,7 @@ impl GroupSite {
             nodes,
             has_all_nodes,
             silent_nodes: view.membership.list_silent_nodes(),
+            absent_nodes: Vec::new(),
             absent_seeds: self
                 .seeds
                 .iter()

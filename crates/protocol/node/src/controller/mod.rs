@@ -13,6 +13,7 @@ mod drain;
 mod environment;
 mod groups;
 mod handover;
+mod known_nodes;
 mod links;
 mod losses;
 mod overload_recall;
@@ -28,6 +29,7 @@ mod tests;
 mod totals;
 mod workers;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -159,6 +161,19 @@ impl Controller {
         if let Some(groups) = &mut self.groups {
             groups.seed_aliases = addresses;
         }
+    }
+
+    /// Sets the last result of [`poll_known_nodes`](Self::poll_known_nodes) in the node's earlier
+    /// process. The node founds no directory of groups until each is live or declared dead.
+    pub fn restore_known_nodes(&mut self, nodes: BTreeSet<ServerId>) {
+        if let Some(groups) = &mut self.groups {
+            groups.known_nodes.absent = nodes;
+        }
+    }
+
+    /// The nodes that may hold groups, if they have changed. The list must outlive the process.
+    pub fn poll_known_nodes(&mut self) -> Option<BTreeSet<ServerId>> {
+        self.groups.as_mut()?.known_nodes.poll_change()
     }
 
     /// Handles one datagram from the heartbeat socket.
@@ -309,13 +324,18 @@ impl Controller {
         self.change_state(now, MemberState::Cordoned)
     }
 
-    /// See [`Membership::declare_dead`].
+    /// See [`Membership::declare_dead`]. A node that only the earlier process has heard is returned
+    /// as [`Incarnation::UNKNOWN`].
     pub fn declare_dead(
         &mut self,
         now: Instant,
         node: ServerId,
     ) -> Result<Vec<Incarnation>, String> {
-        self.site.membership.declare_dead(now, node)
+        let mut dead = self.site.membership.declare_dead(now, node)?;
+        if (self.groups.as_mut()).is_some_and(|it| it.known_nodes.remove_absent_node(node)) {
+            dead.push(Incarnation::UNKNOWN);
+        }
+        Ok(dead)
     }
 
     /// Applies reloaded settings, and passes `command` to every worker.

@@ -169,6 +169,7 @@ impl<A: Application> Worker<A> {
             drain_close_count: self.drain_close_count,
             connection_count: count(Category::Established) + count(Category::Frozen),
             group_count: self.groups.count_groups(),
+            can_hold_groups: self.groups.directory.can_hold_groups(),
             handshake_count: count(Category::Handshaking),
             closing_count: count(Category::Closed),
             suspended_count: count(Category::Frozen)

@@ -19,6 +19,8 @@ pub struct Status {
     pub connection_count: usize,
     /// Groups, in any state.
     pub group_count: usize,
+    /// Whether the node is enrolled in the directory of groups.
+    pub can_hold_groups: bool,
     /// Handshakes in progress.
     pub handshake_count: usize,
     /// Connections that have closed, and only answer late packets.

@@ -23,6 +23,7 @@ use quic_handoff_types::{Ecn, Instant, ServerId};
 
 use crate::Error;
 use crate::exit_proof::InterimProver;
+use crate::known_nodes_file::KnownNodesFile;
 use crate::metrics::Metrics;
 use crate::node::Supervision;
 use crate::peer_link::dial_peer;
@@ -141,7 +142,7 @@ impl ControlThread {
     }
 
     /// Runs until the node has shut down, is aborted or fails.
-    pub(crate) fn run(mut self) -> Result<(), Error> {
+    pub(crate) fn run(mut self, known_nodes_file: Option<&KnownNodesFile>) -> Result<(), Error> {
         let _span = self.shared.create_span().entered();
         let endpoint = self.shared.hello.endpoint;
         tracing::info!(site_address = %endpoint.site_address, incarnation = %endpoint.incarnation, workers = endpoint.worker_count, application = self.shared.application.name, "joining the site");
@@ -162,6 +163,9 @@ impl ControlThread {
             self.expire_reservation(now);
             let previous_table = self.controller.membership().table().clone();
             self.controller.make_due_decisions(now);
+            if let Some((file, nodes)) = known_nodes_file.zip(self.controller.poll_known_nodes()) {
+                file.save(nodes);
+            }
             self.publish_state();
             self.answer_requests(now);
             self.send_output(now);
