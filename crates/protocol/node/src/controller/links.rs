@@ -1,6 +1,6 @@
 //! Which peers this node has dialled, and which link keys its workers hold.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_routing::{Endpoint, Incarnation, MemberTable};
@@ -83,6 +83,9 @@ pub(super) struct Links {
     /// For each key that the workers hold, the peer's process and when it was last seen.
     keys: BTreeMap<ServerId, (Incarnation, Instant)>,
     next_sweep: Instant,
+    /// When a drained node next replaces keys, and the peers whose key is from after its drain.
+    rekey_time: Option<Instant>,
+    rekeyed_peers: BTreeSet<ServerId>,
     needs_survey: bool,
     actions: VecDeque<Action>,
 }
@@ -172,6 +175,35 @@ impl Links {
     pub(super) fn record_key(&mut self, now: Instant, link: &Link) {
         self.keys
             .insert(link.peer, (link.hello.endpoint.incarnation, now));
+        self.rekeyed_peers.insert(link.peer);
+    }
+
+    /// Replaces each key of a drained node, because it decrypts the snapshots that the node has sent.
+    /// The first attempt waits for [`SWEEP_INTERVAL`], in which most drained nodes stop.
+    pub(super) fn replace_used_keys(
+        &mut self,
+        now: Instant,
+        table: &MemberTable,
+        is_drained: bool,
+    ) {
+        if !is_drained {
+            self.rekey_time = None;
+            return self.rekeyed_peers.clear();
+        }
+        let rekey_time = self.rekey_time.get_or_insert(now + SWEEP_INTERVAL);
+        if now < *rekey_time {
+            return;
+        }
+        *rekey_time = now + SWEEP_INTERVAL;
+        for node in table.nodes().iter().filter(|node| node.is_reachable) {
+            let peer = node.server_id;
+            if self.keys.contains_key(&peer)
+                && !self.rekeyed_peers.contains(&peer)
+                && self.get_dial_state(now, peer, &node.endpoint) != Some(&DialState::Pending)
+            {
+                self.dial(peer, node.endpoint);
+            }
+        }
     }
 
     /// Returns the peers whose keys the workers should forget.

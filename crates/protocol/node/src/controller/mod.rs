@@ -428,6 +428,8 @@ impl Controller {
                 handoffs,
             });
         }
+        let is_drained = self.site.state() == MemberState::Drained;
+        (self.site.links).replace_used_keys(now, self.site.membership.table(), is_drained);
         for peer in self
             .site
             .links

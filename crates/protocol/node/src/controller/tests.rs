@@ -2,6 +2,7 @@
 //! all its connections at once unless it is told to refuse.
 
 mod groups;
+mod link_keys;
 mod load;
 mod shutdown;
 
