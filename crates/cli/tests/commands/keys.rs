@@ -4,7 +4,8 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use quic_handoff_cluster::PortRange;
-use quic_handoff_config::{Role, SiteKeyring};
+use quic_handoff_config::{Role, RoutingKeyrings, SiteKeyring};
+use quic_handoff_routing::IdFormat;
 use quic_handoff_types::ServerId;
 
 use crate::support::*;
@@ -182,6 +183,41 @@ fn reload_refuses_a_keyring_from_before_a_rotation() {
         has_logged(&site.routers[0], "site_keys lacks the key")
     });
     verify_clients(clients);
+}
+
+#[test]
+fn reload_refuses_a_keyring_that_activates_a_retired_key() {
+    let mut site = TestSite::start(2);
+    let clients = site.connect_clients(10);
+    apply_rotation_step(&mut site, "add");
+    let old_keyring = read_keyring(site.directory());
+    for step in ["activate", "retire"] {
+        apply_rotation_step(&mut site, step);
+    }
+    std::fs::write(site.directory().join("keyring.toml"), old_keyring).unwrap();
+    site.run_on_node(0, "reload")
+        .expect_failure(1, &["keyring.toml", "activates one that it has retired"]);
+    verify_clients(clients);
+}
+
+#[test]
+fn keyring_with_another_id_format_is_no_replacement_and_does_not_match() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("keyring.toml");
+    let mut file = SiteKeyring::generate(IdFormat::Katran);
+    let [old, new] = [IdFormat::Katran, IdFormat::Encrypted].map(|format| {
+        file.connection_id_format = format;
+        file.save(&path).unwrap();
+        RoutingKeyrings::load(&path).unwrap()
+    });
+    let error = old.check_replacement(&new, &path).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("connection_id_format has changed")
+    );
+    let is_compatible = old.fingerprints.is_compatible_with(&new.fingerprints);
+    assert_eq!(is_compatible, Some(false));
 }
 
 #[test]

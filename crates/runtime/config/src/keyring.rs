@@ -62,7 +62,9 @@ impl SiteKeyring {
             connection_id_keys: self.connection_id_keys.compute_fingerprint(),
             each_connection_id_key: std::array::from_fn(|index| {
                 let key = self.connection_id_keys.iter_active_first().nth(index);
-                key.map_or(0, |key| compute_fingerprint([key]))
+                // Another format makes another cipher of the same key.
+                let format_mask = u32::from(self.connection_id_format != IdFormat::default());
+                key.map_or(0, |key| (compute_fingerprint([key]) ^ format_mask).max(1))
             }),
         }
     }
@@ -194,10 +196,12 @@ impl<const LENGTH: usize> Keyring<LENGTH> {
     }
 
     /// Whether a running member that has these keys can go on with `next`. Its peers and its clients
-    /// use the active key, or the newest one once that is activated.
+    /// use the active key, or the newest one once that is activated. They may have retired every key
+    /// that precedes these, so `next` must not activate one of those.
     pub(crate) fn can_change_to(&self, next: &Self) -> bool {
         let mut keys = [self.active_key()].into_iter().chain(self.keys.last());
-        keys.any(|key| next.contains_key(key))
+        let mut unretired_keys = next.keys.iter().skip_while(|key| !self.contains_key(key));
+        keys.any(|key| next.contains_key(key)) && unretired_keys.any(|key| key.id == next.active)
     }
 
     fn contains_key(&self, key: &Key<LENGTH>) -> bool {

@@ -28,6 +28,10 @@ impl RoutingKeyrings {
     /// which it has read from `path`.
     pub fn check_replacement(&self, next: &Self, path: &Path) -> Result<(), ConfigError> {
         let (old, new) = (&self.file, &next.file);
+        if old.connection_id_format != new.connection_id_format {
+            let reason = "connection_id_format has changed, so this member would lose every connection; only a restart of the whole site can change it";
+            return Err(ConfigError::invalid(path, reason));
+        }
         let name = if !old.site_keys.can_change_to(&new.site_keys) {
             "site_keys"
         } else if !old
@@ -39,7 +43,7 @@ impl RoutingKeyrings {
             return Ok(());
         };
         let reason = format_args!(
-            "{name} lacks the key that this member uses, so it would lose every connection; install the site's current keyring, or restart the member to replace all keys at once"
+            "{name} lacks the key that this member uses, or activates one that it has retired, so it would lose every connection; install the site's current keyring, or restart the member to replace all keys at once"
         );
         Err(ConfigError::invalid(path, reason))
     }

@@ -78,10 +78,6 @@ impl Settings {
             ("xdp", old.xdp == new.xdp),
             ("application", old.application.name == new.application.name),
             ("handoff", old.handoff == new.handoff),
-            (
-                "the length of connection_id_format",
-                self.id_keyring.id_length() == reloaded.id_keyring.id_length(),
-            ),
         ];
         match comparisons
             .into_iter()
