@@ -16,7 +16,10 @@ mod monitoring;
 mod node_lifecycle;
 mod public_tls;
 mod qlog;
+#[path = "../quinn_endpoint/mod.rs"]
+mod quinn_endpoint;
 mod rollout;
+mod room_joins;
 mod rooms;
 mod scale;
 mod site_network;

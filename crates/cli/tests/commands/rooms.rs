@@ -4,7 +4,7 @@ use quic_handoff_load::{Generator, Workload};
 
 use crate::support::*;
 
-fn select_rooms(options: &mut quic_handoff_cluster::ClusterOptions) {
+pub fn select_rooms(options: &mut quic_handoff_cluster::ClusterOptions) {
     options.application = "rooms".to_owned();
     options.workers = 2;
 }

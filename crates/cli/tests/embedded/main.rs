@@ -3,6 +3,8 @@
 mod callbacks;
 mod limits;
 mod messages;
+#[path = "../quinn_endpoint/mod.rs"]
+mod quinn_endpoint;
 mod support;
 mod targets;
 mod unread_input;

@@ -1,16 +1,13 @@
 //! A node drains while a client that has closed still has acknowledged input there.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use quic_handoff::admin::{DrainOptions, DrainPhase, TimeoutAction};
 use quic_handoff::{Connection, Event, Incoming};
 use quic_handoff_cluster::SERVER_NAME;
-use quinn::crypto::rustls::QuicClientConfig;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 
+use crate::quinn_endpoint::create_endpoint;
 use crate::support::{Controls, Site, wait_until};
 
 const UPLOAD_SIZE: usize = 200_000;
@@ -53,19 +50,7 @@ impl HeldInput {
 
 /// Each client closes once its whole stream is acknowledged.
 async fn upload_and_close(site: &Site) {
-    let mut roots = rustls::RootCertStore::empty();
-    let certificate = CertificateDer::from_pem_file(site.cluster.ca_certificate()).unwrap();
-    roots.add(certificate).unwrap();
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut tls = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    tls.alpn_protocols = vec![quic_handoff_probe::PROTOCOL.to_vec()];
-    let mut endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
-    let tls = Arc::new(QuicClientConfig::try_from(tls).unwrap());
-    endpoint.set_default_client_config(quinn::ClientConfig::new(tls));
+    let endpoint = create_endpoint(&site.cluster, quic_handoff_probe::PROTOCOL);
     for _ in 0..UPLOAD_COUNT {
         let connecting = endpoint.connect(site.cluster.service_address(), SERVER_NAME);
         let connection = connecting.unwrap().await.unwrap();

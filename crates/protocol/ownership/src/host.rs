@@ -49,6 +49,11 @@ pub trait Host {
         false
     }
 
+    /// Whether the unconfirmed connection `key` may go back to `source`, with any group that it is in.
+    fn can_return(&mut self, _key: ConnectionKey, _source: ServerId) -> bool {
+        true
+    }
+
     /// The key of the group that the connection `key` is in.
     fn find_group(&mut self, _key: ConnectionKey) -> Option<ConnectionKey> {
         None

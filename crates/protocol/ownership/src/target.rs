@@ -164,10 +164,7 @@ impl<R> Target<R> {
             .values()
             .map(|r| usize::from(r.connection_count))
             .sum();
-        let free_capacity = context
-            .host
-            .get_free_capacity()
-            .saturating_sub(reserved_count);
+        let free_capacity = count_free_slots(context, source).saturating_sub(reserved_count);
         let capacity = &mut context.shared.capacity;
         capacity.publish_credit(self.sum_credit(), free_capacity == 0);
         let cost = (request.cost).unwrap_or_else(|| capacity.guess_cost(request.connection_count));
@@ -598,7 +595,7 @@ impl<R> Target<R> {
             // Credit counts a group once, and the workers of a node with groups share their capacity.
             let is_full = !is_return && context.host.can_hold_groups() && {
                 let members = (context.host).list_offered_members(&payload[entry.range.clone()]);
-                members.len().max(1) > context.host.get_free_capacity()
+                members.len().max(1) > count_free_slots(context, reservation.source)
             };
             let verdict = if self.is_refusing && !is_return {
                 Err(Refusal::TargetDraining)
@@ -653,6 +650,16 @@ impl<R> Target<R> {
         context.host.flush_messages();
         context.host.reach_step(Step::ReadySent);
         Some(())
+    }
+}
+
+/// How many more connections of `source` fit the limit. The workers of a node with groups share one
+/// limit, so a move between them needs no free slot.
+fn count_free_slots<H: Host>(context: &mut Context<'_, H>, source: Peer) -> usize {
+    let is_local = source.worker.server_id == context.shared.local.server_id;
+    match is_local && context.host.can_hold_groups() {
+        true => usize::MAX,
+        false => context.host.get_free_capacity(),
     }
 }
 

@@ -557,6 +557,10 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         self.groups.directory.can_hold_groups()
     }
 
+    fn can_return(&mut self, key: ConnectionKey, source: ServerId) -> bool {
+        self.can_return_group(key, source)
+    }
+
     fn find_group(&mut self, key: ConnectionKey) -> Option<ConnectionKey> {
         self.groups.find_group(key)
     }

@@ -82,7 +82,8 @@ pub(crate) fn answer_confirmation_query<H: Host>(
         if let Observation::Running(response) = observation
             && (instruction == Instruction::Return as u8
                 || instruction == Instruction::ReturnUnlessConfirmed as u8
-                    && !response.is_confirmed)
+                    && !response.is_confirmed
+                    && context.host.can_return(key, source.worker.server_id))
         {
             recalled_keys.push(key);
         }

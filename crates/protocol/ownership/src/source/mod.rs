@@ -591,6 +591,8 @@ impl<F> Source<F> {
             let target = plan.target.worker.server_id;
             if is_any_member_held(context, key, |it, key| it.must_avoid(key, target)) {
                 queue.delay(context, key, Refusal::Cooldown);
+            } else if !plan.is_directed && queue.exceeds_limit(context.host, key) {
+                queue.remove(key);
             } else if queue.check_candidate(context, key, max_size).is_some() {
                 let start_time = context.refresh_clock();
                 let result = match copy_id {

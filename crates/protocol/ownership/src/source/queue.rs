@@ -177,17 +177,30 @@ impl DrainQueue {
 
     /// Keeps those of `keys` that fit the limit. A group counts as its members.
     fn apply_limit(&self, host: &mut impl Host, keys: &mut Vec<ConnectionKey>) {
-        let mut count_connections =
-            |key: &ConnectionKey| host.list_members(*key).map_or(1, |members| members.len());
-        let admitted_count: usize = self.admitted.keys().map(&mut count_connections).sum();
-        let departed_count = (self.status.moved_count + self.status.lost_count) as usize;
-        let mut free_count = self.limit.saturating_sub(departed_count + admitted_count);
+        let mut free_count = self.limit.saturating_sub(self.count_admitted(host));
         keys.retain(|key| {
             let rest = free_count
-                .checked_sub(count_connections(key))
+                .checked_sub(count_connections(host, *key))
                 .filter(|_| free_count > 0);
             rest.inspect(|rest| free_count = *rest).is_some()
         });
+    }
+
+    /// The connections that have left in this drain, or are going to.
+    fn count_admitted(&self, host: &mut impl Host) -> usize {
+        let counts = self
+            .admitted
+            .keys()
+            .map(|key| count_connections(host, *key));
+        counts.sum::<usize>() + (self.status.moved_count + self.status.lost_count) as usize
+    }
+
+    /// Whether `key` is a group of the drain, and joins since the listing have exceeded the limit.
+    pub fn exceeds_limit(&self, host: &mut impl Host, key: ConnectionKey) -> bool {
+        self.limit != usize::MAX
+            && self.admitted.contains_key(&key)
+            && host.list_members(key).is_some()
+            && self.count_admitted(host) > self.limit
     }
 
     /// The position of the connection, among those from `position` on, whose client should confirm
@@ -345,6 +358,10 @@ impl DrainQueue {
     pub fn remove(&mut self, key: ConnectionKey) -> bool {
         self.admitted.remove(&key).is_some()
     }
+}
+
+fn count_connections(host: &mut impl Host, key: ConnectionKey) -> usize {
+    host.list_members(key).map_or(1, |members| members.len())
 }
 
 fn is_prompt(host: &mut impl Host, key: ConnectionKey) -> bool {

@@ -237,6 +237,26 @@ fn drain_stops_at_its_limit() {
 }
 
 #[test]
+fn group_that_outgrows_the_limit_before_its_freeze_stays() {
+    for (member_count, expected_count) in [(5, 0), (6, 1)] {
+        let mut network = Network::new(2, 1, 1);
+        network.add_connections(0, 1, 1_000);
+        let now = network.now;
+        let source = network.get_process(0, 0);
+        let (&key, entry) = source.worker.entries.iter_mut().next().unwrap();
+        entry.movable_at = now + milliseconds(100);
+        source.worker.member_counts.insert(key, 4);
+        source.endpoint.start_drain(now, &[ServerId(1)], Some(5));
+        network.run_for(milliseconds(50));
+        for node in [0, 1] {
+            (network.get_process(node, 0).worker.member_counts).insert(key, member_count);
+        }
+        network.run_for(milliseconds(1_000));
+        assert_eq!(network.count_running(0), expected_count);
+    }
+}
+
+#[test]
 fn cancelled_drain_leaves_every_connection_running() {
     let mut network = build_loaded_site();
     network.start_drain(0, &[1]);

@@ -42,6 +42,8 @@ pub struct Worker {
     pub client_delays: BTreeMap<ConnectionKey, Duration>,
     /// The fraction of a core that the worker reports for each connection.
     pub connection_cores: BTreeMap<ConnectionKey, f64>,
+    /// The entries that are groups, with their member counts.
+    pub member_counts: BTreeMap<ConnectionKey, u64>,
     pub refusal: Option<Refusal>,
     /// The transmit queue is not empty before this time.
     pub flushed_at: Instant,
@@ -123,6 +125,19 @@ impl Host for Worker {
             .iter()
             .filter(|(_, entry)| entry.role == Role::Running);
         keys.extend(running.map(|(key, _)| key));
+    }
+
+    fn can_hold_groups(&mut self) -> bool {
+        !self.member_counts.is_empty()
+    }
+
+    fn list_members(&mut self, key: ConnectionKey) -> Option<Vec<(ConnectionKey, u64)>> {
+        let indexes = 0..*self.member_counts.get(&key)?;
+        Some(
+            indexes
+                .map(|it| (ConnectionKey::from_bits(it), 0))
+                .collect(),
+        )
     }
 
     fn check_candidate(&mut self, key: ConnectionKey) -> Candidate {

@@ -77,10 +77,12 @@ impl<A: Application> Groups<A> {
 impl<State> GroupHandle<'_, State> {
     pub(super) fn add_member(&mut self, key: ConnectionKey) {
         self.entry.members.push(key);
+        self.entry.joined_members.insert(key);
     }
 
     pub(super) fn remove_member(&mut self, key: ConnectionKey) {
         self.entry.members.retain(|member| *member != key);
+        self.entry.joined_members.remove(&key);
     }
 }
 

@@ -15,10 +15,10 @@ use std::time::Duration;
 use quic_handoff_application::{Application, Group, Members, Notice};
 use quic_handoff_directory::{Directory, GroupId, Holder, NameHash, Process};
 use quic_handoff_ownership::Route;
-use quic_handoff_routing::{Incarnation, MemberTable, RecordKind};
-use quic_handoff_types::{ConnectionKey, Instant, Random, WorkerId};
+use quic_handoff_routing::{Incarnation, MemberState, MemberTable, RecordKind};
+use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId};
 use rand::SeedableRng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::join_targets::JoinTarget;
 use self::join_targets::JoinTargets;
@@ -56,6 +56,8 @@ struct GroupEntry<State> {
     /// Its key, epoch, age, timer and cooldown.
     metadata: Metadata,
     members: Vec<ConnectionKey>,
+    /// The members that have not arrived with the group.
+    joined_members: FxHashSet<ConnectionKey>,
     /// Until then it does not move to another worker of the node.
     stay_end: Instant,
     /// It is `None` during a handoff, whose batch then owns the group, and during a call of it.
@@ -158,6 +160,7 @@ impl<State> GroupEntry<State> {
             name,
             metadata: Metadata::new(ConnectionKey::from_bits(id.nonce), epoch, now, age),
             members: Vec::new(),
+            joined_members: FxHashSet::default(),
             stay_end: now,
             group: None,
         }
@@ -223,9 +226,28 @@ impl<A: Application> Worker<A> {
 
 impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     /// A connection's source takes it back if its client hears nothing from this node, and would
-    /// not find it on another worker.
+    /// not find it on another worker. A closed connection's client confirms nothing, and its unread
+    /// input can still hold joins.
     fn can_change_worker(&mut self, key: ConnectionKey) -> bool {
-        (self.poll_connection_response(key)).is_some_and(|it| it.is_confirmed)
+        let table = &mut self.core.table;
+        let running = (table.find_by_key(key)).and_then(|slot| table.get_running(slot));
+        running.is_some_and(|(_, connection, _)| connection.is_closed())
+            || (self.poll_connection_response(key)).is_some_and(|it| it.is_confirmed)
+    }
+
+    /// See [`Host::can_return`](quic_handoff_ownership::Host::can_return). A member that has joined
+    /// here would take its group to a node that the group has not come from.
+    pub(super) fn can_return_group(&mut self, key: ConnectionKey, source: ServerId) -> bool {
+        let groups = &mut *self.groups;
+        let entry = groups
+            .find_group(key)
+            .and_then(|it| groups.entries.get(&it));
+        if entry.is_none_or(|entry| !entry.joined_members.contains(&key)) {
+            return true;
+        }
+        let dependencies = self.core.application.list_dependencies();
+        (groups.members.get_node(source)).is_some_and(|node| node.state != MemberState::Cordoned)
+            && (groups.join_targets).check_target(self.now, source, &dependencies)
     }
 }
 

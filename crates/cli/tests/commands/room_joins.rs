@@ -1,0 +1,116 @@
+//! Joins at a connection limit, and of clients that close or do not answer.
+
+use std::time::Duration;
+
+use quic_handoff_cluster::SERVER_NAME;
+use quic_handoff_rooms::protocol::PROTOCOL;
+use quinn::{Connection, Endpoint, RecvStream, SendStream};
+
+use crate::quinn_endpoint::create_endpoint;
+use crate::rooms::select_rooms;
+use crate::support::*;
+
+const JOIN: u8 = 0x01;
+const LEAVE: u8 = 0x02;
+const CHAT: u8 = 0x03;
+const JOINED: u8 = 0x81;
+const JOIN_FAILED: u8 = 0x82;
+const MEMBER_CHAT: u8 = 0x85;
+/// Clients start on random workers, so this many are on one worker in 1 of 500,000 runs.
+const CLIENT_COUNT: usize = 20;
+
+struct Member(Connection, SendStream, RecvStream);
+
+impl Member {
+    async fn connect(site: &TestSite, endpoint: &Endpoint) -> Self {
+        let connecting = endpoint.connect(site.service_address(), SERVER_NAME);
+        let connection = connecting.unwrap().await.unwrap();
+        let (requests, responses) = connection.open_bi().await.unwrap();
+        Self(connection, requests, responses)
+    }
+
+    async fn send_requests(&mut self, requests: &[(u8, String)]) {
+        let encode =
+            |(kind, body): &(u8, String)| [&[*kind, 0, body.len() as u8], body.as_bytes()].concat();
+        let bytes: Vec<_> = requests.iter().flat_map(encode).collect();
+        self.1.write_all(&bytes).await.unwrap();
+    }
+
+    async fn wait_for_response(&mut self, expected_kind: u8) {
+        let mut header = [0; 3];
+        while header[0] != expected_kind {
+            let read =
+                tokio::time::timeout(Duration::from_secs(20), self.2.read_exact(&mut header));
+            read.await.expect("a response is missing").unwrap();
+            let mut body = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+            self.2.read_exact(&mut body).await.unwrap();
+            assert_ne!(header[0], JOIN_FAILED, "{}", String::from_utf8_lossy(&body));
+        }
+    }
+}
+
+async fn connect_all(site: &TestSite, endpoint: &Endpoint) -> Vec<Member> {
+    let mut members = Vec::new();
+    for _ in 0..CLIENT_COUNT {
+        members.push(Member::connect(site, endpoint).await);
+    }
+    members
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_of_a_node_at_its_connection_limit_join_its_rooms() {
+    let site = TestSite::start_with(1, select_rooms, |layout| {
+        layout.nodes[0].limits.max_connections = CLIENT_COUNT as _;
+    });
+    let endpoint = create_endpoint(&site, PROTOCOL);
+    for member in &mut connect_all(&site, &endpoint).await {
+        member.send_requests(&[(JOIN, "lobby".into())]).await;
+        member.wait_for_response(JOINED).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn acknowledged_chats_of_a_closed_client_reach_the_rooms_of_every_worker() {
+    let site = TestSite::start_with(1, select_rooms, |_| {});
+    let endpoint = create_endpoint(&site, PROTOCOL);
+    let mut listeners = connect_all(&site, &endpoint).await;
+    let mut requests = Vec::new();
+    for (index, listener) in listeners.iter_mut().enumerate() {
+        let join = (JOIN, format!("room {index}"));
+        listener.send_requests(std::slice::from_ref(&join)).await;
+        listener.wait_for_response(JOINED).await;
+        requests.extend([join, (CHAT, "text".into()), (LEAVE, String::new())]);
+    }
+    let mut sender = Member::connect(&site, &endpoint).await;
+    sender.send_requests(&requests).await;
+    sender.1.finish().unwrap();
+    assert_eq!(sender.1.stopped().await, Ok(None));
+    sender.0.close(0_u8.into(), b"");
+    for listener in &mut listeners {
+        listener.wait_for_response(MEMBER_CHAT).await;
+    }
+}
+
+/// The runtime has one thread, so its clients acknowledge nothing while the test blocks.
+#[tokio::test]
+async fn outage_of_a_joiner_moves_no_room_to_its_cordoned_node() {
+    let mut site = TestSite::start_with(2, select_rooms, |_| {});
+    let endpoint = create_endpoint(&site, PROTOCOL);
+    let join = [(JOIN, "lobby".to_owned())];
+    site.cordon(0).unwrap();
+    let mut founder = Member::connect(&site, &endpoint).await;
+    founder.send_requests(&join).await;
+    founder.wait_for_response(JOINED).await;
+    site.undrain(0).unwrap();
+    site.cordon(1).unwrap();
+    let mut joiner = Member::connect(&site, &endpoint).await;
+    site.undrain(1).unwrap();
+    site.cordon(0).unwrap();
+    site.nodes[1].pause().unwrap();
+    joiner.send_requests(&join).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    site.nodes[1].resume().unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    joiner.wait_for_response(JOINED).await;
+    assert_eq!([0, 1].map(|index| site.count_connections(index)), [0, 2]);
+}
