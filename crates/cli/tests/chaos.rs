@@ -83,6 +83,8 @@ declare_tests! {
     open_handshakes_move: assert_nothing_is_lost("--scenario open-handshakes");
     bulk_transfers_do_not_delay_voice: assert_nothing_is_lost("--scenario bulk-beside-voice");
     unreachable_clients_survive_power_off: assert_nothing_is_lost("--scenario unreachable-clients");
+    crash_of_a_former_owner_breaks_no_promise:
+        assert_handoffs_keep_promises("--scenario former-owner-crashes");
     paused_connector_loses_nothing: assert_nothing_is_lost("--scenario connector-paused");
     connector_handover_loses_nothing: assert_nothing_is_lost("--scenario connector-handover");
     random_faults_break_no_promise: assert_handoffs_keep_promises("--scenario random-faults");

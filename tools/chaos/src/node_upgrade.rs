@@ -92,8 +92,12 @@ impl ScriptContext<'_> {
             process
                 .is_some_and(|process| Some(process.pid) == member.pid() && !process.is_taking_over)
         };
+        let mut old_exit_us = None;
         wait_until("one process is left, and serves", || {
             let old = &mut *self.site.lock_node(SOURCE);
+            if !old.is_running() {
+                old_exit_us.get_or_insert_with(read_wall_clock);
+            }
             match (old.is_running(), new.is_running()) {
                 (true, false) => is_serving(old),
                 (false, true) => is_serving(&mut new),
@@ -110,14 +114,28 @@ impl ScriptContext<'_> {
                 fault.is_some_and(|fault| fault.pause.is_some() || !fault.hits_old_process);
             ensure!(may_fail, "the upgrade failed:\n{}", new.read_log_tail());
         }
+        let end_us = read_wall_clock();
         let drains = [SOURCE, INTERIM].map(|server_id| Drain {
             server_id,
             start_us,
-            end_us: read_wall_clock(),
+            end_us,
             may_be_refused: true,
             ..Drain::default()
         });
         self.lock_run().drains.extend(drains);
+        // Without a fault, each step is a planned drain. The first ends with the old process.
+        if let (None, Some(exit_us)) = (fault, old_exit_us) {
+            let steps = [(SOURCE, start_us, exit_us), (INTERIM, exit_us, end_us)];
+            let drains = steps.map(|(server_id, start_us, end_us)| Drain {
+                server_id,
+                start_us,
+                end_us,
+                is_safe_to_stop: true,
+                rejoined_us: Some(end_us),
+                ..Drain::default()
+            });
+            self.lock_run().drains.extend(drains);
+        }
         Ok(())
     }
 

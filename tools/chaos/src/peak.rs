@@ -40,8 +40,12 @@ impl Plan {
         self.is_peak() && BTreeSet::from_iter(drains.map(|it| it.0)).len() > 1
     }
 
-    /// Each node's load. It is lower than at the peak if the plan's own actions would overload a node.
+    /// Each node's load. With `fits_load`, it is lower than at the peak if the plan's own actions would
+    /// overload a node.
     fn compute_loads(&self) -> [f64; SITE_SIZE as usize] {
+        if !self.fits_load {
+            return LOADS;
+        }
         let (mut loads, mut site_fraction) = (LOADS, 1.0);
         if let Some((server_id, _)) = self.unfit_target {
             (loads[usize::from(server_id) - 1], site_fraction) = (0.0, TWO_NODE_FRACTION);
@@ -114,7 +118,7 @@ pub(crate) fn fill_site(
             add_clients(missing_count.clamp(1, FIRST_CONNECTION_COUNT + 3 * count as usize))?;
         }
     }
-    site.serve_only(|id| plan.unfit_target.is_none_or(|unfit| unfit.0 != id))
+    site.serve_only(|id| !plan.fits_load || plan.unfit_target.is_none_or(|unfit| unfit.0 != id))
 }
 
 impl Site {

@@ -31,6 +31,8 @@ pub(crate) struct Plan {
     pub unfit_target: Option<(u16, TargetDefect)>,
     /// Set if further clients fill the site to its peak: the application's time for each event.
     pub peak_event_cost_us: Option<u16>,
+    /// Whether that peak is lowered to what the nodes can carry under the plan's own actions.
+    pub fits_load: bool,
     /// Whether the nodes are gateways to a backend that runs the probe application.
     pub uses_gateway: bool,
     pub uses_fast_path: bool,

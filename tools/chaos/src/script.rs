@@ -141,10 +141,12 @@ impl ScriptContext<'_> {
         is_before_ready: bool,
     ) {
         self.lock_run().faults.push(Fault {
-            kind,
-            start_us,
-            end_us: read_wall_clock() + remaining.as_micros() as u64,
             is_before_ready,
+            ..Fault::new(
+                kind,
+                start_us,
+                read_wall_clock() + remaining.as_micros() as u64,
+            )
         });
     }
 }
@@ -360,7 +362,7 @@ impl NodeScript<'_> {
             end_us: read_wall_clock(),
             is_safe_to_stop,
             may_be_refused,
-            rejoined_us: None,
+            ..Drain::default()
         });
     }
 

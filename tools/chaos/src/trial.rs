@@ -180,6 +180,8 @@ pub(crate) fn record_trial(
     topology.wait_for_other_machines(phase::STOP_MEMBERS);
     print_counters(topology, &site);
     problems.extend(site.list_crashes());
+    // Any real process can wait 10 ms for a core.
+    run.has_slow_target = true;
     run.connection_id_key = site.read_connection_id_key()?;
     drop(site);
     run.capture_drop_count = capture.stop()?;

@@ -97,6 +97,8 @@ declare_counts! {
     replies: saturating_add,
     /// Replies whose delay was checked against the stall limit.
     timed_replies: saturating_add,
+    /// Packets of impaired clients for which the time until a node's next packet was checked instead.
+    timed_packets: saturating_add,
     /// Client packets that reached a draining node or one that was not the owner.
     redirected_packets: saturating_add,
     /// Those of them that were never acknowledged, which a fault explains.
@@ -109,6 +111,8 @@ declare_counts! {
     lost_joining: saturating_add,
     /// Surviving connections whose stall over the limit only such a target explains.
     stalled_in_doubt: saturating_add,
+    /// Connections with a dropped packet that only such a target explains.
+    dropped_in_doubt: saturating_add,
     /// Handshakes that a node refused, or that a fault interrupted.
     failed_handshakes: saturating_add,
     /// The largest delay of a timed reply.
@@ -192,9 +196,10 @@ impl Report {
                 counts.failed_handshakes
             ),
             Promise::P5 => format!(
-                "bounded stall: at most {:.1} ms over {} replies, longest drain {} ms",
+                "bounded stall: at most {:.1} ms over {} replies, {} packets of impaired clients, longest drain {} ms",
                 counts.max_stall_us as f64 / 1000.0,
                 counts.timed_replies,
+                counts.timed_packets,
                 counts.max_drain_us / 1000
             ),
             Promise::P6 => format!(

@@ -15,6 +15,10 @@ pub struct Run {
     pub drains: Vec<Drain>,
     /// The faults. Killing a node that has reported safe to stop is not a fault.
     pub faults: Vec<Fault>,
+    /// Whether a target's round trip may have exceeded 2 ms, or its READY 10 ms. A source may then have
+    /// 512 connections in doubt with it, and otherwise 128.
+    #[serde(default)]
+    pub has_slow_target: bool,
     /// The changes of owner, in the order of time. Without them, the last sender counts as the owner.
     #[serde(skip)]
     pub activations: Vec<OwnerChange>,
@@ -48,6 +52,10 @@ pub struct Drain {
     pub is_safe_to_stop: bool,
     /// Whether the run left the peers too little capacity, or cancelled the drain.
     pub may_be_refused: bool,
+    /// Whether a target with enough capacity is known to have had no fault. Other members' faults then
+    /// permit a delay, but no refusal.
+    #[serde(default)]
+    pub has_healthy_target: bool,
     /// When the node was undrained or started again.
     pub rejoined_us: Option<u64>,
 }
@@ -64,6 +72,12 @@ pub struct Fault {
     pub end_us: u64,
     /// The faulted node had no READY outstanding, so no other node's connection was in doubt.
     pub is_before_ready: bool,
+    /// The numbers of the only connections whose path it is on, if they are known.
+    #[serde(default)]
+    pub connections: Option<Vec<u64>>,
+    /// The longest stall that it permits, if the site has to recover from it while it lasts.
+    #[serde(default)]
+    pub max_stall_us: Option<u64>,
 }
 
 /// What a [`Fault`] hit. Numbers are server IDs.
@@ -84,6 +98,8 @@ pub enum FaultKind {
     BackendPause,
     /// The only process that held the gateway's sessions was killed. Their clients get a close.
     ConnectorCrash,
+    /// A client answered no ARP request, so the nodes' packets for it could not leave.
+    UnresolvedNeighbor,
 }
 
 impl Run {
@@ -92,6 +108,7 @@ impl Run {
         self.connection_id_key = other.connection_id_key;
         self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
         self.capture_drop_count += other.capture_drop_count;
+        self.has_slow_target |= other.has_slow_target;
         self.drains.extend(other.drains);
         self.faults.extend(other.faults);
     }
@@ -108,18 +125,54 @@ impl Fault {
     /// Time for members to notice the fault's end, on top of the retransmission backoff.
     const DETECTION_US: u64 = 1_000_000;
 
+    /// A fault that may be on every connection's path, and may have hit a node after its READY.
+    pub fn new(kind: FaultKind, start_us: u64, end_us: u64) -> Self {
+        Self {
+            kind,
+            start_us,
+            end_us,
+            is_before_ready: false,
+            connections: None,
+            max_stall_us: None,
+        }
+    }
+
+    /// Whether it hit node `server_id` or one of its links.
+    pub fn involves_node(&self, server_id: u16) -> bool {
+        match self.kind {
+            FaultKind::PeerLink(first, second) => [first, second].contains(&server_id),
+            _ => self.get_faulty_node() == Some(server_id),
+        }
+    }
+
+    /// The node that it hit, unless it hit a peer link or something other than a node.
+    pub fn get_faulty_node(&self) -> Option<u16> {
+        match self.kind {
+            FaultKind::Crash(server_id)
+            | FaultKind::Outage(server_id)
+            | FaultKind::Degradation(server_id) => Some(server_id),
+            _ => None,
+        }
+    }
+
+    /// Whether it may be on the path of the connection `number`.
+    pub(crate) fn is_on_path(&self, number: u64) -> bool {
+        (self.connections.as_ref()).is_none_or(|numbers| numbers.contains(&number))
+    }
+
     pub(crate) fn duration_us(&self) -> u64 {
         self.end_us.saturating_sub(self.start_us)
     }
 
     /// Whether the fault was in force, or the site was recovering from it, at any time from
-    /// `start_us` to `end_us`. Exponential backoff can extend a fault by its own duration
-    /// ([RFC 9002 §6.2.1](https://www.rfc-editor.org/rfc/rfc9002#section-6.2.1)).
-    pub(crate) fn affects_period(&self, start_us: u64, end_us: u64) -> bool {
-        let recovered_us = self
-            .end_us
-            .saturating_add(self.duration_us())
-            .saturating_add(Self::DETECTION_US);
-        self.start_us <= end_us && start_us <= recovered_us
+    /// `start_us` to `end_us`.
+    pub fn affects_period(&self, start_us: u64, end_us: u64) -> bool {
+        self.start_us <= end_us && start_us <= self.compute_recovery_time()
+    }
+
+    /// When the site has recovered, in microseconds. Exponential backoff can extend a fault by its own
+    /// duration ([RFC 9002 §6.2.1](https://www.rfc-editor.org/rfc/rfc9002#section-6.2.1)).
+    pub(crate) fn compute_recovery_time(&self) -> u64 {
+        (self.end_us.saturating_add(self.duration_us())).saturating_add(Self::DETECTION_US)
     }
 }

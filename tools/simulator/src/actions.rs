@@ -16,6 +16,9 @@ use crate::{Action, Direction, LinkConditions, Member};
 const DETECTION_TIME: Duration = Duration::from_millis(900);
 /// A client packet that a peer link delays for longer cannot be answered within the stall limit.
 const MAX_HARMLESS_LINK_DELAY: Duration = Duration::from_millis(200);
+/// The longest stall of a connection that tries a target whose replies are dropped, until it has moved
+/// back or on.
+const MAX_RECALL_STALL: Duration = Duration::from_millis(1000);
 /// Clients start no key update later than this after a node's. quinn's forced update does not wait
 /// for an acknowledgment in the current key phase, which
 /// [RFC 9001 §6.1](https://www.rfc-editor.org/rfc/rfc9001#section-6.1) requires, so during an outage
@@ -101,11 +104,9 @@ impl Simulation<'_> {
             Action::DropReplies(node) => {
                 simulation.muted_nodes.push(node);
                 // It explains the stall of a connection that tries the node, but no loss.
-                (simulation.recorder).record_fault(
-                    FaultKind::Degradation(node),
-                    now,
-                    DRAIN_TIMEOUT,
-                );
+                let kind = FaultKind::Degradation(node);
+                let fault = simulation.recorder.record_fault(kind, now, DRAIN_TIMEOUT);
+                fault.max_stall_us = Some(MAX_RECALL_STALL.as_micros() as u64);
             }
             Action::BlockServiceAddress(node) => {
                 simulation.blocked_service_nodes.push(node);
@@ -183,6 +184,9 @@ impl Simulation<'_> {
             Action::UnresolveNeighbor { client, duration } => {
                 simulation.extend_activity(now + duration);
                 (self.clients).cut_path(client, Direction::Both, now + duration);
+                let kind = FaultKind::UnresolvedNeighbor;
+                let fault = simulation.recorder.record_fault(kind, now, duration);
+                fault.connections = Some(vec![client as u64]);
                 for process in self.nodes.values_mut() {
                     (process.machine.unresolved_neighbors).push(UnresolvedNeighbor {
                         address: get_client_address(client, 0).ip(),
@@ -261,7 +265,10 @@ impl Simulation<'_> {
                 if let Some(drain) = self.simulation.recorder.get_drain(node) {
                     drain.end_us = drain.end_us.min(now.as_micros());
                 }
-                if process.controller.get_state() != NodeState::Drained {
+                self.simulation.recorder.record_absence(now, node);
+                if process.controller.get_state() != NodeState::Drained
+                    && !process.is_planned_exit(&self.simulation)
+                {
                     // A paused router starts to detect the crash only when it resumes.
                     self.record_fault(
                         FaultKind::Crash(node),
@@ -277,6 +284,7 @@ impl Simulation<'_> {
                     return;
                 }
                 self.record_fault(FaultKind::Router, restart_after.unwrap_or(DETECTION_TIME));
+                self.simulation.recorder.record_faulty_router(index);
             }
         }
         if let Some(delay) = restart_after {
@@ -332,6 +340,9 @@ impl Simulation<'_> {
         if let Some(resume_time) = resume_time {
             *resume_time = end_time.max(*resume_time);
             self.record_fault(kind, self.compute_outage_duration(duration));
+            if let Member::Router(index) = member {
+                self.simulation.recorder.record_faulty_router(index);
+            }
         }
     }
 

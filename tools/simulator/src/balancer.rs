@@ -23,12 +23,11 @@ impl Simulation<'_> {
         let hash = FxBuildHasher.hash_one(client_address) as usize;
         if simulation.scenario.ingress != Ingress::Ecmp {
             let live_count = self.routers.iter().flatten().count();
-            if let Some(router) = self
-                .routers
-                .iter_mut()
-                .flatten()
-                .nth(hash % live_count.max(1))
-            {
+            let mut live_routers = (0..)
+                .zip(&mut self.routers)
+                .filter_map(|(index, it)| Some((index, it.as_mut()?)));
+            if let Some((index, router)) = live_routers.nth(hash % live_count.max(1)) {
+                (simulation.recorder).record_router_client(simulation.now, index, client_address);
                 router.receive_datagram(simulation, Origin::Client(client_address), bytes);
             }
             return;
@@ -45,7 +44,10 @@ impl Simulation<'_> {
             return;
         }
         // A balancer that fails open ignores readiness, so no drain can keep it from a stopped node.
+        // That explains the packet's loss only if the scenario has left no healthy node in service.
+        let check_time = simulation.now - (simulation.scenario.routing_lag + HEALTH_CHECK_INTERVAL);
         if simulation.now <= self.fail_open_end
+            && !simulation.has_healthy_peer(server_id, check_time.as_micros())
             && !self.nodes.contains_key(&server_id)
             && (simulation.recorder.get_drain(server_id)).is_some_and(|drain| drain.is_safe_to_stop)
         {

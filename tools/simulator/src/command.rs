@@ -25,8 +25,9 @@ pub struct Arguments {
     /// With --seed, also log every packet between a client and a node
     #[arg(long, requires = "seed")]
     packets: bool,
-    /// What the nodes run. With `gateway`, the probe application is a backend behind a connector
-    #[arg(long, value_name = "NAME", default_value = "probe", value_parser = ["probe", "gateway", "rooms"])]
+    /// What the nodes run. With `gateway`, the probe application is a backend behind a connector. `matches`
+    /// is `rooms` with large states, timers and distant peers
+    #[arg(long, value_name = "NAME", default_value = "probe", value_parser = ["probe", "gateway", "rooms", "matches"])]
     application: String,
     /// The number of consecutive seeds to run
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
@@ -48,6 +49,7 @@ impl Arguments {
         match self.application.as_str() {
             "gateway" => scenario.enable_gateway(),
             "rooms" => scenario.enable_rooms(),
+            "matches" => scenario.enable_matches(),
             _ => {}
         }
         scenario

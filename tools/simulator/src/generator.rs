@@ -157,7 +157,6 @@ impl Generator {
         };
         self.scenario.add_action(start, drain);
         let plan = self.random.random_range(0..10);
-        self.scenario.allows_refusal = plan >= 5;
         match plan {
             // A second drain or a SIGTERM: at the same instant, or at a step of the first drain.
             5 | 6 => {
@@ -409,7 +408,6 @@ impl Generator {
                 _ = scenario.add_action(Trigger::Time(Duration::ZERO), Action::DropReplies(node))
             }
         }
-        scenario.allows_refusal = true;
     }
 
     /// Adds a download that is copied before its freeze, and a fault at a step of that copy. The

@@ -5,6 +5,7 @@
 //! checker checks each run, and [`run_scenario`] checks further invariants while it runs.
 
 mod actions;
+mod availability;
 mod balancer;
 mod clients;
 mod command;

@@ -18,6 +18,8 @@ pub struct MatchSettings {
     pub has_pages: bool,
     /// For how long a room runs on without members.
     pub empty_lifetime: Option<Duration>,
+    /// Whether a room's `can_freeze` is always false.
+    pub refuses_freeze: bool,
 }
 
 /// Precedes each saved state. A restore fails unless it finds every byte.
@@ -126,6 +128,10 @@ impl<State: AsMut<Client>> Group<State> for Match {
 
     fn handle_timer(&mut self, members: &mut dyn Members<State>) {
         assert!(members.keys().is_empty(), "a cancelled timer has fired");
+    }
+
+    fn can_freeze(&self) -> bool {
+        !self.padding.settings.refuses_freeze
     }
 
     fn save(&self, output: &mut Vec<u8>) {

@@ -15,8 +15,10 @@ use quic_handoff_routing::{CaptureReader, RecordKind};
 use quic_handoff_types::Instant;
 use rustc_hash::{FxHashMap, FxHasher};
 
+use crate::availability::Absence;
 use crate::credentials::CONNECTION_ID_KEY;
-use crate::{DrainOutcome, Totals};
+use crate::network::{Socket, resolve_address};
+use crate::{Action, DrainOutcome, LinkConditions, Scenario, Totals};
 
 /// How long after its READY a target's failure can take connections that it has not yet sent for.
 const IN_DOUBT_PERIOD_US: u64 = 5_000_000;
@@ -35,7 +37,14 @@ pub(crate) struct Recorder {
     pub invariant_violations: Vec<String>,
     pub totals: Totals,
     pub drains: Vec<Drain>,
+    /// The targets to which each of `drains` was restricted, if any.
+    pub drain_targets: Vec<Vec<u16>>,
     pub drain_outcomes: Vec<DrainOutcome>,
+    pub absences: Vec<Absence>,
+    /// The index in `faults` of each fault of a router, and that router.
+    router_faults: Vec<(usize, u8)>,
+    /// When each router first got a packet of each client.
+    router_clients: FxHashMap<(u8, u64), Instant>,
     activations: Vec<OwnerChange>,
     pub commits: Vec<OwnerChange>,
     /// The epoch of each connection's latest activation.
@@ -44,7 +53,7 @@ pub(crate) struct Recorder {
     pub ready_times: Vec<(u16, Instant)>,
     pub application_sender: Sender<ApplicationRecord>,
     application_receiver: Receiver<ApplicationRecord>,
-    faults: Vec<Fault>,
+    pub faults: Vec<Fault>,
     wire: Vec<WireEntry>,
     wire_bytes: Vec<u8>,
     capture_reader: CaptureReader,
@@ -58,7 +67,11 @@ impl Default for Recorder {
             invariant_violations: Vec::new(),
             totals: Totals::default(),
             drains: Vec::new(),
+            drain_targets: Vec::new(),
             drain_outcomes: Vec::new(),
+            absences: Vec::new(),
+            router_faults: Vec::new(),
+            router_clients: FxHashMap::default(),
             activations: Vec::new(),
             commits: Vec::new(),
             epochs: FxHashMap::default(),
@@ -112,13 +125,35 @@ impl Recorder {
             .push(format!("at {} us: {description}", time.as_micros()));
     }
 
-    pub(crate) fn record_fault(&mut self, kind: FaultKind, start: Instant, duration: Duration) {
+    pub(crate) fn record_fault(
+        &mut self,
+        kind: FaultKind,
+        start: Instant,
+        duration: Duration,
+    ) -> &mut Fault {
         let (start_us, end_us) = (start.as_micros(), (start + duration).as_micros());
-        self.faults.push(Fault {
-            kind,
-            start_us,
-            end_us,
-            is_before_ready: false,
+        self.faults.push(Fault::new(kind, start_us, end_us));
+        self.faults.last_mut().expect("a fault was just added")
+    }
+
+    /// Notes that the latest fault hit router `index`.
+    pub(crate) fn record_faulty_router(&mut self, index: u8) {
+        self.router_faults.push((self.faults.len() - 1, index));
+    }
+
+    /// Notes that router `index` got a packet from the client at `address`.
+    pub(crate) fn record_router_client(&mut self, time: Instant, index: u8, address: SocketAddr) {
+        if let Socket::Client { index: client, .. } = resolve_address(address) {
+            (self.router_clients.entry((index, client as u64))).or_insert(time);
+        }
+    }
+
+    /// Notes that the node is out of service until it next rejoins.
+    pub(crate) fn record_absence(&mut self, time: Instant, server_id: u16) {
+        self.absences.push(Absence {
+            server_id,
+            start_us: time.as_micros(),
+            end_us: None,
         });
     }
 
@@ -164,6 +199,9 @@ impl Recorder {
             .filter(|drain| drain.server_id == server_id)
         {
             drain.rejoined_us.get_or_insert(time.as_micros());
+        }
+        for absence in (self.absences.iter_mut()).filter(|it| it.server_id == server_id) {
+            absence.end_us.get_or_insert(time.as_micros());
         }
     }
 
@@ -229,7 +267,12 @@ impl Recorder {
         hasher.finish()
     }
 
-    pub(crate) fn check_histories(&self, key_log: &str, clients: Vec<ClientRecord<'_>>) -> Report {
+    pub(crate) fn check_histories(
+        &self,
+        scenario: &Scenario,
+        key_log: &str,
+        clients: Vec<ClientRecord<'_>>,
+    ) -> Report {
         let wire = self.wire.iter().map(|entry| WireRecord {
             time_us: entry.time.as_micros(),
             server_id: entry.server_id,
@@ -237,10 +280,21 @@ impl Recorder {
             client_address: entry.client_address,
             datagram: &self.wire_bytes[entry.range.clone()],
         });
-        let faults = (self.faults.iter()).map(|fault| Fault {
-            is_before_ready: self.is_before_ready(fault),
-            ..fault.clone()
-        });
+        let mut faults = self.faults.clone();
+        for fault in &mut faults {
+            fault.is_before_ready = self.is_before_ready(fault);
+        }
+        // A member of a room also waits for the other members' packets.
+        for &(index, router) in self.router_faults.iter().filter(|_| !scenario.has_rooms()) {
+            let end_us = faults[index].end_us;
+            let clients = (self.router_clients.iter())
+                .filter(|(key, time)| key.0 == router && time.as_micros() <= end_us);
+            faults[index].connections = Some(clients.map(|(key, _)| key.1).collect());
+        }
+        let has_slow_target = scenario
+            .actions
+            .iter()
+            .any(|(_, action)| can_slow_target(action));
         let histories = Histories {
             key_log,
             clients,
@@ -249,7 +303,8 @@ impl Recorder {
             run: Run {
                 connection_id_key: CONNECTION_ID_KEY,
                 drains: self.drains.clone(),
-                faults: faults.collect(),
+                faults,
+                has_slow_target,
                 activations: self.activations.clone(),
                 commits: Some(self.commits.clone()),
                 ..Run::default()
@@ -259,15 +314,22 @@ impl Recorder {
     }
 
     fn is_before_ready(&self, fault: &Fault) -> bool {
-        let (FaultKind::Crash(faulty_node)
-        | FaultKind::Outage(faulty_node)
-        | FaultKind::Degradation(faulty_node)) = fault.kind
-        else {
+        let Some(faulty_node) = fault.get_faulty_node() else {
             return false;
         };
         let period = fault.start_us.saturating_sub(IN_DOUBT_PERIOD_US)..fault.end_us;
         !(self.ready_times.iter()).any(|&(server_id, time)| {
             server_id == faulty_node && period.contains(&time.as_micros())
         })
+    }
+}
+
+/// Whether `action` can raise a target's round trip above 2 ms, or the time until its READY above 10 ms.
+fn can_slow_target(action: &Action) -> bool {
+    match action {
+        Action::Delay { action, .. } => can_slow_target(action),
+        Action::ImpairLink { conditions, .. } => *conditions != LinkConditions::CUT,
+        Action::Starve { .. } | Action::SlowDown { .. } => true,
+        _ => false,
     }
 }

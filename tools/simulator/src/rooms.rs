@@ -28,21 +28,19 @@ impl Scenario {
         self.workload.connection = previous.connection;
         self.client_count += 4;
         self.repair_crashes();
-        // The other seeds include those of the regression tests, which keep their scenarios.
-        if self.seed >= 100 && self.seed % 13 == 8 {
-            self.draw_matches();
-        }
     }
 
-    /// Draws states that need a copy, rooms that outlive their members, a peer round trip of several
-    /// milliseconds, and a COMMIT that comes so late that its target answers with RELEASE.
-    fn draw_matches(&mut self) {
+    /// Enables rooms, and draws states that need a copy, rooms that outlive their members, a peer round
+    /// trip of several milliseconds, and a COMMIT that comes so late that its target answers with RELEASE.
+    pub fn enable_matches(&mut self) {
+        self.enable_rooms();
         let mut random = Random::seed_from_u64(self.seed.rotate_left(23) ^ 0x3a7c);
         self.matches = MatchSettings {
             padding_length: random.random_range(8 << 10..80 << 10),
             has_estimate: random.random_bool(0.7),
             has_pages: random.random_bool(0.5),
             empty_lifetime: Some(Duration::from_millis(random.random_range(100..2_000))),
+            refuses_freeze: false,
         };
         let distance = Action::ImpairLink {
             members: [Member::Node(1), Member::Node(2)],

@@ -149,12 +149,13 @@ impl Simulation<'_> {
             node.record_exit(&mut self.simulation);
         }
         self.check_room_lifetimes();
-        let mut recorder = self.simulation.recorder;
+        self.simulation.classify_drains();
+        let (scenario, mut recorder) = (self.simulation.scenario, self.simulation.recorder);
         Outcome {
-            log: recorder.format_log(self.simulation.scenario.logs_packets),
-            report: self
-                .clients
-                .read_history(|key_log, records| recorder.check_histories(key_log, records)),
+            log: recorder.format_log(scenario.logs_packets),
+            report: self.clients.read_history(|key_log, records| {
+                recorder.check_histories(scenario, key_log, records)
+            }),
             clients: self.clients.list_summaries(),
             digest: recorder.compute_digest(),
             invariant_violations: recorder.invariant_violations,

@@ -44,11 +44,13 @@ pub(crate) struct Load {
     #[arg(long, conflicts_with_all = ["gateway", "peak"])]
     pub rooms: bool,
     /// Add clients until the nodes are at 70%, 35%, 65% and 85% of their capacity. A trial then
-    /// needs about 8 cores
+    /// needs about 24 cores, and records over 10 GB
     #[arg(long)]
     pub peak: bool,
-    /// The application's microseconds for each event at peak. With 0, a trial needs about 24 cores and
-    /// records over 10 GB
+    /// Lower that load if the scenario starves a node, or leaves only two to carry it
+    #[arg(long, requires = "peak")]
+    pub fit_load: bool,
+    /// The application's microseconds for each event at peak. With 40, a trial needs about 8 cores
     #[arg(long, value_name = "N", default_value_t = Self::DEFAULT.event_cost_us)]
     pub event_cost_us: u16,
     /// Let the routers receive through the fast path. Needs root
@@ -63,7 +65,8 @@ impl Load {
         gateway: false,
         rooms: false,
         peak: false,
-        event_cost_us: 40,
+        fit_load: false,
+        event_cost_us: 0,
         fast_path: false,
     };
 
@@ -77,6 +80,7 @@ impl Load {
         arguments.extend(self.rooms.then(|| "--rooms".to_owned()));
         arguments.extend(self.gateway.then(|| "--gateway".to_owned()));
         arguments.extend(self.peak.then(|| "--peak".to_owned()));
+        arguments.extend(self.fit_load.then(|| "--fit-load".to_owned()));
         arguments.extend(self.fast_path.then(|| "--fast-path".to_owned()));
         arguments
     }
@@ -188,6 +192,7 @@ impl Scenario {
             peer_capacity: None,
             unfit_target: None,
             peak_event_cost_us: None,
+            fits_load: load.fit_load,
             uses_fast_path: load.fast_path,
             uses_gateway: load.gateway,
             uses_rooms: false,

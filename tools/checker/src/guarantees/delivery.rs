@@ -2,6 +2,7 @@
 //! nothing that was acknowledged to the client is lost.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use quic_handoff_history::{ApplicationRecord, Outcome};
 use rangemap::RangeSet;
@@ -21,19 +22,33 @@ struct Read {
     server_id: u16,
 }
 
+/// The first `length` bytes of a stream, and whether its FIN follows them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Prefix {
+    length: u64,
+    has_fin: bool,
+}
+
+impl fmt::Display for Prefix {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let suffix = if self.has_fin { " and the FIN" } else { "" };
+        write!(formatter, "{} bytes{suffix}", self.length)
+    }
+}
+
 pub(super) fn check_streams(
     run: &Run,
     connection: &Connection,
     counts: &mut Counts,
 ) -> Result<(), Violation> {
-    let mut delivered_lengths = BTreeMap::new();
+    let mut delivered_prefixes = BTreeMap::new();
     let unsent = SentStream::default();
     for (stream, reads) in group_reads(connection) {
         let sent = connection.client.streams.get(&stream).unwrap_or(&unsent);
         match measure_exact_prefix(sent, &reads) {
-            Ok(length) => {
-                counts.stream_bytes += length;
-                delivered_lengths.insert(stream, length);
+            Ok(prefix) => {
+                counts.stream_bytes += prefix.length;
+                delivered_prefixes.insert(stream, prefix);
             }
             Err(cause) => return fail(connection.end.time_us, format!("stream {stream}: {cause}")),
         }
@@ -42,10 +57,10 @@ pub(super) fn check_streams(
         return Ok(());
     }
     for (stream, acknowledged) in measure_acknowledged_prefixes(connection) {
-        let delivered = delivered_lengths.get(&stream).copied().unwrap_or(0);
+        let delivered = delivered_prefixes.get(&stream).copied().unwrap_or_default();
         if delivered < acknowledged && !connection.trace.aborted_uploads.contains(&stream) {
             let description = format!(
-                "stream {stream}: {acknowledged} bytes were acknowledged, but the application got {delivered}"
+                "stream {stream}: {acknowledged} were acknowledged, but the application got {delivered}"
             );
             return fail(connection.end.time_us, description);
         }
@@ -99,8 +114,8 @@ fn group_reads(connection: &Connection) -> BTreeMap<u64, Vec<Read>> {
     streams
 }
 
-/// Returns the length of the prefix of `sent` that `reads` cover exactly once.
-fn measure_exact_prefix(sent: &SentStream, reads: &[Read]) -> Result<u64, String> {
+/// Returns the prefix of `sent` that `reads` cover exactly once.
+fn measure_exact_prefix(sent: &SentStream, reads: &[Read]) -> Result<Prefix, String> {
     let mut delivered = 0;
     let mut has_ended = false;
     for read in reads {
@@ -127,20 +142,31 @@ fn measure_exact_prefix(sent: &SentStream, reads: &[Read]) -> Result<u64, String
         }
         (delivered, has_ended) = (end, read.is_end);
     }
-    Ok(delivered)
+    Ok(Prefix {
+        length: delivered,
+        has_fin: has_ended,
+    })
 }
 
-fn measure_acknowledged_prefixes(connection: &Connection) -> impl Iterator<Item = (u64, u64)> {
+fn measure_acknowledged_prefixes(connection: &Connection) -> impl Iterator<Item = (u64, Prefix)> {
     let trace = connection.trace;
-    let mut streams: BTreeMap<u64, RangeSet<u64>> = BTreeMap::new();
+    let mut streams: BTreeMap<u64, (RangeSet<u64>, Option<u64>)> = BTreeMap::new();
     for frame in &trace.stream_frames {
         if trace.acknowledged.contains(&frame.packet_number) {
-            let ranges = streams.entry(frame.stream).or_default();
-            ranges.insert(frame.range.clone());
+            let (ranges, final_size) = streams.entry(frame.stream).or_default();
+            if !frame.range.is_empty() {
+                ranges.insert(frame.range.clone());
+            }
+            if frame.has_fin {
+                *final_size = Some(frame.range.end);
+            }
         }
     }
-    let streams = streams.into_iter();
-    streams.filter_map(|(stream, ranges)| Some((stream, ranges.get(&0)?.end)))
+    streams.into_iter().map(|(stream, (ranges, final_size))| {
+        let length = ranges.get(&0).map_or(0, |range| range.end);
+        let has_fin = final_size == Some(length);
+        (stream, Prefix { length, has_fin })
+    })
 }
 
 /// The replies show that one instance of the application ran at a time, with its state whole.

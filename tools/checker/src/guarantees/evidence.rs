@@ -165,12 +165,7 @@ mod tests {
         drains: Vec<Drain>,
         edit: fn(&mut Fault, &mut Trace),
     ) -> Result<(), String> {
-        let mut fault = Fault {
-            kind: FaultKind::Degradation(1),
-            start_us: 0,
-            end_us: 2 * REQUEST_US,
-            is_before_ready: false,
-        };
+        let mut fault = Fault::new(FaultKind::Degradation(1), 0, 2 * REQUEST_US);
         let mut trace = Trace {
             received: vec![ReceivedPacket {
                 time_us: REQUEST_US,

@@ -4,7 +4,8 @@
 use quic_handoff_history::{Outcome, WireRecord};
 use rustc_hash::FxHashMap;
 
-use super::{fail, survival};
+use super::fail;
+use super::survival::{self, Dependency};
 use crate::connection::Connection;
 use crate::wire::{KeyId, ReceivedPacket, SentPacket, Trace};
 use crate::{Counts, Fault, FaultKind, Promise, Report, Run, Violation};
@@ -27,7 +28,7 @@ pub(super) fn check_acknowledgments(
     };
     let alive_until_us = last.last_us.min(trace.closed_us.unwrap_or(u64::MAX));
     let alive = confirmed_us..alive_until_us.saturating_sub(ACKNOWLEDGMENT_TIMEOUT_US);
-    let mut result = Ok(());
+    let (mut result, mut is_dropped_in_doubt) = (Ok(()), false);
     for packet in &trace.received {
         if !packet.is_ack_eliciting
             || !alive.contains(&packet.time_us)
@@ -39,7 +40,9 @@ pub(super) fn check_acknowledgments(
         if trace.acknowledged.contains(&packet.number) {
             continue;
         }
-        if (run.faults.iter()).any(|fault| can_drop(run, connection, fault, packet)) {
+        let causes = (run.faults.iter()).filter_map(|it| explain_drop(run, connection, it, packet));
+        if let Some(dependency) = causes.min() {
+            is_dropped_in_doubt |= dependency == Dependency::InDoubt;
             counts.packets_lost_to_faults += 1;
         } else if result.is_ok() {
             let description = format!(
@@ -51,6 +54,7 @@ pub(super) fn check_acknowledgments(
             result = fail(packet.time_us, description);
         }
     }
+    counts.dropped_in_doubt += u64::from(is_dropped_in_doubt);
     result
 }
 
@@ -63,34 +67,45 @@ fn is_redirected(run: &Run, trace: &Trace, packet: &ReceivedPacket) -> bool {
         })
 }
 
-fn can_drop(run: &Run, connection: &Connection, fault: &Fault, packet: &ReceivedPacket) -> bool {
+fn explain_drop(
+    run: &Run,
+    connection: &Connection,
+    fault: &Fault,
+    packet: &ReceivedPacket,
+) -> Option<Dependency> {
     let held_until_us = packet.time_us + ACKNOWLEDGMENT_TIMEOUT_US;
-    fault.affects_period(packet.time_us, held_until_us)
-        && match fault.kind {
-            // A former owner retransmits what it forwards through other members, unless a second
-            // fault cuts that path too.
-            FaultKind::PeerLink(first, second) => {
-                let has_owned = (connection.trace.periods.iter())
-                    .any(|it| it.server_id == packet.server_id && it.first_us <= packet.time_us);
-                let has_second_fault = (run.faults.iter()).any(|it| {
-                    it.kind != fault.kind && it.affects_period(packet.time_us, held_until_us)
-                });
-                [first, second].contains(&packet.server_id) && (!has_owned || has_second_fault)
-            }
-            FaultKind::Crash(server_id)
-            | FaultKind::Outage(server_id)
-            | FaultKind::Degradation(server_id) => {
-                survival::depends_on_node(run, connection, fault, server_id)
-            }
-            FaultKind::BackendPause | FaultKind::ConnectorCrash => false,
-            // A drain stops waiting for a silent router, which may wake and use its old table.
-            FaultKind::Router if fault.duration_us() < SILENT_ROUTER_TIMEOUT_US => false,
-            FaultKind::Router => run.drains.iter().any(|drain| {
-                drain.server_id == packet.server_id
-                    && drain.is_safe_to_stop
-                    && drain.end_us <= packet.time_us
-            }),
+    if !fault.affects_period(packet.time_us, held_until_us) {
+        return None;
+    }
+    let can_drop = match fault.kind {
+        // A former owner retransmits what it forwards through other members, unless a second
+        // fault cuts that path too.
+        FaultKind::PeerLink(first, second) => {
+            let has_owned = (connection.trace.periods.iter())
+                .any(|it| it.server_id == packet.server_id && it.first_us <= packet.time_us);
+            let has_second_fault = (run.faults.iter()).any(|it| {
+                ![fault.kind, FaultKind::UnresolvedNeighbor].contains(&it.kind)
+                    && it.affects_period(packet.time_us, held_until_us)
+            });
+            [first, second].contains(&packet.server_id) && (!has_owned || has_second_fault)
         }
+        FaultKind::Crash(server_id)
+        | FaultKind::Outage(server_id)
+        | FaultKind::Degradation(server_id) => {
+            return survival::find_dependency(run, connection, fault, server_id);
+        }
+        FaultKind::BackendPause | FaultKind::ConnectorCrash | FaultKind::UnresolvedNeighbor => {
+            false
+        }
+        // A drain stops waiting for a silent router, which may wake and use its old table.
+        FaultKind::Router if fault.duration_us() < SILENT_ROUTER_TIMEOUT_US => false,
+        FaultKind::Router => run.drains.iter().any(|drain| {
+            drain.server_id == packet.server_id
+                && drain.is_safe_to_stop
+                && drain.end_us <= packet.time_us
+        }),
+    };
+    can_drop.then_some(Dependency::OnPath)
 }
 
 fn describe_owners(trace: &Trace) -> String {

@@ -2,7 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use super::{fail, survival};
+use rustc_hash::FxHashSet;
+
+use super::fail;
+use super::survival::{self, Dependency};
 use crate::connection::Connection;
 use crate::wire::Trace;
 use crate::{Counts, Fault, FaultKind, Promise, Report, Run, Violation};
@@ -15,6 +18,22 @@ const OBSERVATION_US: u64 = 5_000_000;
 const RESTART_BURST_US: u64 = 1_000;
 const PACE_SAMPLE_US: u64 = 1_000_000;
 
+/// From when a reply or a packet was due, until it came from node `server_id`.
+struct Delay {
+    start_us: u64,
+    end_us: u64,
+    server_id: u32,
+}
+
+/// The stalls of one connection that one fault permits.
+struct Exemption {
+    /// From the fault until the client has every reply that was due while the fault affected it. Until
+    /// then, new messages queue behind that backlog in the client's congestion window.
+    period: RangeInclusive<u64>,
+    max_stall_us: u64,
+    dependency: Dependency,
+}
+
 pub(super) fn check_stall(
     run: &Run,
     connection: &Connection,
@@ -22,51 +41,45 @@ pub(super) fn check_stall(
 ) -> Result<(), Violation> {
     let burst_bytes = measure_restart_burst(connection.trace);
     counts.max_restart_burst_bytes = counts.max_restart_burst_bytes.max(burst_bytes);
-    if connection.client.is_impaired {
-        return Ok(());
-    }
-    let list_recoveries = |allows_in_doubt: bool| -> Vec<_> {
-        (run.faults.iter())
-            .filter(|&fault| {
-                let is_before_ready = fault.is_before_ready || !allows_in_doubt;
-                can_delay(
-                    run,
-                    connection,
-                    &Fault {
-                        is_before_ready,
-                        ..*fault
-                    },
-                )
-            })
-            .filter_map(|fault| find_recovery(connection, fault))
-            .collect()
+    let is_impaired = connection.client.is_impaired;
+    let delays = match is_impaired {
+        true => list_packet_delays(connection.trace),
+        false => list_reply_delays(connection),
     };
-    let (recoveries, recoveries_on_path) = (list_recoveries(true), list_recoveries(false));
+    let exemptions: Vec<_> = (run.faults.iter())
+        .filter_map(|fault| find_exemption(run, connection, &delays, fault))
+        .collect();
     let (mut result, mut is_stalled_in_doubt) = (Ok(()), false);
-    for reply in &connection.client.replies {
-        let due_us = reply.get_due_time();
-        let observed_from_us = due_us.saturating_sub(OBSERVATION_US);
+    for delay in &delays {
+        let observed_from_us = delay.start_us.saturating_sub(OBSERVATION_US);
         let mut drains = run.drains.iter();
-        if !drains.any(|drain| drain.overlaps(observed_from_us, reply.time_us)) {
+        if !drains.any(|drain| drain.overlaps(observed_from_us, delay.end_us)) {
             continue;
         }
-        let overlaps_reply = |period: &RangeInclusive<u64>| {
-            *period.start() <= reply.time_us && due_us <= *period.end()
-        };
-        if recoveries.iter().any(overlaps_reply) {
-            is_stalled_in_doubt |=
-                reply.delay_us > MAX_STALL_US && !recoveries_on_path.iter().any(overlaps_reply);
+        let delay_us = delay.end_us - delay.start_us;
+        let causes = exemptions.iter().filter(|exemption| {
+            *exemption.period.start() <= delay.end_us
+                && delay.start_us <= *exemption.period.end()
+                && delay_us <= exemption.max_stall_us
+        });
+        if let Some(dependency) = causes.map(|exemption| exemption.dependency).min() {
+            is_stalled_in_doubt |= delay_us > MAX_STALL_US && dependency == Dependency::InDoubt;
             continue;
         }
-        counts.timed_replies += 1;
-        counts.max_stall_us = counts.max_stall_us.max(reply.delay_us);
-        if reply.delay_us > MAX_STALL_US && result.is_ok() {
+        if is_impaired {
+            counts.timed_packets += 1;
+        } else {
+            counts.timed_replies += 1;
+            counts.max_stall_us = counts.max_stall_us.max(delay_us);
+        }
+        if delay_us > MAX_STALL_US && result.is_ok() {
+            let subject = if is_impaired { "packet" } else { "reply" };
             let description = format!(
-                "a reply from node {} was {} ms late",
-                reply.server_id,
-                reply.delay_us / 1000
+                "a {subject} from node {} was {} ms late",
+                delay.server_id,
+                delay_us / 1000
             );
-            result = fail(due_us, description);
+            result = fail(delay.start_us, description);
         }
     }
     if is_stalled_in_doubt && survival::explain_loss(run, connection).is_none() {
@@ -75,25 +88,59 @@ pub(super) fn check_stall(
     result
 }
 
-/// From `fault` until the client has every reply that was due while the fault affected it. Until
-/// then, new messages queue behind that backlog in the client's congestion window.
-fn find_recovery(connection: &Connection, fault: &Fault) -> Option<RangeInclusive<u64>> {
-    let delayed = (connection.client.replies.iter())
-        .filter(|reply| fault.affects_period(reply.get_due_time(), reply.time_us));
-    Some(fault.start_us..=delayed.map(|reply| reply.time_us).max()?)
+fn list_reply_delays(connection: &Connection) -> Vec<Delay> {
+    let delays = connection.client.replies.iter().map(|reply| Delay {
+        start_us: reply.get_due_time(),
+        end_us: reply.time_us,
+        server_id: reply.server_id,
+    });
+    delays.collect()
+}
+
+/// An impaired client's own path delays its replies. So this times the site alone: from the first
+/// arrival of each packet that it acknowledges, until a node sends the connection's next packet.
+fn list_packet_delays(trace: &Trace) -> Vec<Delay> {
+    let alive = trace.confirmed_us.unwrap_or(u64::MAX)..trace.closed_us.unwrap_or(u64::MAX);
+    let mut numbers = FxHashSet::default();
+    let packets = trace.received.iter().filter(|packet| {
+        numbers.insert(packet.number)
+            && packet.is_ack_eliciting
+            && alive.contains(&packet.time_us)
+            && trace.acknowledged.contains(&packet.number)
+    });
+    let delays = packets.filter_map(|packet| {
+        let index = (trace.sent).partition_point(|sent| sent.time_us < packet.time_us);
+        let next_sent = trace.sent.get(index)?;
+        Some(Delay {
+            start_us: packet.time_us,
+            end_us: next_sent.time_us,
+            server_id: next_sent.server_id.into(),
+        })
+    });
+    delays.collect()
 }
 
 /// A fault on a link between nodes delays nothing beyond the limit: handoffs abort or are relayed.
-fn can_delay(run: &Run, connection: &Connection, fault: &Fault) -> bool {
-    match fault.kind {
-        FaultKind::Router | FaultKind::BackendPause | FaultKind::ConnectorCrash => true,
-        FaultKind::PeerLink(..) => false,
-        FaultKind::Crash(server_id)
-        | FaultKind::Outage(server_id)
-        | FaultKind::Degradation(server_id) => {
-            survival::depends_on_node(run, connection, fault, server_id)
-        }
+fn find_exemption(
+    run: &Run,
+    connection: &Connection,
+    delays: &[Delay],
+    fault: &Fault,
+) -> Option<Exemption> {
+    if matches!(fault.kind, FaultKind::PeerLink(..)) || !fault.is_on_path(connection.client.number)
+    {
+        return None;
     }
+    let dependency = match fault.get_faulty_node() {
+        Some(server_id) => survival::find_dependency(run, connection, fault, server_id)?,
+        None => Dependency::OnPath,
+    };
+    let affected = (delays.iter()).filter(|it| fault.affects_period(it.start_us, it.end_us));
+    Some(Exemption {
+        period: fault.start_us..=affected.map(|delay| delay.end_us).max()?,
+        max_stall_us: fault.max_stall_us.unwrap_or(u64::MAX),
+        dependency,
+    })
 }
 
 /// The most bytes by which a new owner's first millisecond exceeded the connection's pace, taken as
@@ -122,15 +169,26 @@ fn measure_restart_burst(trace: &Trace) -> u64 {
         .unwrap_or(0)
 }
 
+/// A fault extends the bound by the time for which it affects the drain. The drain may also fail if its
+/// own node has a fault, or if no target is known to have had none.
 pub(super) fn check_drain_times(run: &Run, report: &mut Report) {
-    for drain in &run.drains {
+    for drain in run.drains.iter().filter(|drain| !drain.may_be_refused) {
         let duration_us = drain.end_us.saturating_sub(drain.start_us);
-        let is_faulted = |fault: &Fault| fault.affects_period(drain.start_us, drain.end_us);
-        if drain.may_be_refused || run.faults.iter().any(is_faulted) {
+        let faults =
+            (run.faults.iter()).filter(|fault| fault.affects_period(drain.start_us, drain.end_us));
+        let may_fail = faults.clone().any(|fault| {
+            !drain.has_healthy_target || fault.get_faulty_node() == Some(drain.server_id)
+        });
+        if may_fail && !drain.is_safe_to_stop {
             continue;
         }
-        report.counts.max_drain_us = report.counts.max_drain_us.max(duration_us);
-        if !drain.is_safe_to_stop || duration_us > MAX_DRAIN_US {
+        let faulty_us: u64 = faults
+            .map(|fault| fault.compute_recovery_time() - fault.start_us.max(drain.start_us))
+            .fold(0, u64::saturating_add);
+        if faulty_us == 0 {
+            report.counts.max_drain_us = report.counts.max_drain_us.max(duration_us);
+        }
+        if !drain.is_safe_to_stop || duration_us.saturating_sub(faulty_us) > MAX_DRAIN_US {
             let description = format!(
                 "the drain of node {} ended after {} ms, with is_safe_to_stop = {}",
                 drain.server_id,

@@ -17,7 +17,8 @@ const MIN_FATAL_OUTAGE_US: u64 = 2_000_000;
 const RECOVERY_US: u64 = 500_000;
 
 /// The most connections that one source may have in doubt with one target.
-const MAX_IN_DOUBT_COUNT: u64 = 512;
+const MAX_IN_DOUBT_COUNT: u64 = 128;
+const MAX_IN_DOUBT_COUNT_WITH_SLOW_TARGET: u64 = 512;
 
 /// How long after a fault's recorded start it may take effect, and its faulty node's queued packets leave.
 pub(super) const FAULT_ONSET_US: u64 = 200_000;
@@ -114,7 +115,16 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
                 && fault.affects_period(end.time_us, end.time_us)
         });
         let is_refusal_allowed = end.outcome == Outcome::ClosedByServer
-            && (has_unreachable_node || run.drains.iter().any(|drain| drain.may_be_refused));
+            && run.drains.iter().any(|drain| {
+                // A node that is safe to stop stays drained.
+                let serving_us = match drain.is_safe_to_stop {
+                    true => drain.rejoined_us.unwrap_or(u64::MAX),
+                    false => drain.end_us,
+                };
+                (has_unreachable_node || drain.may_be_refused)
+                    && drain.start_us <= end.time_us
+                    && connection.client.opened_us <= serving_us
+            });
         if has_node_fault || is_refusal_allowed {
             return Some(LossCause::IncompleteHandshake);
         }
@@ -194,28 +204,39 @@ fn outlasts_idle_timeout(run: &Run, connection: &Connection, outage: &Fault) -> 
             .is_some_and(|timeout_us| end_us.saturating_sub(idle_since_us) >= timeout_us)
 }
 
-/// A target's fault may stall or destroy only a bounded number of a source's connections.
+/// A target's fault may stall, destroy or drop the packets of only a bounded number of a source's connections.
 pub(crate) fn check_in_doubt_count(run: &Run, report: &mut Report) {
     let count_sources = |fault: &Fault| {
-        let (FaultKind::Crash(target) | FaultKind::Outage(target) | FaultKind::Degradation(target)) =
-            fault.kind
-        else {
+        let Some(target) = fault.get_faulty_node() else {
             return 0;
         };
-        let sources = run.drains.iter().map(|drain| drain.server_id);
-        sources
+        let start_us = fault.start_us.saturating_sub(MAX_SILENT_OWNERSHIP_US);
+        (run.drains.iter())
+            .filter(|drain| drain.overlaps(start_us, fault.end_us + FAULT_ONSET_US))
+            .map(|drain| drain.server_id)
             .filter(|&source| source != target)
             .collect::<BTreeSet<_>>()
             .len() as u64
     };
     let faults = run.faults.iter().filter(|fault| !fault.is_before_ready);
-    let max_count = MAX_IN_DOUBT_COUNT * faults.map(count_sources).sum::<u64>();
+    let max_count_per_source = match run.has_slow_target {
+        true => MAX_IN_DOUBT_COUNT_WITH_SLOW_TARGET,
+        false => MAX_IN_DOUBT_COUNT,
+    };
+    let max_count = max_count_per_source * faults.map(count_sources).sum::<u64>();
     let (lost_count, stalled_count) = (report.counts.lost_in_doubt, report.counts.stalled_in_doubt);
     if lost_count + stalled_count > max_count {
         let description = format!(
             "{lost_count} connections were lost and {stalled_count} stalled with a failed target, but at most {max_count} may be in doubt"
         );
         report.add_violation(Promise::P4, u64::MAX, description);
+    }
+    let dropped_count = report.counts.dropped_in_doubt;
+    if dropped_count > max_count {
+        let description = format!(
+            "packets of {dropped_count} connections were dropped with a failed target, but at most {max_count} may be in doubt"
+        );
+        report.add_violation(Promise::P6, u64::MAX, description);
     }
 }
 
@@ -320,14 +341,22 @@ fn is_only_ingress(connection: &Connection, fault: &Fault, faulty_node: u16) -> 
         })
 }
 
-/// Whether a fault of node `server_id` can delay the connection: the node owned it, recently handled
-/// its packets, or may have been the target of its handoff.
-pub(super) fn depends_on_node(
+/// How a fault can delay a connection or drop its packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Dependency {
+    /// The faulty member owned the connection, or recently handled its packets.
+    OnPath,
+    /// The faulty node may have been the target of its handoff.
+    InDoubt,
+}
+
+/// How the connection depends on node `server_id`, which `fault` hit.
+pub(super) fn find_dependency(
     run: &Run,
     connection: &Connection,
     fault: &Fault,
     server_id: u16,
-) -> bool {
+) -> Option<Dependency> {
     let trace = connection.trace;
     let start_us = fault.start_us.saturating_sub(MAX_SILENT_OWNERSHIP_US);
     let owner = trace.find_period(fault.start_us);
@@ -342,14 +371,25 @@ pub(super) fn depends_on_node(
         .received
         .iter()
         .find(|received| received.time_us > fault.end_us);
-    owner.is_none_or(|owner| owner.server_id == server_id)
+    let is_on_path = owner.is_none_or(|owner| owner.server_id == server_id)
         || next_received.is_some_and(|received| received.server_id == server_id)
         || trace
             .sent
             .iter()
             .any(|sent| is_involved(sent.time_us, sent.server_id))
-        || (trace.received.iter()).any(|received| is_involved(received.time_us, received.server_id))
-        || !fault.is_before_ready && owner.is_some_and(|owner| may_be_in_doubt(owner.server_id))
+        || (trace.received.iter())
+            .any(|received| is_involved(received.time_us, received.server_id));
+    if is_on_path {
+        return Some(Dependency::OnPath);
+    }
+    let may_be_committed = run.commits.as_ref().is_none_or(|commits| {
+        let mut commits = commits.iter().filter(|it| Some(it.key) == connection.key);
+        commits.any(|it| it.server_id == server_id && it.time_us <= fault.compute_recovery_time())
+    });
+    let is_in_doubt = !fault.is_before_ready
+        && may_be_committed
+        && owner.is_some_and(|owner| may_be_in_doubt(owner.server_id));
+    is_in_doubt.then_some(Dependency::InDoubt)
 }
 
 #[cfg(test)]
@@ -357,20 +397,51 @@ mod tests {
     use super::*;
     use crate::Drain;
 
-    #[test]
-    fn more_than_512_connections_in_doubt_with_one_target_violate_p4() {
-        let run = Run {
+    fn create_run() -> Run {
+        Run {
             drains: vec![Drain {
                 server_id: 1,
                 ..Drain::default()
             }],
-            faults: vec![Fault {
-                kind: FaultKind::Outage(2),
-                start_us: 0,
-                end_us: 7_000_000,
-                is_before_ready: false,
-            }],
+            faults: vec![Fault::new(FaultKind::Outage(2), 0, 7_000_000)],
             ..Run::default()
+        }
+    }
+
+    #[test]
+    fn more_than_128_connections_in_doubt_with_one_near_target_violate_p4() {
+        for (stalled_count, expected) in [(28, &[][..]), (29, &[Promise::P4])] {
+            let mut report = Report::default();
+            (report.counts.lost_in_doubt, report.counts.stalled_in_doubt) = (100, stalled_count);
+            check_in_doubt_count(&create_run(), &mut report);
+            assert_eq!(report.list_violated(), expected);
+        }
+    }
+
+    #[test]
+    fn drain_that_began_after_a_fault_has_no_connection_in_doubt() {
+        let (mut run, mut report) = (create_run(), Report::default());
+        (run.drains[0].start_us, run.drains[0].end_us) = (8_000_000, 9_000_000);
+        report.counts.lost_in_doubt = 1;
+        check_in_doubt_count(&run, &mut report);
+        assert_eq!(report.list_violated(), [Promise::P4]);
+    }
+
+    #[test]
+    fn drops_of_more_connections_than_may_be_in_doubt_violate_p6() {
+        for (dropped_count, expected) in [(128, &[][..]), (129, &[Promise::P6])] {
+            let mut report = Report::default();
+            report.counts.dropped_in_doubt = dropped_count;
+            check_in_doubt_count(&create_run(), &mut report);
+            assert_eq!(report.list_violated(), expected);
+        }
+    }
+
+    #[test]
+    fn more_than_512_connections_in_doubt_with_one_target_violate_p4() {
+        let run = Run {
+            has_slow_target: true,
+            ..create_run()
         };
         for (stalled_count, expected) in [(12, &[][..]), (13, &[Promise::P4])] {
             let mut report = Report::default();

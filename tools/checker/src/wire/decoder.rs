@@ -225,8 +225,7 @@ impl Decoder {
         source_id: &[u8],
         drains: &[Drain],
     ) -> bool {
-        let is_moved = self.trace.accepted_source_id.as_deref() != Some(source_id)
-            && self.keyless_senders.iter().all(|(id, _)| id == source_id)
+        let is_moved = self.keyless_senders.iter().all(|(id, _)| id == source_id)
             && drains.iter().any(|drain| {
                 drain.start_us <= record.time_us
                     && self.is_first_flight_missing(drain.server_id, drain.end_us)
@@ -237,7 +236,9 @@ impl Decoder {
             .filter(|(id, _)| id == source_id);
         let is_former_owner =
             (senders.rev().skip(1)).any(|(_, sender)| *sender == record.server_id);
+        // The key log has the keys of the handshake that the client continued.
         let is_accepted = record.direction == Direction::ToClient
+            && self.trace.accepted_source_id.as_deref() != Some(source_id)
             && !is_former_owner
             && (is_moved || self.is_first_flight_missing(record.server_id, u64::MAX));
         let entry = (source_id.to_vec(), record.server_id);
@@ -330,11 +331,20 @@ impl Decoder {
                 trace.acknowledged_by_client.insert(range)
             }
             (Frame::Stream { .. } | Frame::Datagram, ToClient, _) => trace.has_sent_data = true,
-            (Frame::Stream { stream, range }, FromClient, _) if !range.is_empty() => {
+            (
+                Frame::Stream {
+                    stream,
+                    range,
+                    has_fin,
+                },
+                FromClient,
+                _,
+            ) => {
                 trace.stream_frames.push(StreamFrame {
                     packet_number,
                     stream,
                     range,
+                    has_fin,
                 });
             }
             (Frame::ResetStream(stream), FromClient, _)

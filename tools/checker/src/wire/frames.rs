@@ -16,6 +16,7 @@ pub(super) enum Frame<'a> {
     Stream {
         stream: u64,
         range: Range<u64>,
+        has_fin: bool,
     },
     Datagram,
     ResetStream(u64),
@@ -79,7 +80,11 @@ fn parse_frame<'a>(
                 _ => reader.read_varint_prefixed()?,
             };
             let range = offset..offset + data.len() as u64;
-            visit(Frame::Stream { stream, range });
+            visit(Frame::Stream {
+                stream,
+                range,
+                has_fin: frame_type & 0x01 != 0,
+            });
         }
         0x10 | 0x12..=0x14 | 0x16 | 0x17 | 0x19 => reader.skip_varints(1)?,
         0x11 | 0x15 => reader.skip_varints(2)?,

@@ -43,6 +43,7 @@ pub(crate) struct StreamFrame {
     pub packet_number: u64,
     pub stream: u64,
     pub range: Range<u64>,
+    pub has_fin: bool,
 }
 
 /// A period in which one node sent the connection's Handshake and 1-RTT packets.

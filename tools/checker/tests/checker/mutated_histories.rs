@@ -5,7 +5,11 @@ use quic_handoff_history::{ApplicationRecord, ClientRecord, Direction, Outcome, 
 use crate::recording::{CLOSE_US, CONNECTION_KEY, HANDOFF_US, Options, record_histories};
 
 #[track_caller]
-fn assert_violates(expected: &[Promise], text: &str, mutate: impl FnOnce(&mut Histories<'static>)) {
+pub fn assert_violates(
+    expected: &[Promise],
+    text: &str,
+    mutate: impl FnOnce(&mut Histories<'static>),
+) {
     let mut histories = record_histories(Options::default());
     mutate(&mut histories);
     histories.wire.sort_by_key(|record| record.time_us);
@@ -14,13 +18,13 @@ fn assert_violates(expected: &[Promise], text: &str, mutate: impl FnOnce(&mut Hi
     assert!(report.to_string().contains(text), "\n{report}");
 }
 
-fn find_sent_index(histories: &Histories, time_us: u64) -> usize {
+pub fn find_sent_index(histories: &Histories, time_us: u64) -> usize {
     let mut wire = histories.wire.iter();
     wire.position(|record| record.direction == Direction::ToClient && record.time_us >= time_us)
         .unwrap()
 }
 
-fn set_outcome(histories: &mut Histories, time_us: u64, outcome: Outcome) {
+pub fn set_outcome(histories: &mut Histories, time_us: u64, outcome: Outcome) {
     *histories.clients.last_mut().unwrap() = ClientRecord::Ended {
         connection: 1,
         time_us,
@@ -29,16 +33,14 @@ fn set_outcome(histories: &mut Histories, time_us: u64, outcome: Outcome) {
     };
 }
 
-fn add_fault(histories: &mut Histories, kind: FaultKind, start_us: u64, is_before_ready: bool) {
+pub fn add_fault(histories: &mut Histories, kind: FaultKind, start_us: u64, is_before_ready: bool) {
     histories.run.faults.push(Fault {
-        kind,
-        start_us,
-        end_us: start_us + 500_000,
         is_before_ready,
+        ..Fault::new(kind, start_us, start_us + 500_000)
     });
 }
 
-fn edit_reply(histories: &mut Histories, edit: impl FnOnce(&mut u64, &mut Option<u64>)) {
+pub fn edit_reply(histories: &mut Histories, edit: impl FnOnce(&mut u64, &mut Option<u64>)) {
     for record in &mut histories.clients {
         if let ClientRecord::Reply {
             time_us: HANDOFF_US,
@@ -58,7 +60,7 @@ fn lose_connection_in_handoff(histories: &mut Histories) {
     set_outcome(histories, HANDOFF_US + 5_000_000, Outcome::TimedOut);
 }
 
-fn fail_handshake(histories: &mut Histories, outcome: Outcome) {
+pub fn fail_handshake(histories: &mut Histories, outcome: Outcome) {
     let first_reply_index = find_sent_index(histories, 0);
     histories.wire.truncate(first_reply_index + 1);
     histories.applications.clear();
@@ -66,7 +68,7 @@ fn fail_handshake(histories: &mut Histories, outcome: Outcome) {
     set_outcome(histories, 9_000_000, outcome);
 }
 
-fn skip_initial_packet(datagram: &[u8]) -> &[u8] {
+pub fn skip_initial_packet(datagram: &[u8]) -> &[u8] {
     if datagram[0] & 0xb0 != 0x80 {
         return datagram;
     }
@@ -121,12 +123,11 @@ fn router_fault_that_ends_a_connection_excuses_no_undelivered_bytes() {
     assert_violates(&[P1], "were acknowledged", |histories| {
         histories.applications.pop();
         set_outcome(histories, CLOSE_US, Outcome::TimedOut);
-        histories.run.faults.push(Fault {
-            kind: FaultKind::Router,
-            start_us: CLOSE_US,
-            end_us: CLOSE_US + 60_000_000,
-            is_before_ready: false,
-        });
+        histories.run.faults.push(Fault::new(
+            FaultKind::Router,
+            CLOSE_US,
+            CLOSE_US + 60_000_000,
+        ));
     });
 }
 

@@ -20,6 +20,7 @@ use rustls::pki_types::PrivateKeyDer;
 pub const HANDOFF_US: u64 = 1_000_000;
 pub const CLOSE_US: u64 = 3_000_000;
 pub const CONNECTION_KEY: u64 = 0x07_0707_0707_0707;
+const FIN_US: u64 = CLOSE_US - 100_000;
 const STEP_US: u64 = 10_000;
 const CONNECTION_ID_KEY: [u8; 16] = [9; 16];
 const INITIAL_DESTINATION_ID: [u8; 8] = [3; 8];
@@ -30,6 +31,8 @@ pub struct Options {
     pub suite: CipherSuite,
     pub client_id_length: usize,
     pub sends_retry: bool,
+    /// Whether the client ends its stream before it closes.
+    pub sends_fin: bool,
 }
 
 impl Default for Options {
@@ -38,6 +41,7 @@ impl Default for Options {
             suite: CipherSuite::TLS13_AES_128_GCM_SHA256,
             client_id_length: 8,
             sends_retry: false,
+            sends_fin: false,
         }
     }
 }
@@ -195,6 +199,13 @@ pub fn record_histories(options: Options) -> Histories<'static> {
             match time_us {
                 500_000 | 2_500_000 => connection.force_key_update(),
                 CLOSE_US => connection.close(now, 0u32.into(), Default::default()),
+                FIN_US if options.sends_fin => {
+                    connection.send_stream(stream).finish().unwrap();
+                    histories.clients.push(ClientRecord::Finished {
+                        connection: 1,
+                        stream: 0,
+                    });
+                }
                 _ if time_us < CLOSE_US - 100_000 => {
                     if request_count == 0 {
                         connection.streams().open(Dir::Bi).unwrap();
@@ -246,6 +257,14 @@ pub fn record_histories(options: Options) -> Histories<'static> {
                 }
             }
         }
+    }
+    if options.sends_fin {
+        histories.applications.push(ApplicationRecord::Finished {
+            server_id: 2,
+            connection_key: CONNECTION_KEY,
+            stream: 0,
+            offset,
+        });
     }
     histories.clients.push(ClientRecord::Ended {
         connection: 1,

@@ -11,6 +11,8 @@ use crate::pattern::get_payload;
 
 /// A datagram without a reply for this long is counted as lost.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// For this long after a datagram was due, its reply may still follow those of later datagrams.
+const REORDERING_TIMEOUT: Duration = Duration::from_secs(2);
 const SEQUENCE_LENGTH: usize = 8;
 
 struct PendingDatagram {
@@ -106,6 +108,13 @@ impl DatagramTracker {
         }
     }
 
+    /// Whether a reply that a later one has overtaken may still arrive. No injected drop accounts for it.
+    pub fn is_overtaken_reply_expected(&self, now: Instant) -> bool {
+        (self.pending.iter())
+            .take_while(|it| it.sequence < self.highest_replied_sequence)
+            .any(|it| !it.is_loss_injected && now < it.scheduled_at + REORDERING_TIMEOUT)
+    }
+
     pub fn is_reply_expected(&self) -> bool {
         self.pending.iter().any(|it| !it.is_loss_injected)
     }
@@ -154,6 +163,19 @@ mod tests {
             ),
             (2, 1)
         );
+    }
+
+    #[test]
+    fn overtaken_reply_is_expected_until_it_arrives_or_times_out() {
+        let (mut tracker, mut recorder) = (DatagramTracker::default(), Recorder::default());
+        let now = Instant::default();
+        let replies = [(); 2].map(|()| create_reply(&mut tracker, &mut recorder));
+        assert!(!tracker.is_overtaken_reply_expected(now));
+        tracker.verify_reply(&replies[1], &mut recorder).unwrap();
+        assert!(tracker.is_overtaken_reply_expected(now));
+        assert!(!tracker.is_overtaken_reply_expected(now + REORDERING_TIMEOUT));
+        tracker.verify_reply(&replies[0], &mut recorder).unwrap();
+        assert!(!tracker.is_overtaken_reply_expected(now));
     }
 
     #[test]

@@ -154,7 +154,8 @@ impl Client {
     /// Passes a datagram that arrived at the address of `path` to the emulated link.
     pub fn handle_datagram(&mut self, now: Instant, path: u32, datagram: &[u8]) {
         self.recorder.summary.counters.packets_received += 1;
-        if !self.link.enqueue_packet(now, path, datagram) {
+        let defers_loss = || self.session.is_overtaken_reply_expected(now);
+        if !self.link.enqueue_packet(now, path, datagram, defers_loss) {
             self.session.record_injected_drop();
         }
     }

@@ -418,6 +418,10 @@ impl Traffic for ProbeSession {
         }
     }
 
+    fn is_overtaken_reply_expected(&self, now: Instant) -> bool {
+        self.datagrams.is_overtaken_reply_expected(now)
+    }
+
     fn record_injected_drop(&mut self) {
         self.datagrams.record_injected_drop();
     }

@@ -58,6 +58,11 @@ pub(super) trait Traffic {
         false
     }
 
+    /// Whether a received packet may hold a reply that would count as really lost if the link dropped it.
+    fn is_overtaken_reply_expected(&self, _now: Instant) -> bool {
+        false
+    }
+
     /// Notes that the emulated link dropped a packet.
     fn record_injected_drop(&mut self) {}
 

@@ -268,9 +268,13 @@ impl Generator {
         self.broadcast_command(&Command::SetWindow(start, start + duration));
     }
 
-    /// Starts or ends total loss for the clients whose index is in `clients`.
+    /// Starts or ends total loss for the clients whose index is in `clients`, and returns when that has
+    /// taken effect.
     pub fn set_blackhole(&self, clients: Range<usize>, is_blackhole: bool) {
         self.broadcast_command(&Command::Apply(clients, Action::SetBlackhole(is_blackhole)));
+        let (sender, acknowledgments) = mpsc::channel();
+        self.broadcast_command(&Command::Acknowledge(sender));
+        acknowledgments.iter().for_each(drop);
     }
 
     /// Moves the clients whose index is in `clients` to another port.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::{ControlFlow, Range};
-use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -32,6 +32,8 @@ pub(super) enum Command {
     SetWindow(Instant, Instant),
     /// Applies an action to the clients whose index in the generator is in the range.
     Apply(Range<usize>, Action),
+    /// Confirms that every earlier command has taken effect.
+    Acknowledge(Sender<()>),
     Stop,
 }
 
@@ -244,6 +246,7 @@ impl Worker {
                     }
                 }
             }
+            Command::Acknowledge(sender) => _ = sender.send(()),
             Command::Stop => {
                 self.connect_queue.clear();
                 self.reconnect_queue.clear();

@@ -41,6 +41,7 @@ use worker::WorkerThread;
 
 const SOURCE_CAPACITY: u32 = 100_000;
 pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(12);
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(10);
 /// The TCP and TLS handshakes of a peer link.
 const DIAL_DURATION: Duration = Duration::from_millis(3);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -240,8 +241,9 @@ impl NodeProcess {
                         .shutdown_deadline
                         .is_some_and(|deadline| now >= deadline)
                         && matches!(command, Command::CloseAll)
+                        && !self.had_target(simulation)
                     {
-                        // No target until the deadline of a SIGTERM: the connections end with their owner.
+                        // A SIGTERM without a target is a fault: the connections end with their owner.
                         let kind = FaultKind::Outage(self.server_id);
                         simulation
                             .recorder
@@ -282,6 +284,19 @@ impl NodeProcess {
             deadline.max(simulation.now + Duration::from_micros(1)),
             &mut simulation.queue,
         );
+    }
+
+    /// Whether the node has exited by itself after a SIGTERM, although it had a target. That is no fault.
+    pub(crate) fn is_planned_exit(&self, simulation: &SimulationState) -> bool {
+        self.shutdown_deadline.is_some() && !self.is_draining() && self.had_target(simulation)
+    }
+
+    /// Whether this node and a peer with enough capacity have had no fault for the time that a drain may take.
+    fn had_target(&self, simulation: &SimulationState) -> bool {
+        let now_us = simulation.now.as_micros();
+        let start_us = now_us.saturating_sub(MAX_DRAIN_DURATION.as_micros() as u64);
+        simulation.is_healthy(self.server_id, start_us, now_us)
+            && simulation.has_healthy_peer(self.server_id, start_us)
     }
 
     fn handle_input(&mut self, simulation: &mut SimulationState, input: ControlInput) {
@@ -325,23 +340,28 @@ impl NodeProcess {
             }
             ControlInput::Drain(targets) => {
                 let options = DrainOptions {
-                    targets: targets.into_iter().map(ServerId).collect(),
+                    targets: targets.iter().copied().map(ServerId).collect(),
                     timeout_ms: DRAIN_TIMEOUT.as_millis() as u64,
                     ..DrainOptions::default()
                 };
                 if self.controller.start_drain(now, options).is_ok() {
-                    self.record_drain_start(simulation);
+                    self.record_drain_start(simulation, targets);
                 }
             }
             ControlInput::Terminate => {
                 self.shutdown_deadline.get_or_insert(now + DRAIN_TIMEOUT);
                 self.controller.start_shutdown(now, DRAIN_TIMEOUT);
-                self.record_drain_start(simulation);
+                self.record_drain_start(simulation, Vec::new());
             }
             ControlInput::DeclareDead(node) => {
                 drop(self.controller.declare_dead(now, ServerId(node)))
             }
-            ControlInput::Cordon => drop(self.controller.cordon(now)),
+            ControlInput::Cordon => {
+                drop(self.controller.cordon(now));
+                simulation
+                    .recorder
+                    .record_absence(simulation.now, self.server_id);
+            }
             ControlInput::Undrain => {
                 if self.controller.undrain(now).is_ok() {
                     self.observe_drain(simulation);
@@ -353,14 +373,17 @@ impl NodeProcess {
         }
     }
 
-    fn record_drain_start(&mut self, simulation: &mut SimulationState) {
+    fn record_drain_start(&mut self, simulation: &mut SimulationState, targets: Vec<u16>) {
         if self.drain_phase.is_none() {
             self.drain_phase = Some(DrainPhase::Starting);
+            simulation
+                .recorder
+                .record_absence(simulation.now, self.server_id);
+            simulation.recorder.drain_targets.push(targets);
             simulation.recorder.drains.push(Drain {
                 server_id: self.server_id,
                 start_us: simulation.now.as_micros(),
                 end_us: u64::MAX,
-                may_be_refused: simulation.scenario.allows_refusal,
                 ..Drain::default()
             });
         }
@@ -492,7 +515,7 @@ fn create_environment(
     environment
 }
 
-fn get_capacity(scenario: &Scenario, server_id: u16) -> u32 {
+pub(crate) fn get_capacity(scenario: &Scenario, server_id: u16) -> u32 {
     if server_id == 1 {
         scenario.source_capacity.unwrap_or(SOURCE_CAPACITY)
     } else {

@@ -1,13 +1,14 @@
 //! Rooms with large states and timers, on slow or distant peer links.
 
 use quic_handoff_admin::DrainPhase;
+use quic_handoff_checker::Promise::{P4, P5};
 use quic_handoff_load::Workload;
 use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
-    Action, Direction, LinkConditions, Member, Scenario, Trigger, generate_scenario,
+    Action, Direction, LinkConditions, Member, Scenario, Trigger, generate_scenario, run_scenario,
 };
 
-use crate::{START, millis, run_lossless, run_passing};
+use crate::{START, describe_run, millis, run_lossless, run_passing};
 
 fn create_room_workload(member_count: usize, rtt_ms: u32, chat: &str) -> Workload {
     let text = format!(
@@ -19,9 +20,8 @@ fn create_room_workload(member_count: usize, rtt_ms: u32, chat: &str) -> Workloa
 
 #[test]
 fn random_scenarios_with_copies_timers_and_releases_keep_the_promises() {
-    let mut scenarios: Vec<_> = (0..400).map(generate_scenario).collect();
-    scenarios.iter_mut().for_each(Scenario::enable_rooms);
-    scenarios.retain(|scenario| scenario.matches != Default::default());
+    let mut scenarios: Vec<_> = (112..400).step_by(13).map(generate_scenario).collect();
+    scenarios.iter_mut().for_each(Scenario::enable_matches);
     assert!(scenarios.len() > 20);
     scenarios.iter().for_each(|it| _ = run_passing(it));
 }
@@ -67,4 +67,18 @@ fn short_outage_after_a_join_moves_no_room_to_the_joiners_node() {
         let outcome = run_passing(&scenario);
         assert_eq!(outcome.clients[0].owners.len(), 1, "seed {seed}");
     }
+}
+
+#[test]
+fn close_after_sigterm_is_excused_only_without_a_target() {
+    let workload = create_room_workload(2, 20, "chat_rate_hz = 1, chat_bytes = 40");
+    let mut scenario = Scenario::new(0, workload, 2);
+    scenario.matches.refuses_freeze = true;
+    scenario.add_action(Trigger::Time(millis(500)), Action::Terminate(1));
+    let outcome = run_scenario(&scenario);
+    let description = describe_run(&scenario, &outcome);
+    assert_eq!(outcome.report.list_violated(), [P4, P5], "{description}");
+
+    scenario.add_action(START, Action::kill(2));
+    assert_eq!(run_passing(&scenario).count_lost_connections(), 2);
 }

@@ -170,8 +170,11 @@ fn source_learns_the_outcome_before_a_target_drains_and_stops() {
             .add_action(at_step(Step::Activated), Action::drain(2))
             .add_action(Trigger::SafeToStop(2), Action::kill(2));
         scenario.client_count = 1;
-        // Node 2 refuses its drain if a long cut makes its peers seem dead.
-        let outcome = run_passing(&scenario);
+        // A node that reaches no target for 500 ms may refuse its drain.
+        let outcome = match cut_ms {
+            ..500 => run_lossless(&scenario),
+            _ => run_passing(&scenario),
+        };
         assert_eq!(outcome.count_lost_connections(), 0);
         assert!(outcome.drains.iter().all(|drain| drain.progress.lost == 0));
     }

@@ -6,7 +6,8 @@ use quic_handoff_simulator::{
 };
 
 use crate::{
-    assert_stall_is_bounded, at_step, create_drain, create_echo_workload, millis, run_lossless,
+    START, assert_stall_is_bounded, at_step, create_drain, create_echo_workload, millis,
+    run_lossless, run_passing,
 };
 
 #[test]
@@ -113,4 +114,19 @@ fn lagging_router_relays_to_a_restarted_target_whose_link_is_cut() {
     };
     (scenario.add_action(crate::START, restart)).add_action(at_step(Step::DoneReceived), cut);
     assert_stall_is_bounded(&scenario, &run_lossless(&scenario));
+}
+
+#[test]
+fn clients_of_another_router_are_timed_during_a_router_fault() {
+    let count_timed_replies = |router_count| {
+        let mut scenario = create_drain(0, create_echo_workload(), 20);
+        (scenario.ingress, scenario.router_count) = (Ingress::Direct, router_count);
+        let pause = Action::Pause {
+            member: Member::Router(0),
+            duration: millis(1000),
+        };
+        scenario.add_action(START, pause);
+        run_passing(&scenario).report.counts.timed_replies
+    };
+    assert!(count_timed_replies(2) > count_timed_replies(1) + 500);
 }

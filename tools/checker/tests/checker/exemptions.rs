@@ -1,0 +1,167 @@
+//! Each exemption ends where its cause does.
+
+use quic_handoff_checker::Promise::{Evidence, P1, P4, P5, P6};
+use quic_handoff_checker::{Drain, Fault, FaultKind, Histories, OwnerChange, check_histories};
+use quic_handoff_history::{ClientRecord, Direction, Outcome, WireRecord};
+
+use crate::mutated_histories::{
+    add_fault, assert_violates, edit_reply, fail_handshake, skip_initial_packet,
+};
+use crate::recording::{CONNECTION_KEY, HANDOFF_US, Options, record_histories};
+
+fn delay_reply(histories: &mut Histories, expected_us: u64) {
+    edit_reply(histories, |delay_us, _| *delay_us = expected_us);
+}
+
+/// The drain ends after `duration_us`, during a fault of 500 ms that affects 2 s.
+fn prolong_drain(histories: &mut Histories, kind: FaultKind, duration_us: u64) {
+    let drain = &mut histories.run.drains[0];
+    drain.end_us = drain.start_us + duration_us;
+    add_fault(histories, kind, HANDOFF_US, true);
+}
+
+#[test]
+fn acknowledged_but_undelivered_fin_violates_p1() {
+    let mut histories = record_histories(Options {
+        sends_fin: true,
+        ..Options::default()
+    });
+    let report = check_histories(&histories, 1);
+    assert!(report.is_passed(), "{report}");
+    histories.applications.pop();
+    let report = check_histories(&histories, 1);
+    assert_eq!(report.list_violated(), [P1], "{report}");
+    assert!(report.to_string().contains("and the FIN were acknowledged"));
+}
+
+#[test]
+fn fault_extends_the_bound_of_a_drain_only_by_its_own_time() {
+    for (duration_us, expected) in [(12_000_000, &[][..]), (12_000_001, &[P5])] {
+        assert_violates(expected, "bounded stall", |histories| {
+            prolong_drain(histories, FaultKind::PeerLink(1, 3), duration_us);
+        });
+    }
+}
+
+#[test]
+fn fault_permits_a_failed_drain_only_at_its_source_or_without_a_healthy_target() {
+    for (server_id, has_healthy_target, expected) in
+        [(1, true, &[][..]), (3, false, &[]), (3, true, &[P5])]
+    {
+        assert_violates(expected, "bounded stall", |histories| {
+            prolong_drain(histories, FaultKind::Outage(server_id), 400_000);
+            let drain = &mut histories.run.drains[0];
+            (drain.is_safe_to_stop, drain.has_healthy_target) = (false, has_healthy_target);
+        });
+    }
+}
+
+#[test]
+fn refusable_drain_permits_no_refused_handshake_before_it() {
+    assert_violates(&[P4, Evidence], "no fault explains", |histories| {
+        fail_handshake(histories, Outcome::ClosedByServer);
+        histories.run.drains.push(Drain {
+            server_id: 2,
+            start_us: 10_000_000,
+            end_us: 11_000_000,
+            may_be_refused: true,
+            ..Drain::default()
+        });
+    });
+}
+
+#[test]
+fn crash_of_another_node_permits_no_refused_handshake_without_a_drain() {
+    assert_violates(&[P4, Evidence], "no fault explains", |histories| {
+        fail_handshake(histories, Outcome::ClosedByServer);
+        histories.run.drains.clear();
+        add_fault(histories, FaultKind::Crash(3), 9_000_000, true);
+    });
+}
+
+#[test]
+fn router_fault_permits_only_the_stall_of_its_own_clients() {
+    for (number, expected) in [(1, &[][..]), (2, &[P5])] {
+        assert_violates(expected, "bounded stall", |histories| {
+            delay_reply(histories, 301_000);
+            add_fault(histories, FaultKind::Router, HANDOFF_US - 300_000, false);
+            histories.run.faults[0].connections = Some(vec![number]);
+        });
+    }
+}
+
+#[test]
+fn lasting_fault_permits_only_the_stall_that_the_recovery_takes() {
+    for (delay_us, expected) in [(500_000, &[][..]), (501_000, &[P5])] {
+        assert_violates(expected, "bounded stall", |histories| {
+            delay_reply(histories, delay_us);
+            histories.run.faults.push(Fault {
+                max_stall_us: Some(500_000),
+                ..Fault::new(FaultKind::Degradation(2), 0, 12_000_000)
+            });
+        });
+    }
+}
+
+#[test]
+fn target_fault_permits_only_the_stall_of_a_connection_that_was_committed_to_it() {
+    for (server_id, expected) in [(3, &[][..]), (2, &[P5])] {
+        assert_violates(expected, "bounded stall", |histories| {
+            delay_reply(histories, 301_000);
+            histories.run.commits = Some(vec![OwnerChange {
+                key: CONNECTION_KEY,
+                server_id,
+                time_us: HANDOFF_US - 200_000,
+            }]);
+            add_fault(histories, FaultKind::Outage(3), HANDOFF_US - 200_000, false);
+        });
+    }
+}
+
+#[test]
+fn silence_of_the_site_violates_p5_for_an_impaired_client() {
+    for (silence_us, expected) in [(250_000, &[][..]), (301_000, &[P5])] {
+        assert_violates(expected, "bounded stall", |histories| {
+            if let ClientRecord::Opened { is_impaired, .. } = &mut histories.clients[0] {
+                *is_impaired = true;
+            }
+            // Everything after one packet of the client happens later.
+            let index = (histories.wire.iter())
+                .position(|it| it.direction == Direction::FromClient && it.time_us == 2_000_000)
+                .unwrap();
+            let records = histories.wire[index + 1..].iter_mut();
+            let first_reply_us = (records.as_slice().iter())
+                .find(|it| it.direction == Direction::ToClient)
+                .unwrap()
+                .time_us;
+            let shift_us = silence_us - (first_reply_us - 2_000_000);
+            records.for_each(|record| record.time_us += shift_us);
+        });
+    }
+}
+
+#[test]
+fn undecryptable_packet_of_the_continued_handshake_violates_p6_at_a_node_that_got_the_initial() {
+    assert_violates(&[P6], "no key decrypts", |histories| {
+        let initial = histories.wire[0];
+        let is_handshake_reply = |record: &&WireRecord| {
+            record.direction == Direction::ToClient
+                && !skip_initial_packet(record.datagram).is_empty()
+        };
+        let reply = *histories.wire.iter().find(is_handshake_reply).unwrap();
+        let mut datagram = skip_initial_packet(reply.datagram).to_vec();
+        // Two connection IDs precede the 2-byte length. A 1-RTT packet can follow this one.
+        let offset = (0..2).fold(5, |offset, _| offset + 1 + usize::from(datagram[offset]));
+        let length = u16::from_be_bytes([datagram[offset] & 0x3f, datagram[offset + 1]]);
+        datagram.truncate(offset + 2 + usize::from(length));
+        *datagram.last_mut().unwrap() ^= 1;
+        let datagram = datagram.leak();
+        for record in [initial, WireRecord { datagram, ..reply }] {
+            histories.wire.push(WireRecord {
+                server_id: 3,
+                time_us: reply.time_us + 1,
+                ..record
+            });
+        }
+    });
+}
