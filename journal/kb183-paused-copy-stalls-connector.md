@@ -7,8 +7,8 @@
 **Fix.** A thread writes the batches (`connector/worker/copy_sender.rs`), and the worker makes the next one only when the queue has room. With the same pause the longest echo took 6 ms.
 The upgrade still fails, and the old process serves.
 
-**Limit.** The worker itself still writes the list of its sockets. If that exceeds the channel's buffer, which takes thousands of sockets, a pause at that moment can stall it for 2 s (by reading, not run).
+The list of sockets, which exceeds the channel's buffer from some thousands of sockets on, had the same mistake. That thread now writes it too, and shares the sockets until then.
 
-**Test.** `worker::tests::copy_does_not_block_the_worker_while_the_new_process_reads_nothing`.
+**Tests.** `worker::tests::copy_does_not_block_the_worker_while_the_new_process_reads_nothing` and `socket_list_does_not_block_the_worker_while_the_new_process_reads_nothing`.
 
-**Cost.** During the copy, one more thread and up to two batches of about 512 KiB for each worker.
+**Cost.** During the copy, one more thread and up to two batches of about 512 KiB for each worker. One more allocation for each socket.

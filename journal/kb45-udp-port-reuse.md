@@ -7,14 +7,18 @@
 **Fix.** The workers share a table of released ports for each backend port (`connector/ports.rs`), which a handover carries along. A port is avoided
 for 10 minutes. If 32 choices of the kernel are all in the table, the oldest is used, but never within 2 minutes of its release.
 
-**Review.** A reviewing model showed that clients on over half of the ports, which all reconnect, leave some without datagrams for 2 minutes. For an IPv4 loopback
-backend the connector now takes another address of 127.0.0.0/8. For other backends that stays: the only alternative is another client's session.
+**Second fix.** A restart lost that table, and two connectors did not share it: with 282 ports, 79 to 83 of 150 new clients got another's session after SIGKILL,
+after SIGTERM, and through a second connector. A file in `/dev/shm` now records each port when it is bound and when it is released (`connector/port_history.rs`).
+A port that is marked as bound, and that the kernel hands out, belonged to a process that died, and its quarantine starts then. The bound socket is the only lock.
+All three cases then gave 0.
 
-**Rejected.** Keeping the old socket open: it would cost a descriptor for each client of the last 10 minutes.
+**Rejected.** Keeping the old socket open: it would cost a descriptor for each client of the last 10 minutes. A file on disk: a worker would wait for it, and the
+connector's unit has no writable directory. A file that all users can write. A stateless rule, such as ports by time of day: a session can end at any time.
 
-**Limit.** A restart of the connector loses the table, since the connector has no stored state.
+**Limit.** A reboot or a new container loses the file, and connectors of different users do not share it. That matters only to a backend that outlives it and sees the same address.
 
-**Tests.** `ports::no_client_gets_the_port_of_a_closed_one_even_after_an_upgrade`, and the table's unit test.
+**Tests.** `ports::no_client_gets_the_port_of_a_closed_one_even_after_an_upgrade`, `ports::no_client_gets_the_port_of_a_client_from_before_a_crash`, and the unit tests of both tables.
 
-**Cost.** With the default 28,232 ports, one backend port that is not on IPv4 loopback can get at most 235 new UDP clients a second in the long run (computed, not measured).
-Beyond that, datagrams are dropped and counted. The handover state has a trailing list that `f22cd66` ignores.
+**Cost.** Four more system calls for each UDP client, and up to 7 MB of shared memory with the default range, which stay after the connector exits. One backend port that
+is not on IPv4 loopback can get about 530 new UDP clients a second in the long run, and all backend ports together 32 times that (computed, not measured).
+The handover state has a trailing list that `f22cd66` ignores.

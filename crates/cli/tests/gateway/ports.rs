@@ -1,6 +1,10 @@
 //! The UDP ports from which a backend sees its clients.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use quic_handoff_gateway::protocol::ErrorCode;
+use quinn::Connection;
 
 use crate::handover::upgrade_connector;
 use crate::support::*;
@@ -15,20 +19,50 @@ async fn no_client_gets_the_port_of_a_closed_one_even_after_an_upgrade() {
         if batch_index == 15 {
             _successor = Some(upgrade_connector(&site));
         }
-        let mut clients = Vec::new();
-        for _ in 0..30 {
-            clients.push(site.connect_client().await);
-            clients
-                .last()
-                .unwrap()
-                .send_datagram("hello".into())
-                .unwrap();
-        }
-        for client in &clients {
-            let (_, sender) = backend.receive_datagram().await;
-            assert!(senders.insert(sender), "{sender} was used before");
-            assert!(client.close_reason().is_none());
-        }
+        let clients = connect_batch(&site, &backend, &mut senders).await;
         clients.iter().for_each(|it| it.close(0u8.into(), b""));
     }
+}
+
+/// Half of the clients are connected at the crash. If the new process knew no earlier port, about 7
+/// of its clients would get one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn no_client_gets_the_port_of_a_client_from_before_a_crash() {
+    let mut site = GatewaySite::start();
+    let backend = site.start_backend().await;
+    let (mut senders, mut open_clients) = (BTreeSet::new(), Vec::new());
+    for batch_index in 0..30 {
+        if batch_index == 15 {
+            site.connector.member.kill().unwrap();
+            site.connector.member.start().unwrap();
+            for client in open_clients.drain(..) {
+                expect_close(&client, ErrorCode::SessionLost).await;
+            }
+        }
+        let clients = connect_batch(&site, &backend, &mut senders).await;
+        match batch_index % 2 {
+            0 => open_clients.extend(clients),
+            _ => clients.iter().for_each(|it| it.close(0u8.into(), b"")),
+        }
+    }
+}
+
+/// Connects 30 clients, and adds the address of each to `senders`, which must not have it.
+async fn connect_batch(
+    site: &GatewaySite,
+    backend: &Backend,
+    senders: &mut BTreeSet<SocketAddr>,
+) -> Vec<Connection> {
+    let mut clients = Vec::new();
+    for _ in 0..30 {
+        let client = site.connect_client().await;
+        client.send_datagram("hello".into()).unwrap();
+        clients.push(client);
+    }
+    for client in &clients {
+        let (_, sender) = backend.receive_datagram().await;
+        assert!(senders.insert(sender), "{sender} was used before");
+        assert!(client.close_reason().is_none());
+    }
+    clients
 }

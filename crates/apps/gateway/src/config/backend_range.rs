@@ -1,5 +1,6 @@
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +14,14 @@ pub struct BackendRange {
 }
 
 pub(crate) fn is_allowed(allowlist: &[BackendRange], backend: SocketAddr) -> bool {
-    allowlist.iter().any(|range| {
-        range.ip == backend.ip() && (range.first_port..=range.last_port).contains(&backend.port())
-    })
+    (allowlist.iter())
+        .any(|range| range.ip == backend.ip() && range.get_ports().contains(&backend.port()))
+}
+
+impl BackendRange {
+    pub(crate) fn get_ports(&self) -> RangeInclusive<u16> {
+        self.first_port..=self.last_port
+    }
 }
 
 impl From<SocketAddr> for BackendRange {

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::{Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,7 +17,10 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::descriptors::{DescriptorBudget, get_descriptor_limit};
 use super::peer_queue::count_queued_bytes;
-use super::ports::{PortPair, PortQuarantine};
+use super::ports::{
+    LOOPBACK_ALIASES, MIN_QUARANTINE_TIME, PortPair, PortQuarantine, QUARANTINE_TIME,
+    is_loopback_alias,
+};
 use super::{Backend, BackendDatagramSocket, BackendStream, SocketId};
 use crate::link::{Epoll, enlarge_receive_buffer};
 use crate::protocol::{DropCounts, DropReason};
@@ -30,6 +33,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_OVERFLOW_COUNT: u32 = 4;
 /// How often the kernel may choose a UDP port that is in quarantine, before other addresses are tried.
 const MAX_PORT_ATTEMPT_COUNT: usize = 32;
+/// How many ports outside the ephemeral range one search tries.
+const MAX_SPARE_PORT_ATTEMPT_COUNT: usize = 256;
 const PORT_SEARCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The worker's epoll instance, the sockets that its tokens stand for, and their failures.
@@ -56,7 +61,8 @@ struct Failures {
 pub(super) struct SocketBackend(pub Rc<Registry>);
 
 pub(super) struct BackendSocket {
-    socket: Socket,
+    /// The thread that sends it in a handover shares it.
+    socket: Arc<Socket>,
     token: usize,
     registry: Rc<Registry>,
     resets_on_drop: bool,
@@ -153,6 +159,9 @@ impl SocketBackend {
         let mut socket = self.register(id, socket)?;
         if id.channel.is_none() {
             socket.overflow_count = count_receive_drops(&socket)?;
+            if let Some(pair) = get_port_pair(&socket.socket) {
+                self.0.quarantine.adopt(pair);
+            }
         }
         Ok(socket)
     }
@@ -170,7 +179,7 @@ impl SocketBackend {
         };
         self.0.budget.add_socket();
         let socket = BackendSocket {
-            socket,
+            socket: Arc::new(socket),
             token: self.0.socket_ids.borrow_mut().insert(id),
             registry: self.0.clone(),
             resets_on_drop: id.channel.is_some(),
@@ -213,20 +222,24 @@ fn open_udp_socket(address: SocketAddr, registry: &Registry) -> io::Result<Socke
         Ok::<_, io::Error>(socket)
     };
     let (now, quarantine) = (read_clock(), &registry.quarantine);
-    let is_usable =
-        |socket: &Socket| get_port_pair(socket).is_some_and(|pair| !quarantine.contains(now, pair));
-    let any_address = match address {
-        SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
-        SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
+    let claim_port = |socket: &Socket, min_age| {
+        get_port_pair(socket).is_some_and(|pair| quarantine.claim(now, pair, min_age))
+    };
+    let open_from = |local_address, min_age| {
+        (connect_from(local_address).ok()).filter(|socket| claim_port(socket, min_age))
+    };
+    let any_host: IpAddr = match address {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
     };
     // Each datagram of a client without a socket comes here, so a failed search is not repeated at once.
-    let attempt_count = match now < registry.next_port_search_time.get() {
-        true => 1,
-        false => MAX_PORT_ATTEMPT_COUNT,
+    let (attempt_count, spare_attempt_count) = match now < registry.next_port_search_time.get() {
+        true => (1, 0),
+        false => (MAX_PORT_ATTEMPT_COUNT, MAX_SPARE_PORT_ATTEMPT_COUNT),
     };
     for _ in 0..attempt_count {
-        match connect_from(any_address) {
-            Ok(socket) if is_usable(&socket) => return Ok(socket),
+        match connect_from((any_host, 0).into()) {
+            Ok(socket) if claim_port(&socket, QUARANTINE_TIME) => return Ok(socket),
             Ok(_) => {}
             Err(error) if error.kind() == ErrorKind::AddrInUse => break,
             Err(error) => return Err(error),
@@ -234,20 +247,26 @@ fn open_udp_socket(address: SocketAddr, registry: &Registry) -> io::Result<Socke
     }
     if address.is_ipv4() && address.ip().is_loopback() {
         // All of 127.0.0.0/8 is local, and each address has its own ports.
-        let host = Ipv4Addr::from_bits(rand::random_range(0x7f01_0000..0x7fff_0000));
-        if let Some(socket) = connect_from((host, 0).into()).ok().filter(is_usable) {
+        let host = Ipv4Addr::from_bits(rand::random_range(LOOPBACK_ALIASES));
+        if let Some(socket) = open_from((host, 0).into(), QUARANTINE_TIME) {
             return Ok(socket);
         }
     }
-    while let Some(local_address) = quarantine.take_oldest(now, address.port()) {
-        if let Ok(socket) = connect_from(local_address) {
+    while let Some(mut local_address) = quarantine.take_oldest(now, address.port()) {
+        if !is_loopback_alias(local_address) {
+            local_address.set_ip(any_host);
+        }
+        if let Some(socket) = open_from(local_address, MIN_QUARANTINE_TIME) {
             return Ok(socket);
         }
     }
-    if attempt_count > 1 {
+    let spare_socket = std::iter::from_fn(|| quarantine.take_spare_port(now))
+        .take(spare_attempt_count)
+        .find_map(|port| open_from((any_host, port).into(), QUARANTINE_TIME));
+    if spare_socket.is_none() && attempt_count > 1 {
         (registry.next_port_search_time).set(now + PORT_SEARCH_INTERVAL);
     }
-    Err(Errno::ADDRNOTAVAIL.into())
+    spare_socket.ok_or_else(|| Errno::ADDRNOTAVAIL.into())
 }
 
 /// The backend's address, and the local one.
@@ -301,20 +320,21 @@ impl Drop for BackendSocket {
         if id.channel.is_none()
             && let Some(pair) = get_port_pair(&self.socket)
         {
-            self.registry.quarantine.insert(read_clock(), pair);
+            let is_owner = self.registry.is_owner.get();
+            (self.registry.quarantine).release(read_clock(), pair, is_owner);
         }
     }
 }
 
 impl Read for BackendSocket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.socket.read(buffer)
+        (&*self.socket).read(buffer)
     }
 }
 
 impl Write for BackendSocket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.socket.write(bytes)
+        (&*self.socket).write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -361,6 +381,10 @@ impl BackendStream for BackendSocket {
 }
 
 impl BackendSocket {
+    pub fn share_socket(&self) -> Arc<Socket> {
+        self.socket.clone()
+    }
+
     /// Counts the datagrams that the kernel has dropped since the last call.
     fn record_overflow(&mut self) {
         let total = count_receive_drops(&self.socket).unwrap_or(self.overflow_count);
@@ -388,7 +412,7 @@ impl BackendDatagramSocket for BackendSocket {
     }
 
     fn receive(&mut self, buffer: &mut [u8]) -> Option<usize> {
-        let result = self.socket.read(buffer);
+        let result = (&*self.socket).read(buffer);
         if (result.as_ref()).is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
             self.registry.record_drops(DropReason::BackendError, 1);
         }
@@ -405,12 +429,15 @@ impl BackendDatagramSocket for BackendSocket {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::ops::RangeInclusive;
 
-    fn quarantine_every_port(backend_port: u16) -> Registry {
+    use super::*;
+    use crate::connector::spare_ports::read_port_ranges;
+
+    fn quarantine_ports(backend_port: u16, ports: RangeInclusive<u16>) -> Registry {
         let budget = Arc::new(DescriptorBudget::new(1));
         let registry = Registry::new(Epoll::new().unwrap(), budget, Arc::default());
-        for port in 1..=u16::MAX {
+        for port in ports {
             let pair = PortPair {
                 backend_port,
                 local_address: (Ipv4Addr::LOCALHOST, port).into(),
@@ -422,18 +449,24 @@ mod tests {
 
     /// The unspecified address leads to this machine, and counts as any other than loopback.
     #[test]
-    #[should_panic(expected = "every port is in quarantine")]
-    fn known_issue_client_of_another_machines_backend_gets_no_port_after_a_mass_reconnection() {
+    fn client_of_another_machines_backend_gets_a_port_after_a_mass_reconnection() {
         let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 9));
-        let registry = quarantine_every_port(address.port());
-        open_udp_socket(address, &registry).expect("every port is in quarantine");
+        let ephemeral_ports = read_port_ranges("ip_local_port_range").unwrap().remove(0);
+        let registry = quarantine_ports(address.port(), ephemeral_ports.clone());
+        let sockets = [(); 10].map(|()| {
+            open_udp_socket(address, &registry).expect("every ephemeral port is in quarantine")
+        });
+        for socket in &sockets {
+            let port = get_port_pair(socket).unwrap().local_address.port();
+            assert!(!ephemeral_ports.contains(&port));
+        }
     }
 
     #[test]
     fn clients_get_other_loopback_addresses_while_every_port_is_in_quarantine() {
         let backend = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = backend.local_addr().unwrap();
-        let registry = quarantine_every_port(address.port());
+        let registry = quarantine_ports(address.port(), 1..=u16::MAX);
         let socket = std::net::UdpSocket::from(open_udp_socket(address, &registry).unwrap());
         socket.send(b"request").unwrap();
         let (_, sender) = backend.recv_from(&mut [0; 10]).unwrap();

@@ -9,11 +9,13 @@ mod downlink;
 mod handover;
 mod linger;
 mod peer_queue;
+mod port_history;
 mod ports;
 mod process;
 mod proxy;
 mod session;
 mod shared;
+mod spare_ports;
 mod state;
 mod worker;
 

@@ -5,17 +5,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use quic_handoff_application::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::port_history::{PortHistory, warn_of_failure};
+use super::spare_ports::SparePorts;
+use crate::config::BackendRange;
+
 /// How long a released port is avoided.
-const QUARANTINE_TIME: Duration = Duration::from_secs(600);
+pub(super) const QUARANTINE_TIME: Duration = Duration::from_secs(600);
 /// How long it is unusable, even if no other is free. A NAT keeps a mapping for at least this long
 /// ([RFC 4787 §4.3](https://www.rfc-editor.org/rfc/rfc4787#section-4.3)).
-const MIN_QUARANTINE_TIME: Duration = Duration::from_secs(120);
+pub(super) const MIN_QUARANTINE_TIME: Duration = Duration::from_secs(120);
+/// The addresses of 127.0.0.0/8 from which a loopback backend can be reached when ports are scarce.
+pub(super) const LOOPBACK_ALIASES: Range<u32> = 0x7f01_0000..0x7fff_0000;
 
 /// One use of a local address. A backend can listen on several addresses, so only its port counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,12 +31,20 @@ pub(super) struct PortPair {
     pub local_address: SocketAddr,
 }
 
+pub(super) fn is_loopback_alias(address: SocketAddr) -> bool {
+    matches!(address, SocketAddr::V4(it) if LOOPBACK_ALIASES.contains(&it.ip().to_bits()))
+}
+
 /// A pair, and when it was released, in microseconds.
 pub(super) type SavedPort = (PortPair, u64);
 
-/// The ports that the workers of a connector have released.
+/// The ports that the workers of a connector have released, or have found released by another process.
 #[derive(Default)]
-pub(super) struct PortQuarantine(Mutex<Entries>);
+pub(super) struct PortQuarantine {
+    entries: Mutex<Entries>,
+    history: Option<PortHistory>,
+    spare_ports: Mutex<SparePorts>,
+}
 
 #[derive(Default)]
 struct Entries {
@@ -39,11 +54,58 @@ struct Entries {
 }
 
 impl PortQuarantine {
-    fn lock_entries(&self) -> MutexGuard<'_, Entries> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn open(allowed_backends: &[BackendRange]) -> Self {
+        let history = PortHistory::get_default_path().and_then(|path| PortHistory::open(&path));
+        let backend_ports = allowed_backends.iter().map(BackendRange::get_ports);
+        Self {
+            entries: Mutex::default(),
+            history: history.inspect_err(warn_of_failure).ok(),
+            spare_ports: Mutex::new(SparePorts::new(backend_ports.collect())),
+        }
     }
 
-    /// Call it before the socket closes.
+    fn lock_entries(&self) -> MutexGuard<'_, Entries> {
+        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A socket on an alias does not hold its port exclusively. Its address is one of 16 million,
+    /// at random, which keeps it apart from those of other processes.
+    fn get_history(&self, pair: PortPair) -> Option<&PortHistory> {
+        (self.history.as_ref()).filter(|_| !is_loopback_alias(pair.local_address))
+    }
+
+    /// Whether a new socket may keep `pair`. Another process must have released it at least
+    /// `min_age` ago.
+    pub fn claim(&self, now: Instant, pair: PortPair, min_age: Duration) -> bool {
+        !self.contains(now, pair)
+            && self.get_history(pair).is_none_or(|history| {
+                (history.claim(now, pair, min_age))
+                    .inspect_err(|&release_time| self.insert(release_time, pair))
+                    .is_ok()
+            })
+    }
+
+    /// Records a socket of the previous process.
+    pub fn adopt(&self, pair: PortPair) {
+        if let Some(history) = self.get_history(pair) {
+            history.adopt(pair);
+        }
+    }
+
+    /// Call it before the socket closes. Unless this process `is_owner`, another may still serve it.
+    pub fn release(&self, now: Instant, pair: PortPair, is_owner: bool) {
+        self.insert(now, pair);
+        if let Some(history) = self.get_history(pair).filter(|_| is_owner) {
+            history.release(now, pair);
+        }
+    }
+
+    pub fn take_spare_port(&self, now: Instant) -> Option<u16> {
+        (self.spare_ports.lock())
+            .unwrap_or_else(PoisonError::into_inner)
+            .take_next(now)
+    }
+
     pub fn insert(&self, release_time: Instant, pair: PortPair) {
         let Entries {
             release_times,
@@ -61,7 +123,7 @@ impl PortQuarantine {
         }
     }
 
-    pub fn contains(&self, now: Instant, pair: PortPair) -> bool {
+    fn contains(&self, now: Instant, pair: PortPair) -> bool {
         let release_time = self.lock_entries().release_times.get(&pair).copied();
         release_time.is_some_and(|time| now < time + QUARANTINE_TIME)
     }

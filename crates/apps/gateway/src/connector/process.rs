@@ -135,7 +135,7 @@ impl RunningConnector {
         };
         let mut channels = (takeover.iter_mut())
             .flat_map(|it| it.channels.drain(..).zip(std::iter::repeat(it.has_copies)));
-        let quarantine = Arc::new(PortQuarantine::default());
+        let quarantine = Arc::new(PortQuarantine::open(&config.allowed_backends));
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
             .map(|ports| {
                 start_worker(

@@ -26,6 +26,31 @@ fn create_worker() -> Worker {
     Worker::new(&config, epoll, mailbox, socket, budget, Arc::default()).unwrap()
 }
 
+/// Returns the number of bytes that it has written.
+fn fill_channel(mut channel: &UnixStream) -> usize {
+    channel.set_nonblocking(true).unwrap();
+    let size = std::iter::from_fn(|| channel.write(&[0; 4096]).ok()).sum();
+    channel.set_nonblocking(false).unwrap();
+    size
+}
+
+#[test]
+fn socket_list_does_not_block_the_worker_while_the_new_process_reads_nothing() {
+    for sends_copies in [true, false] {
+        let mut worker = create_worker();
+        let (channel, mut peer) = UnixStream::pair().unwrap();
+        channel.set_write_timeout(IO_TIMEOUT).unwrap();
+        peer.set_read_timeout(IO_TIMEOUT).unwrap();
+        let filler_size = fill_channel(&channel);
+
+        // This thread is also the only reader, so a write on it would time out and end the channel.
+        worker.send_sockets(Arc::new(channel), sends_copies);
+        peer.read_exact(&mut vec![0; filler_size]).unwrap();
+        let (ids, _) = receive_message::<Vec<SocketId>>(&peer).unwrap();
+        assert!(ids.is_empty());
+    }
+}
+
 #[test]
 fn copy_does_not_block_the_worker_while_the_new_process_reads_nothing() {
     let mut worker = create_worker();
@@ -35,9 +60,7 @@ fn copy_does_not_block_the_worker_while_the_new_process_reads_nothing() {
     let channel = Arc::new(channel);
     worker.send_sockets(channel.clone(), true);
     receive_message::<Vec<SocketId>>(&peer).unwrap();
-    channel.set_nonblocking(true).unwrap();
-    let filler_size = std::iter::from_fn(|| (&*channel).write(&[0; 4096]).ok()).sum();
-    channel.set_nonblocking(false).unwrap();
+    let filler_size = fill_channel(&channel);
 
     // This thread is also the only reader, so a write on it would time out and end the channel.
     worker.send_copies();

@@ -50,18 +50,15 @@ fn list_sockets(
 
 impl Worker {
     pub(super) fn send_sockets(&mut self, channel: Arc<UnixStream>, sends_copies: bool) {
-        let (ids, descriptors): (Vec<_>, Vec<_>) = list_sockets(&self.connector)
+        let sockets = list_sockets(&self.connector)
             .inspect(|(_, socket)| socket.is_sent.set(true))
-            .map(|(id, socket)| (id, socket.as_fd()))
-            .unzip();
-        close_on_error(&channel, send_message(&channel, &ids, &descriptors));
+            .map(|(id, socket)| (id, socket.share_socket()))
+            .collect();
         self.copy_progress = self.connector.start_copy();
         self.copy_sender = None;
-        if sends_copies {
-            let result = CopySender::start(channel.clone(), self.mailbox.create_sender())
-                .map(|sender| self.copy_sender = Some(sender));
-            close_on_error(&channel, result.context("start the thread for the copies"));
-        }
+        let result = CopySender::start(channel.clone(), sockets, self.mailbox.create_sender())
+            .map(|sender| self.copy_sender = sends_copies.then_some(sender));
+        close_on_error(&channel, result.context("start the thread for the copies"));
     }
 
     /// Queues the next batch of copies, if a handover waits for one. It never blocks.
