@@ -39,7 +39,7 @@ worker now remembers the initial IDs of its latest 1,792 to 3,584 handshakes. Th
 
 | client | behaviour | answer |
 |---|---|---|
-| s2n-quic 1.91 | goes back to its old keys after a reordered packet; we had expected this release to be fixed | documented; the server's KEY_UPDATE_ERROR is right |
+| s2n-quic 1.91 | goes back to its old keys after a reordered packet; we had expected this release to be fixed | the server [tolerates it](kb24-client-defects.md) |
 | s2n-quic with rustls | discards session tickets | the driver uses s2n-tls |
 | aioquic | updates keys again before an acknowledgment, if asked | the driver waits |
 | Chromium | fails to open a stream at the stream limit | the driver tries again |
@@ -53,7 +53,7 @@ cases, with up to 30 handoffs. Of 75 tests, 73 passed in 97 s. One failure was t
 suite never caught a server's key update: it held the client's packets and waited, but the server needs acknowledgments
 before it updates. It now reads from the snapshot whether an update is unanswered, and that test passes.
 
-The patch stays out of the suite, because s2n-quic's defect makes it fail at random.
+The patch stayed out of the suite, because s2n-quic's defect made it fail at random.
 
 ## The demo page
 

@@ -14,8 +14,13 @@ through, and none was built:
 - A first window of 4 KiB fits the existing reserve, and adds a round trip to every larger request of every client. It is also incomplete,
   because credit that an idle stream was granted later can still be filled. Counting all granted credit would leave 4 KiB windows once 20
   streams are open.
+- Holding back the last of the connection's credit, and giving it out slowly, helps only a client that has stopped writing to the unread streams.
+  Credit belongs to the connection, so streams that still wait take it first.
 - Fewer streams only block the client at `open` instead.
 - Dropping or stopping an unread stream loses acknowledged bytes.
+
+So no fix keeps all three. A client may fill each new stream's first window before the server can react, and 25 × 256 KiB exceeds 6 MiB: the server
+must store more, or leave no credit. The check of KB126 also sends a new stream's first frame at 256 KiB, and a smaller window would close it with FLOW_CONTROL_ERROR.
 
 **Tests.** `resource_limits::known_issue_thirty_unread_streams_block_another`, which is expected to fail.
 

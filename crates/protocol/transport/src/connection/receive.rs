@@ -229,7 +229,12 @@ impl Connection {
             return Ok(None);
         };
         let (number, has_reserved_bits) = (packet.number, packet.has_reserved_bits());
+        let key_phase = packet.key_phase();
         let Some(payload) = keys.open(packet, &self.recovery, context.now)? else {
+            if keys.check_reverted_keys(number, key_phase, &self.recovery) {
+                // Such a client takes the current keys again when a packet has them.
+                self.idle.request_ping();
+            }
             return Ok(None);
         };
         let packet = DecryptedPacket {

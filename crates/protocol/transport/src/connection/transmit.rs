@@ -91,6 +91,14 @@ impl Connection {
         if permission == Permission::AckOnly && !self.recovery.is_ack_due(SPACE, now) {
             return self.write_mtu_probe(context, buffer);
         }
+        // A sender that fills its window would otherwise never have room for a probe.
+        if permission == Permission::Data
+            && self.recovery.is_window_half_full()
+            && !self.has_control_work
+            && let Some(transmit) = self.write_mtu_probe(context, buffer)
+        {
+            return Some(transmit);
+        }
 
         let size_limit = size_limit.min(buffer.len());
         let datagram = &mut buffer[..size_limit];

@@ -59,6 +59,8 @@ struct KeySchedule {
     first_sent: u64,
     failure_count: u64,
     is_restored: bool,
+    /// The largest received packet number when [`OneRttKeys::check_reverted_keys`] last returned `true`.
+    reverted_after: Option<u64>,
 }
 
 struct ReadKey {
@@ -116,6 +118,7 @@ impl DerivedKeys {
                 first_sent: 0,
                 failure_count: 0,
                 is_restored: false,
+                reverted_after: None,
             }),
         }
     }
@@ -189,7 +192,7 @@ impl OneRttKeys {
     }
 
     /// Decrypts `packet`, and follows the client's key update if it starts one. Returns `None` if
-    /// the packet is not authentic.
+    /// the packet is not authentic, or must be treated as lost.
     #[inline]
     pub(crate) fn open<'a>(
         &mut self,
@@ -198,7 +201,8 @@ impl OneRttKeys {
         now: Instant,
     ) -> Result<Option<&'a [u8]>, TransportError> {
         let number = packet.number;
-        let payload = if packet.key_phase() == self.key_phase() {
+        let has_current_phase = packet.key_phase() == self.key_phase();
+        let payload = if has_current_phase {
             packet.decrypt(&self.read)
         } else if let Some(previous) = self
             .schedule
@@ -222,6 +226,11 @@ impl OneRttKeys {
             return self.count_failure();
         }
         if number < self.first_received {
+            // s2n-quic 1.91 returns to its previous keys whenever a delayed packet has them. The
+            // accepted packets stay in the order of their generations.
+            if has_current_phase && number < self.schedule.min_packet_number {
+                return Ok(None);
+            }
             let min_lifetime = MOVED_KEY_LIFETIME * self.schedule.is_restored.into();
             let lifetime = (recovery.pto() * 3).max(min_lifetime);
             self.record_first_received(number, now + lifetime)?;
@@ -248,6 +257,22 @@ impl OneRttKeys {
         }
         self.first_received = number;
         Ok(())
+    }
+
+    /// Whether a rejected packet with `number` and `key_phase` may come from a client that has
+    /// returned to its previous keys. It is true at most once between two authentic packets.
+    #[cold]
+    pub(crate) fn check_reverted_keys(
+        &mut self,
+        number: u64,
+        key_phase: bool,
+        recovery: &Recovery,
+    ) -> bool {
+        let largest = recovery.largest_received(Space::Application);
+        self.generation > 0
+            && key_phase != self.key_phase()
+            && Some(number) > largest
+            && std::mem::replace(&mut self.schedule.reverted_after, largest) != largest
     }
 
     /// Counts the Handshake packets that failed authentication towards the integrity limit.
@@ -382,6 +407,7 @@ impl OneRttKeys {
             first_sent,
             failure_count,
             is_restored: _,
+            reverted_after: _,
         } = &**schedule;
         snapshot::Keys {
             cipher_suite: *suite as u32,

@@ -270,6 +270,12 @@ impl Recovery {
         u64::from(self.congestion.window()).saturating_sub(self.bytes_in_flight) as usize
     }
 
+    /// Whether at least half of the congestion window is in flight.
+    #[inline]
+    pub fn is_window_half_full(&self) -> bool {
+        self.count_unused_window() <= self.congestion_window() / 2
+    }
+
     /// Whether a probe timeout requires an ack-eliciting packet in `space`.
     #[inline]
     pub fn has_probe(&self, space: Space) -> bool {

@@ -123,6 +123,41 @@ fn newer_keys_on_a_lower_packet_number_are_a_key_update_error() {
     );
 }
 
+/// s2n-quic 1.91 sends with the keys of the latest packet that it has received, even a delayed one.
+#[test]
+fn client_that_briefly_returns_to_its_previous_keys_survives_reordering() {
+    let mut client = connect_quietly();
+    client.server.connection().request_key_update();
+    client.receive();
+    let [first, second, third] = [1, 0, 1].map(|generation| {
+        client.generation = generation;
+        client.seal(ONE_RTT, &encode_frames(&[MESSAGE]))
+    });
+    assert_eq!(find_echo_phase(&client.send_datagram(second)), Some(true));
+    client.hand_off();
+    assert_eq!(find_close_code(&client.send_datagram(first)), None);
+    assert_eq!(find_echo_phase(&client.send_datagram(third)), Some(true));
+}
+
+/// Otherwise that client would keep its previous keys, and the server would drop all its packets.
+#[test]
+fn client_that_stays_with_its_previous_keys_gets_one_packet_with_the_current_ones() {
+    for silence in [Duration::ZERO, Duration::from_secs(2)] {
+        let mut client = connect_quietly();
+        client.server.connection().request_key_update();
+        let packets = client.receive();
+        client.generation = 1;
+        client.acknowledge(&packets);
+        client.wait(silence);
+        client.generation = 0;
+        let packets = client.send(&[MESSAGE]);
+        assert_eq!(find_echo_phase(&packets), None);
+        assert!(iter_frames(&packets).any(|frame| frame == Frame::Ping));
+        assert!(packets.iter().all(|packet| packet.key_phase));
+        assert!(client.send(&[MESSAGE]).is_empty());
+    }
+}
+
 #[test]
 fn server_updates_after_the_configured_packet_count() {
     let mut pair = Pair::connect_default();

@@ -4,7 +4,23 @@ use std::time::Duration;
 
 use quic_handoff_types::Ecn;
 
-use crate::pair::{Pair, create_test_data};
+use crate::pair::{Pair, create_client_config, create_test_data};
+use crate::server::{create_default_client_tls, create_server_config};
+use crate::traffic::{discard_received, request_download};
+
+#[test]
+fn download_that_starts_with_the_connection_raises_its_packet_size() {
+    let client_config = create_client_config(create_default_client_tls());
+    let mut pair = Pair::new(create_server_config(), client_config, 1);
+    pair.run_until(|pair| !pair.client.is_handshaking());
+    let id = request_download(&mut pair);
+    let mut size = 0;
+    pair.run_until(|pair| {
+        size += discard_received(pair, id);
+        size > 200_000
+    });
+    assert_eq!(pair.server.connection().path_mtu(), 1452);
+}
 
 #[test]
 fn marking_stops_when_the_path_begins_to_drop_marked_packets() {
