@@ -7,7 +7,7 @@ use quic_handoff_load::Outcome::{Completed, Lost};
 use quic_handoff_load::Workload;
 use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
-    Action, Direction, Ingress, Member, Scenario, Trigger, generate_scenario,
+    Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, generate_scenario,
 };
 
 use crate::{
@@ -264,8 +264,7 @@ fn clients_are_reset_before_routers_have_learned_of_the_restart() {
     assert_clients_are_reset(&scenario);
 }
 
-#[test]
-fn clients_that_only_listen_are_reset_before_their_keep_alive() {
+fn create_listener_workload() -> Workload {
     let text = r#"
         [connection]
         idle_timeout = "30s"
@@ -276,8 +275,37 @@ fn clients_that_only_listen_are_reset_before_their_keep_alive() {
         rtt_ms = 2
         ticks = { rate_hz = 2, bytes = 100 }
     "#;
+    Workload::parse(text).unwrap()
+}
+
+/// An overloaded node drops packets like this link, and so loses the router's first triggers.
+#[test]
+fn clients_that_only_listen_are_reset_although_their_first_triggers_are_lost() {
+    let mut scenario = Scenario::new(1, create_listener_workload(), 30);
+    let loss = Action::ImpairLink {
+        members: [Member::Router(0), Member::Node(1)],
+        direction: Direction::Outbound,
+        conditions: LinkConditions {
+            loss_rate: 0.3,
+            ..Default::default()
+        },
+        duration: millis(1_500),
+    };
+    let close = Action::Close {
+        clients: 0..30,
+        is_graceful: false,
+    };
+    scenario
+        .add_action(at_time(200), restart_node(1))
+        .add_action(at_time(200), loss)
+        .add_action(at_time(5_000), close);
+    assert_clients_are_reset(&scenario);
+}
+
+#[test]
+fn clients_that_only_listen_are_reset_before_their_keep_alive() {
     for ingress in [Ingress::Relay, Ingress::Direct] {
-        let mut scenario = Scenario::new(1, Workload::parse(text).unwrap(), 6);
+        let mut scenario = Scenario::new(1, create_listener_workload(), 6);
         (scenario.ingress, scenario.routing_lag) = (ingress, millis(500));
         let close = Action::Close {
             clients: 0..6,

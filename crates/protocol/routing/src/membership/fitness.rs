@@ -41,6 +41,7 @@ impl Membership {
         matches!(self.unfitness, Some(Unfitness::PossibleDuplicate(_)))
             && self.tick_count > DUPLICATE_WAIT_TICKS
             && self.join_status == JoinStatus::Joined
+            && self.local.state == MemberState::Serving
     }
 
     /// Withholds the local node, or ends that.

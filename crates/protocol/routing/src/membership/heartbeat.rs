@@ -179,15 +179,18 @@ impl Membership {
             request.confirmed = confirmed;
         }
 
-        self.handle_member_list(heartbeat.members);
+        self.handle_member_list(now, heartbeat.members);
         for announcement in heartbeat.confirmed {
             self.handle_confirmation(address, announcement);
         }
     }
 
-    fn handle_member_list(&mut self, members: Vec<Announcement>) {
+    fn handle_member_list(&mut self, now: Instant, members: Vec<Announcement>) {
         self.has_member_list |= !members.is_empty();
         let mut delay_ticks = members.len() / KNOWN_MEMBERS_PER_TICK;
+        let listings: Vec<_> = (members.iter().filter(|it| it.state_version > 0))
+            .filter_map(|it| Some((it.clone().into_info()?, it.state_version)))
+            .collect();
         let mut members: Vec<_> =
             (members.into_iter().filter_map(Announcement::into_info)).collect();
         let expects_feed = self.join_status == JoinStatus::Joining
@@ -211,6 +214,13 @@ impl Membership {
                 if !peer.is_heard() {
                     delay_ticks = 0;
                 }
+            }
+        }
+        for (info, state_version) in listings {
+            if let Some(peer) = self.peers.get_mut(&info.endpoint.site_address)
+                && peer.info.endpoint == info.endpoint
+            {
+                peer.listing = Some((now, info.uptime, state_version));
             }
         }
         self.next_member_request_tick += delay_ticks as u64;
@@ -363,9 +373,9 @@ impl Membership {
     fn list_members(&self) -> Vec<Announcement> {
         let heard = self.peers.values().filter(|peer| peer.is_heard());
         heard
-            .map(|peer| &peer.info)
-            .chain([&self.local])
-            .map(Announcement::from_contact)
+            .map(|peer| (&peer.info, peer.state_version))
+            .chain([(&self.local, self.state_version)])
+            .map(|(info, state_version)| Announcement::new_listed(info, state_version))
             .collect()
     }
 

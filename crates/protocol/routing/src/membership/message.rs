@@ -79,7 +79,7 @@ pub(super) struct FeedEntry {
 }
 
 /// The wire form of [`MemberInfo`] and its state version.
-#[derive(prost::Message)]
+#[derive(Clone, prost::Message)]
 pub(super) struct Announcement {
     #[prost(bytes = "vec", tag = "1")]
     site_address: Vec<u8>,
@@ -156,6 +156,16 @@ impl Announcement {
             server_id: info.role.server_id().map(|server_id| server_id.0.into()),
             ..Self::default()
         }
+    }
+
+    /// An entry of a member list. That of a node which may hold a connection also has what a roster needs.
+    pub(super) fn new_listed(info: &MemberInfo, state_version: u32) -> Self {
+        let mut entry = Self::from_contact(info);
+        if info.role != Role::Router && info.state != MemberState::Drained {
+            entry.state_version = state_version;
+            entry.uptime_millis = info.uptime.as_millis() as u64;
+        }
+        entry
     }
 
     pub(super) fn new(info: &MemberInfo, state_version: u32) -> Self {

@@ -3,6 +3,10 @@
 //! Silence is counted in local ticks, not in elapsed time. A member that was itself paused or
 //! starved of CPU has run no ticks, so it does not declare the others dead.
 
+use std::time::Duration;
+
+use quic_handoff_types::Instant;
+
 use super::confirmer::Confirmer;
 use super::feed::Follower;
 use super::link_check::LinkCheck;
@@ -40,6 +44,9 @@ pub(super) struct Peer {
     pub applied_version: u32,
     /// The peer's state version in the roster of processes.
     pub roster_version: u32,
+    /// When a member list named the peer as a node that may hold a connection, and its uptime and
+    /// state version then.
+    pub listing: Option<(Instant, Duration, u32)>,
     /// The digest of the peer's own roster, from its latest heartbeat.
     pub roster_digest: Option<u64>,
     /// The local state version in the peer's applied table.
@@ -91,6 +98,7 @@ impl Peer {
             previous_incarnation: None,
             applied_version: 0,
             roster_version: 0,
+            listing: None,
             roster_digest: None,
             acknowledged_version: 0,
             is_monitored: false,

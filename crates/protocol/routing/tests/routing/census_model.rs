@@ -34,6 +34,8 @@ struct State {
     versions: [u64; 4],
     /// Whether each node has heard of node 3. The coordinator has index 0.
     knows_last_node: [bool; 4],
+    /// Whether each node has seen node 3 in a member list, without having heard it.
+    has_listed_last_node: [bool; 4],
     dead_node: Option<usize>,
     /// Each node's report in flight: its round, its version, and whether it lists the connection
     /// and node 3.
@@ -53,6 +55,8 @@ enum Action {
     Hear,
     /// Node 1 or 2 tells the other about node 3, as members do when their rosters differ.
     Tell(usize),
+    /// Node 1 or 2 sends the other a member list with node 3, which may already be paused.
+    List(usize),
     /// The node dies and the coordinator gets the proof, or it has drained and stops.
     Kill(usize),
     SendReport(usize),
@@ -63,6 +67,10 @@ enum Action {
 impl State {
     fn is_held_by(&self, node: usize) -> bool {
         self.owner == Some(node) || self.target.is_some_and(|target| target.0 == node)
+    }
+
+    fn reports_last_node(&self, node: usize) -> bool {
+        self.knows_last_node[node] || self.has_listed_last_node[node]
     }
 
     fn is_alive(&self) -> bool {
@@ -97,12 +105,18 @@ impl State {
             Action::Tell(node) => {
                 (node != 3 && self.dead_node != Some(node)).then_some(())?;
                 self.knows_last_node[3 - node] |= self.knows_last_node[node];
+                self.has_listed_last_node[3 - node] &= !self.knows_last_node[3 - node];
+            }
+            Action::List(node) => {
+                (node != 3 && self.dead_node != Some(node)).then_some(())?;
+                let is_new = self.knows_last_node[node] && !self.knows_last_node[3 - node];
+                self.has_listed_last_node[3 - node] |= is_new;
             }
             Action::Kill(node) => {
                 self.dead_node.is_none().then_some(())?;
-                // The rule assumes that a node does not die before it has told another of node 3.
+                // The rule assumes that a node does not die before it has named node 3 to another.
                 let is_last_witness =
-                    node != 3 && self.knows_last_node[node] && !self.knows_last_node[3 - node];
+                    node != 3 && self.reports_last_node(node) && !self.reports_last_node(3 - node);
                 (!is_last_witness).then_some(())?;
                 self.dead_node = Some(node);
                 self.owner.take_if(|owner| *owner == node);
@@ -113,7 +127,7 @@ impl State {
                 let is_sent = self.reports.iter().any(|report| report.0 == node);
                 (is_asked && !is_sent).then_some(())?;
                 let (round, version) = (self.census.round(), self.versions[node]);
-                let knows_last_node = self.knows_last_node[node];
+                let knows_last_node = self.reports_last_node(node);
                 (self.reports).insert((
                     node,
                     round,
@@ -173,7 +187,9 @@ impl Model for Site {
         if !state.is_complete && state.census.round() < MAX_ROUND {
             actions.extend([Commit, Activate, Abort, Hear, Advance]);
             for node in NODES {
-                actions.extend([Prepare, Tell, Kill, SendReport, DeliverReport].map(|it| it(node)));
+                actions.extend(
+                    [Prepare, Tell, List, Kill, SendReport, DeliverReport].map(|it| it(node)),
+                );
             }
         }
     }

@@ -33,6 +33,20 @@ fn paused_node_blocks_the_verdict_after_every_other_member_has_crashed_in_turn()
 }
 
 #[test]
+fn paused_node_blocks_the_verdict_if_every_other_member_crashes_before_it_is_suspect() {
+    for interval_ms in [6, 20, 100, 300] {
+        let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+        site.stopped.insert(1);
+        site.start_member(2, Role::Router);
+        site.run_for(Duration::from_millis(interval_ms));
+        let dead = restart_node(&mut site, 0);
+        site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+        site.stopped.clear();
+        wait_for_verdicts(&mut site, dead, 2 * SECOND);
+    }
+}
+
+#[test]
 fn verdict_outlives_a_rolling_restart_and_expires_on_time() {
     let mut site = VirtualSite::start(3, 0, Duration::ZERO);
     let dead = restart_node(&mut site, 1);

@@ -339,7 +339,9 @@ impl ControlThread {
     /// Updates what the workers, the HTTP endpoints and the supervisor see.
     fn publish_state(&mut self) {
         // A balancer must keep sending to a machine whose other process takes the connections.
-        let is_ready = self.controller.is_ready_for_balancer() || self.controller.is_handing_over();
+        let is_ready = self.controller.is_ready_for_balancer()
+            || self.controller.is_handing_over()
+            || self.controller.membership().awaits_death_of_duplicate();
         self.shared.is_accepting.store(is_ready, Ordering::Relaxed);
         (self.node).reserve_connections(self.controller.poll_upgrade_peer_load());
         let has_left = self.controller.has_left_service_address();

@@ -29,6 +29,7 @@ pub use census::{Census, CensusProgress, Findings, MAX_COMMITTED_KEYS, Report};
 use coordinator::Coordinator;
 pub use filter::KeyFilter;
 use message::{Kind, Message};
+use newcomers::iter_listed_processes;
 use roster::{Process, Roster};
 use subject::{CensusRecord, Subject, Survey, select_coordinator};
 pub use table::DeathTable;
@@ -191,7 +192,8 @@ impl Membership {
             }
         }
         for (id, survey) in due {
-            self.deaths.send_report(now, id, &survey, report);
+            self.deaths
+                .send_report(now, id, &survey, report, &self.peers);
         }
         (self.deaths.has_work, self.deaths.has_survey_change) = (true, true);
     }
@@ -214,6 +216,7 @@ impl Membership {
             std::mem::replace(&mut self.deaths.last_tick, self.tick_count) != self.tick_count;
         if is_tick {
             self.deaths.advance_tick(now);
+            self.record_unanswering_processes(now);
             self.report_silent_interim_nodes(now);
             self.spread_silent_processes(now);
         }
@@ -283,7 +286,13 @@ impl Membership {
                 };
                 if self.local.role == Role::Router {
                     self.observe_members(now);
-                    (self.deaths).send_report(now, subject, &survey, &Report::default());
+                    (self.deaths).send_report(
+                        now,
+                        subject,
+                        &survey,
+                        &Report::default(),
+                        &self.peers,
+                    );
                 } else {
                     deaths.has_survey_change |= record.record_survey(survey);
                 }
@@ -462,12 +471,15 @@ impl Deaths {
         subject: Incarnation,
         survey: &Survey,
         report: &Report,
+        peers: &Peers,
     ) {
         let is_listed = |it: &Process| survey.active.binary_search(&it.incarnation().0).is_ok();
         let disputed = self.roster.iter().filter(|it| {
             it.is_active() != is_listed(it) || it.is_drained && it.incarnation() == subject
         });
-        let disputed: Vec<_> = disputed.copied().collect();
+        let unheard = (iter_listed_processes(peers).map(|(_, process)| process))
+            .filter(|it| !is_listed(it) && self.roster.get(it.incarnation()).is_none());
+        let disputed: Vec<_> = disputed.copied().chain(unheard).collect();
         let message = Message {
             round: survey.round,
             version: report.version,

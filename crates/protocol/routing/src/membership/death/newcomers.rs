@@ -8,7 +8,7 @@ use quic_handoff_types::Instant;
 use super::drained::PROCESSES_PER_MESSAGE;
 use super::message::{Kind, Message};
 use super::roster::Process;
-use super::{FAST_REPEAT_TICKS, Peer};
+use super::{FAST_REPEAT_TICKS, Peer, Peers};
 use crate::{Endpoint, Incarnation, Membership};
 
 /// Up to this uptime, a peer whose roster differs gets the silent processes at every tick.
@@ -16,7 +16,38 @@ const NEWCOMER_UPTIME: Duration = Duration::from_secs(2);
 /// A peer is told of earlier deaths at once, and then at each tick that is a power of two up to this.
 const LAST_REPEAT_TICK: u8 = 16;
 
+/// The nodes that only a member list has named so far. The member that sent it may have been the last
+/// one to hear them.
+pub(super) fn iter_listed_processes(peers: &Peers) -> impl Iterator<Item = (&Peer, Process)> {
+    peers
+        .values()
+        .filter(|peer| !peer.has_joined())
+        .filter_map(|peer| {
+            let (time, uptime, state_version) = peer.listing?;
+            let process = Process {
+                server_id: peer.info.role.server_id()?,
+                endpoint: peer.info.endpoint,
+                uptime: (time, uptime),
+                state_version,
+                is_drained: false,
+                drained_id_limit: 0,
+                is_dead: false,
+                proof_age: None,
+            };
+            Some((peer, process))
+        })
+}
+
 impl Membership {
+    /// Adds the listed nodes that have not answered their first probe to the roster.
+    pub(super) fn record_unanswering_processes(&mut self, now: Instant) {
+        for (peer, process) in iter_listed_processes(&self.peers) {
+            if peer.is_overdue() {
+                self.deaths.roster.merge(now, process);
+            }
+        }
+    }
+
     /// The processes that may hold a connection, and that are silent or about to be.
     pub(super) fn list_unheard_processes(&self) -> Vec<Process> {
         let is_suspect = |process: &Process| {
