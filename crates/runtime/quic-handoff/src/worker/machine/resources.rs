@@ -75,21 +75,37 @@ pub(crate) fn read_resident_memory() -> Option<u64> {
 /// The bytes of memory that the process can still get from the machine and its control `groups`.
 pub(crate) fn read_available_memory(groups: &[PathBuf]) -> Option<u64> {
     let machine_bytes = read_field(Path::new("/proc/meminfo"), "MemAvailable:")? << 10;
-    let group_bytes = groups.iter().filter_map(|it| {
-        // The kernel reclaims the page cache before it enforces the limit.
-        let limit = read_number(&it.join("memory.max"))?;
-        Some(limit.saturating_sub(read_field(&it.join("memory.stat"), "anon")?))
-    });
+    let group_bytes = groups.iter().filter_map(|it| read_group_headroom(it));
     group_bytes.chain([machine_bytes]).min()
 }
 
+/// The bytes that a control group of either version can add before the kernel kills or throttles it.
+fn read_group_headroom(group: &Path) -> Option<u64> {
+    let limits = ["memory.max", "memory.high", "memory.limit_in_bytes"];
+    let limit = (limits.iter().filter_map(|it| read_number(&group.join(it)))).min()?;
+    // The kernel reclaims the page cache before it enforces a limit, except for files in memory.
+    let sum_fields = |names: [&str; 2]| {
+        let amounts = names.map(|name| read_field(&group.join("memory.stat"), name));
+        Some(amounts[0]? + amounts[1].unwrap_or(0))
+    };
+    let used = sum_fields(["anon", "shmem"]).or_else(|| sum_fields(["total_rss", "total_shmem"]));
+    Some(limit.saturating_sub(used?))
+}
+
 /// The directories of the process's control groups and of their ancestors: those of version 2, and
-/// those of the `cpu` controller of version 1.
+/// those of the `cpu` and `memory` controllers of version 1.
 pub(crate) fn list_control_groups() -> Vec<PathBuf> {
-    let lines = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    parse_control_groups(&std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default())
+}
+
+fn parse_control_groups(lines: &str) -> Vec<PathBuf> {
     let groups = (lines.lines()).filter_map(|line| line.split_once(':')?.1.split_once(":/"));
     groups
-        .filter(|(controllers, _)| controllers.split(',').any(|it| matches!(it, "" | "cpu")))
+        .filter(|(controllers, _)| {
+            controllers
+                .split(',')
+                .any(|it| matches!(it, "" | "cpu" | "memory"))
+        })
         .flat_map(|(controllers, group)| {
             let root = Path::new("/sys/fs/cgroup").join(controllers);
             Path::new(group).ancestors().map(move |it| root.join(it))
@@ -156,6 +172,29 @@ fn read_field(path: &Path, name: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn available_memory_is_within_each_kind_of_limit() {
+        let (version_1, version_2) = ("total_rss 300\ntotal_shmem 100\n", "anon 300\nshmem 100\n");
+        for (name, statistics) in [
+            ("memory.max", version_2),
+            ("memory.high", version_2),
+            ("memory.limit_in_bytes", version_1),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let group = directory.path().to_owned();
+            std::fs::write(group.join("memory.max"), "max\n").unwrap();
+            std::fs::write(group.join("memory.stat"), statistics).unwrap();
+            std::fs::write(group.join(name), "1000\n").unwrap();
+            assert_eq!(read_available_memory(&[group]), Some(600), "{name}");
+        }
+    }
+
+    #[test]
+    fn groups_include_the_memory_controller_of_version_1() {
+        let expected = ["/sys/fs/cgroup/memory/pod", "/sys/fs/cgroup/memory"].map(PathBuf::from);
+        assert_eq!(parse_control_groups("8:pids:/a\n4:memory:/pod\n"), expected);
+    }
 
     #[test]
     fn tightest_quota_counts_without_the_use_of_other_processes() {
