@@ -28,6 +28,8 @@ const CLOCK_READ_COST: Duration = Duration::from_micros(15);
 const BYTES_PER_MICROSECOND: usize = 200;
 /// The most client datagrams in one pass of the event loop.
 const BATCH_SIZE: usize = 64;
+/// The same while [`Worker::needs_short_slices`].
+const SHORT_BATCH_SIZE: usize = 8;
 
 pub(crate) enum WorkerInput {
     Site(Channel, Vec<u8>),
@@ -48,7 +50,7 @@ pub(crate) struct WorkerThread {
     /// When the previous pass of the event loop ends.
     idle_time: Instant,
     cpu_time: Duration,
-    /// The CPU time since the start of the latest pass that emptied `client_inputs`.
+    /// The working time since the start of the latest pass that emptied `client_inputs`.
     input_delay: Duration,
     sockets: Sockets,
     /// Set at the step at which the process is killed. The rest of that call has no effect.
@@ -142,7 +144,11 @@ impl WorkerThread {
             .poll_handoffs(output.get_local_time(), &mut output);
         let wait_time = (self.worker).poll_handoff_wait(output.get_local_time(), &mut output);
         let deadline = wait_time.unwrap_or_else(|| {
-            let batch_size = self.client_inputs.len().min(BATCH_SIZE);
+            let max_size = match self.worker.needs_short_slices(output.get_local_time()) {
+                true => SHORT_BATCH_SIZE,
+                false => BATCH_SIZE,
+            };
+            let batch_size = self.client_inputs.len().min(max_size);
             for input in self.client_inputs.drain(..batch_size) {
                 handle_input(&mut self.worker, input, &mut output);
             }
@@ -155,7 +161,7 @@ impl WorkerThread {
         if self.client_inputs.is_empty() {
             self.input_delay = Duration::ZERO;
         }
-        self.input_delay += output.cpu_time - self.cpu_time;
+        self.input_delay += output.get_local_time() - sample_time;
         self.cpu_time = output.cpu_time;
 
         let ThreadOutput {

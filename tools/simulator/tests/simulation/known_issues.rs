@@ -3,7 +3,9 @@
 use quic_handoff_load::Outcome::Completed;
 use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
 
-use super::overload::{DRAIN_TIME, create_site, run_rooms_with_slow_node, starve_node};
+use super::overload::{
+    DRAIN_TIME, create_site, run_rooms_with_slow_node, run_starved_source, starve_node,
+};
 use super::*;
 
 /// The source cannot know whether COMMIT arrived, so it must not resume the batch.
@@ -20,19 +22,11 @@ fn known_issue_target_that_dies_after_ready_takes_its_batch() {
     );
 }
 
-/// A source with 50 clients and two idle peers. It has under a tenth of the CPU time that it needs.
-fn run_starved_source(request: Action) -> Outcome {
-    let mut scenario = create_site(0, 3, 50);
-    scenario
-        .add_action(DRAIN_TIME, starve_node(1, 6))
-        .add_action(DRAIN_TIME, request.delay_by(millis(600)));
-    run_scenario(&scenario)
-}
-
+/// The source needs longer for a handoff's messages than the target waits for them.
 #[test]
 #[should_panic(expected = "connections were closed although the peers are idle")]
 fn known_issue_sigterm_of_a_starved_source_closes_connections() {
-    let closed_count = run_starved_source(Action::Terminate(1)).drains[0]
+    let closed_count = run_starved_source(3, Action::Terminate(1)).drains[0]
         .progress
         .closed;
     assert!(
@@ -41,10 +35,11 @@ fn known_issue_sigterm_of_a_starved_source_closes_connections() {
     );
 }
 
+/// The source needs longer than that to forward the client packets that have queued up.
 #[test]
 #[should_panic(expected = "the drain to idle peers took")]
 fn known_issue_drain_of_a_starved_source_exceeds_10_seconds() {
-    let elapsed_ms = run_starved_source(Action::drain(1)).drains[0]
+    let elapsed_ms = run_starved_source(6, Action::drain(1)).drains[0]
         .progress
         .elapsed_ms;
     assert!(
@@ -91,34 +86,6 @@ fn known_issue_joins_fail_on_a_worker_that_is_seconds_behind() {
     assert!(
         failure_count == 0,
         "{failure_count} joins failed while a worker was seconds behind"
-    );
-}
-
-/// The two survivors have CPU time for about two thirds of the clients.
-#[test]
-#[should_panic(expected = "handshakes were neither completed nor refused")]
-fn known_issue_handshakes_time_out_after_a_crash_at_peak() {
-    const CLIENT_COUNT: usize = 210;
-    let mut scenario = create_site(0, 3, CLIENT_COUNT);
-    scenario.is_concentrated = false;
-    let crash = Action::Kill {
-        member: Member::Node(1),
-        restart_after: Some(millis(8_000)),
-    };
-    scenario.add_action(DRAIN_TIME, crash);
-    for delay in [millis(1_000), millis(3_000)] {
-        scenario.add_action(
-            DRAIN_TIME,
-            Action::Connect(CLIENT_COUNT / 3).delay_by(delay),
-        );
-    }
-    let outcome = run_scenario(&scenario);
-    let timeout = quic_handoff_load::Outcome::ConnectFailed("timed out".into());
-    let clients = outcome.clients.iter();
-    let timeout_count = clients.filter(|client| client.outcome == timeout).count();
-    assert!(
-        timeout_count == 0,
-        "{timeout_count} handshakes were neither completed nor refused"
     );
 }
 

@@ -82,6 +82,64 @@ fn sigterm_of_a_starved_source_moves_every_connection_to_idle_peers() {
     }
 }
 
+/// A source with two idle peers gets `percent` of its core. Its 50 clients need 65% of one.
+pub(crate) fn run_starved_source(percent: u32, request: Action) -> Outcome {
+    let mut scenario = create_site(0, 3, 50);
+    scenario
+        .add_action(DRAIN_TIME, starve_node(1, percent))
+        .add_action(DRAIN_TIME, request.delay_by(millis(600)));
+    run_scenario(&scenario)
+}
+
+#[test]
+fn sigterm_of_a_source_with_a_tenth_of_the_needed_cpu_time_closes_no_connection() {
+    let outcome = run_starved_source(6, Action::Terminate(1));
+    let closed_count = outcome.drains[0].progress.closed;
+    assert!(
+        closed_count == 0,
+        "{closed_count} connections were closed although the peers are idle"
+    );
+    assert_eq!(outcome.count_lost_connections(), 0);
+}
+
+#[test]
+fn drain_of_a_source_with_a_third_of_the_needed_cpu_time_ends_within_10_seconds() {
+    let outcome = run_starved_source(20, Action::drain(1));
+    let progress = &outcome.drains[0].progress;
+    assert!(
+        progress.safe_to_stop_ms.is_some_and(|it| it < 10_000.0),
+        "{progress:?}"
+    );
+    assert_eq!(outcome.count_lost_connections(), 0);
+}
+
+/// The two survivors have CPU time for about two thirds of the clients.
+#[test]
+fn handshakes_after_a_crash_at_peak_are_completed_or_refused() {
+    const CLIENT_COUNT: usize = 210;
+    let mut scenario = create_site(0, 3, CLIENT_COUNT);
+    scenario.is_concentrated = false;
+    let crash = Action::Kill {
+        member: Member::Node(1),
+        restart_after: Some(millis(8_000)),
+    };
+    scenario.add_action(DRAIN_TIME, crash);
+    for delay in [millis(1_000), millis(3_000)] {
+        scenario.add_action(
+            DRAIN_TIME,
+            Action::Connect(CLIENT_COUNT / 3).delay_by(delay),
+        );
+    }
+    let outcome = run_scenario(&scenario);
+    let timeout = quic_handoff_load::Outcome::ConnectFailed("timed out".into());
+    let clients = outcome.clients.iter();
+    let timeout_count = clients.filter(|client| client.outcome == timeout).count();
+    assert!(
+        timeout_count == 0,
+        "{timeout_count} handshakes were neither completed nor refused"
+    );
+}
+
 #[test]
 fn source_that_is_paused_repeatedly_moves_nothing_to_a_peer_without_room() {
     let mut scenario = create_site(0, 2, 100);

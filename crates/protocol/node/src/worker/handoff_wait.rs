@@ -10,13 +10,11 @@ use quic_handoff_types::Instant;
 
 use super::{Output, Worker};
 
-/// A worker that is less far behind its client packets never waits, so no wait takes a client over
-/// the stall limit of P5.
-const MIN_INPUT_DELAY: Duration = Duration::from_millis(300);
 /// Work that is shorter than this ends before any timeout of a handoff.
 const MIN_WORK_TIME: Duration = Duration::from_millis(20);
-/// A wait lasts as long as the work before it, up to this limit.
-const MAX_WAIT_TIME: Duration = Duration::from_millis(100);
+/// A wait lasts at most this many times as long as the work before it, and [`MAX_WAIT_TIME`].
+const WAIT_FACTOR: u32 = 3;
+const MAX_WAIT_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct HandoffWait {
@@ -30,8 +28,15 @@ impl<A: Application> Worker<A> {
     /// Whether the owner should read peer messages once more before [`Self::poll`], which would
     /// otherwise expire handoffs whose answers have arrived.
     pub fn needs_peer_messages(&self, now: Instant) -> bool {
-        self.handoff.capacity().get_input_delay(now) >= MIN_INPUT_DELAY
-            && self.handoff.drain_status().is_awaiting_target
+        self.handoff.capacity().is_far_behind(now) && self.handoff.drain_status().is_awaiting_target
+    }
+
+    /// Whether the owner should read peer messages after every few client packets.
+    pub fn needs_short_slices(&self, now: Instant) -> bool {
+        let is_checking_paths = || self.core.forwarder.prober.next_timeout() != Instant::NEVER;
+        self.handoff.capacity().is_far_behind(now)
+            && self.count_connections() > 0
+            && (self.handoff.is_moving_connections() || is_checking_paths())
     }
 
     /// Call it after peer messages and [`Self::poll_handoffs`]. While it returns a time, the owner
@@ -39,7 +44,8 @@ impl<A: Application> Worker<A> {
     pub fn poll_handoff_wait(&mut self, now: Instant, output: &mut impl Output) -> Option<Instant> {
         let work_time = now - self.handoff_wait.work_start_time;
         let end_time = (self.handoff_wait.end_time)
-            .or((work_time >= MIN_WORK_TIME).then(|| now + work_time.min(MAX_WAIT_TIME)))
+            .or((work_time >= MIN_WORK_TIME)
+                .then(|| now + (work_time * WAIT_FACTOR).min(MAX_WAIT_TIME)))
             .filter(|&end_time| now < end_time && self.needs_peer_messages(now));
         self.handoff_wait = HandoffWait {
             end_time,

@@ -78,7 +78,11 @@ impl InitialQueue {
     }
 
     /// The same, if it has waited for longer than `timeout`.
-    fn pop_overdue(&mut self, now: Instant, timeout: Duration) -> Option<Vec<HeldPacket>> {
+    pub(super) fn pop_overdue(
+        &mut self,
+        now: Instant,
+        timeout: Duration,
+    ) -> Option<Vec<HeldPacket>> {
         (now - self.packets[self.order.front()?].0 > timeout).then(|| self.pop())?
     }
 

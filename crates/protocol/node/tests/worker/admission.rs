@@ -175,6 +175,16 @@ fn handshakes_wait_until_the_worker_has_caught_up_with_client_packets() {
 }
 
 #[test]
+fn worker_that_stays_behind_without_an_overload_starts_handshakes_after_a_second() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.worker.set_input_watermark(fixture.network.now);
+    fixture.run_for(Duration::from_millis(100));
+    assert_eq!(fixture.connect(ADDRESS, 3), 0);
+    fixture.run_for(Duration::from_millis(1_200));
+    assert_eq!(fixture.worker.get_status().connection_count, 3);
+}
+
+#[test]
 fn worker_that_is_behind_passes_handshakes_to_an_emptier_node_and_later_to_any() {
     for (peer_weight, wait_ms, expected_count) in [(2, 100, 3), (1, 100, 0), (1, 500, 3)] {
         let nodes = [1, 2].map(|id| NodeEntry {

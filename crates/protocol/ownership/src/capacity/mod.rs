@@ -44,6 +44,9 @@ const MAX_INPUT_DELAY: Duration = Duration::from_millis(10);
 /// which also drops the packets of established connections.
 const MAX_HANDSHAKE_INPUT_DELAY: Duration = MAX_INPUT_DELAY.saturating_mul(5);
 
+/// An overload of this many samples in a row, at least 2 s, is no burst. A pause is one sample.
+const SUSTAINED_OVERLOAD_SAMPLE_COUNT: u32 = 40;
+
 /// The part of a worker's idle time that handoffs may take.
 const HANDOFF_SHARE: f64 = 0.7;
 /// The longest that its pace may make a source worker's drain take. Only the drain relieves a
@@ -139,6 +142,8 @@ pub struct Capacity {
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
+    /// The latest samples in a row at which the worker was overloaded.
+    overloaded_sample_count: u32,
 }
 
 impl Capacity {
@@ -167,6 +172,7 @@ impl Capacity {
             next_grant_at: Instant::default(),
             input_watermark: None,
             has_caught_up: true,
+            overloaded_sample_count: 0,
         }
     }
 
@@ -179,6 +185,16 @@ impl Capacity {
     /// Whether the worker is too far behind its client packets to start a handshake.
     pub fn must_defer_handshakes(&self, now: Instant) -> bool {
         self.get_input_delay(now) > MAX_HANDSHAKE_INPUT_DELAY
+    }
+
+    /// Whether the worker is behind because of the load of its connections.
+    pub fn is_overloaded(&self) -> bool {
+        self.load.is_overloaded
+    }
+
+    /// Whether it has been overloaded for so long that a waiting client should look elsewhere.
+    pub fn is_overload_sustained(&self) -> bool {
+        self.overloaded_sample_count >= SUSTAINED_OVERLOAD_SAMPLE_COUNT
     }
 
     /// The load of the whole node.
@@ -209,6 +225,8 @@ impl Capacity {
             );
         }
         self.update_measured_load(window.as_secs_f64().max(1e-6), sample.withheld_fraction);
+        self.overloaded_sample_count =
+            self.overloaded_sample_count.saturating_add(1) * u32::from(self.load.is_overloaded);
         self.update_smoothed_cpu(arrived.cpu, sample.duration);
         self.load.connection_count = sample.connection_count;
         self.publish_credit(Cost::default(), sample.is_full || was_behind);
@@ -293,6 +311,11 @@ impl Capacity {
     /// Whether the worker's client packets wait too long.
     pub(crate) fn is_behind(&self, now: Instant) -> bool {
         self.get_input_delay(now) > MAX_INPUT_DELAY
+    }
+
+    /// Whether they may wait beyond the stall limit of P5, so that only handoffs help their clients.
+    pub fn is_far_behind(&self, now: Instant) -> bool {
+        self.get_input_delay(now) >= timing::MAX_STALL
     }
 
     /// How many connections of `request`, which together cost `cost`, the worker can take now.

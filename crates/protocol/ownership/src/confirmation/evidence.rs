@@ -33,6 +33,9 @@ const MAX_WIDELY_CONFIRMED_WAIT: Duration = Duration::from_secs(1);
 const SUSPECT_SHARE_DIVISOR: u64 = 16;
 /// After a failure the worker waits this long for the controller, which sees every worker's results.
 const FAILURE_PAUSE: Duration = Duration::from_millis(20);
+/// A client acknowledges its target through the source. A source that is this far behind its client
+/// packets reads that acknowledgment too late, and stalls its clients longer than a failed target would.
+const MAX_INPUT_DELAY: Duration = Duration::from_secs(1);
 
 /// The results of one worker's handoffs to one target, in the current or the latest drain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,6 +106,11 @@ pub(super) struct Evidence {
     pub suspect_count: usize,
     /// When the target last returned a connection.
     pub returned_at: Instant,
+    /// When the first connection moved there.
+    pub first_moved_at: Option<Instant>,
+    /// Whether acknowledgments may wait among the worker's unread packets. No client is then
+    /// overdue, and the window does not apply.
+    pub has_unread_answers: bool,
     /// The first failure since the latest confirmation.
     failed_at: Option<Instant>,
     window_growth: usize,
@@ -120,6 +128,9 @@ pub(super) struct Evidence {
 impl Evidence {
     /// How many more connections may move there now.
     pub fn get_allowance(&self, now: Instant, worker_count: u8) -> usize {
+        if self.has_unread_answers {
+            return usize::MAX;
+        }
         let max_suspect_count = self.report.confirmed_count / SUSPECT_SHARE_DIVISOR;
         let is_paused = self.suspect_count as u64 > max_suspect_count || now < self.paused_until;
         let window = if is_paused {
@@ -129,6 +140,14 @@ impl Evidence {
                 + self.window_growth
         };
         window.saturating_sub(self.pending_count)
+    }
+
+    /// Notes that the worker's client packets wait for up to `input_delay`. A saturated worker with a
+    /// short queue reports a long delay too, so the first clients get time to show a failure.
+    pub fn record_input_delay(&mut self, now: Instant, input_delay: Duration) {
+        self.has_unread_answers = input_delay >= MAX_INPUT_DELAY
+            && self.report.failed_count + self.report.closed_count == 0
+            && (self.first_moved_at).is_some_and(|time| now - time >= MAX_INPUT_DELAY);
     }
 
     pub fn is_widely_confirmed(&self) -> bool {

@@ -41,6 +41,8 @@ use crate::offer::OfferEntry;
 const SHORT_INTERVAL: Duration = Duration::from_millis(4);
 /// The interval once the window is open. Most clients confirm within the first.
 const LONG_INTERVAL: Duration = Duration::from_millis(60);
+/// The interval while the answers may wait on this worker, which then has no time to spare.
+const UNREAD_ANSWER_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval of requests to return connections.
 const RECALL_INTERVAL: Duration = Duration::from_millis(10);
 /// The interval doubles up to this while the target does not answer.
@@ -255,6 +257,7 @@ impl Confirmations {
             return;
         }
         evidence.pending_count += keys.len();
+        evidence.first_moved_at.get_or_insert(now);
         let query_at = compute_query_time(now, select_interval(evidence));
         for keys in keys.chunks(MAX_QUERY_COUNT) {
             let watch = Watch::new(now, target, keys, State::Pending);
@@ -508,6 +511,7 @@ impl Confirmations {
                     evidence.record_no_result();
                     (State::Silent, false)
                 }
+                _ if evidence.has_unread_answers => continue,
                 (_, State::Pending) if watch.is_join && now - moved_at < MIN_JOIN_WAIT => continue,
                 (Observation::Running(response), State::Pending) => {
                     match evidence.classify_client(now, moved_at, &response) {
@@ -572,6 +576,10 @@ impl Confirmations {
     pub fn poll<H: Host>(&mut self, context: &mut Context<'_, H>) {
         let now = context.now;
         self.backoff_ends.retain(|_, end| *end > now);
+        let input_delay = context.shared.capacity.get_input_delay(now);
+        for evidence in self.evidence.values_mut() {
+            evidence.record_input_delay(now, input_delay);
+        }
         let has_ended = |_: &_, watch: &mut Watch| {
             // A target returns thousands of connections one batch after another.
             let returned_at = self.evidence[&watch.target.worker.server_id].returned_at;
@@ -585,14 +593,17 @@ impl Confirmations {
         }
         for (&id, watch) in &mut self.watches {
             if now >= watch.query_at {
+                let evidence = &self.evidence[&watch.target.worker.server_id];
                 let interval = match watch.has_recalled_entry() {
                     true => RECALL_INTERVAL,
-                    false => select_interval(&self.evidence[&watch.target.worker.server_id]),
+                    false => select_interval(evidence),
                 };
                 // Slow clients and silent targets get fewer queries.
                 let backoff = ((now - watch.moved_at) / 8).min(LONG_INTERVAL);
                 let retry_interval = interval * (1 << watch.unanswered_count.min(5));
-                let interval = retry_interval.min(MAX_RETRY_INTERVAL).max(backoff);
+                let interval = retry_interval
+                    .min(MAX_RETRY_INTERVAL)
+                    .max(interval.max(backoff));
                 watch.query_at = compute_query_time(now, interval);
                 watch.send_query(context, id);
             }
@@ -679,6 +690,7 @@ fn compute_query_time(now: Instant, interval: Duration) -> Instant {
 
 fn select_interval(evidence: &Evidence) -> Duration {
     match evidence.window_growth() < OPEN_WINDOW_GROWTH {
+        _ if evidence.has_unread_answers => UNREAD_ANSWER_INTERVAL,
         true => SHORT_INTERVAL,
         false => LONG_INTERVAL,
     }

@@ -24,6 +24,8 @@ const MAX_PACED_COUNT: usize = 12_000;
 const CANARY_SAMPLE_COUNT: usize = 64;
 /// A connection that uses this much of a core moves first and alone, while workers have room.
 const HOT_CONNECTION_CORES: f64 = 0.01;
+/// The same on a worker that is far behind, and has no time for a batch for each connection.
+const STARVED_HOT_CONNECTION_CORES: f64 = 0.1;
 /// A drain ends with its last confirmation, so clients that should confirm within this time move
 /// last. At most one in [`PROMPT_SHARE_DIVISOR`] does, because silent clients need the evidence of
 /// the others.
@@ -57,6 +59,9 @@ pub(super) struct DrainQueue {
     pub large: BTreeSet<(usize, ConnectionKey)>,
     /// Connections by the time of their next attempt.
     delayed: BTreeSet<(Instant, ConnectionKey)>,
+    /// Connections that get no further attempt in this round, unless they would be closed.
+    refused: Vec<ConnectionKey>,
+    has_retried_refused: bool,
     list_at: Instant,
     has_listed: bool,
     /// The least time between two connections' handoffs that `drain_duration` allows.
@@ -115,6 +120,9 @@ impl DrainQueue {
 
     /// Queues the connections whose delay is over, and those that the drain has not seen.
     pub fn poll<H: Host>(&mut self, context: &mut Context<'_, H>) {
+        if context.shared.capacity.needs_reserve && !self.has_retried_refused {
+            self.retry_refused();
+        }
         while let Some(&(retry_at, key)) = self.delayed.first()
             && retry_at <= context.now
         {
@@ -130,6 +138,16 @@ impl DrainQueue {
         }
         if !self.unsorted.is_empty() && context.now >= self.sort_at {
             self.sort_slice(context);
+        }
+    }
+
+    /// Gives every connection a whole `refusal_timeout` before the drain closes it. The next round
+    /// may be too late, because it waits for all other connections and their confirmations.
+    fn retry_refused(&mut self) {
+        self.has_retried_refused = true;
+        (self.admitted.values_mut()).for_each(|delayed_at| *delayed_at = Instant::NEVER);
+        for key in std::mem::take(&mut self.refused) {
+            self.requeue(key);
         }
     }
 
@@ -160,6 +178,10 @@ impl DrainQueue {
     fn sort_slice<H: Host>(&mut self, context: &mut Context<'_, H>) {
         let (count, interval) = SORTING_SLICE;
         self.sort_at = context.now + interval;
+        let min_hot_cores = match context.shared.capacity.is_far_behind(context.now) {
+            true => STARVED_HOT_CONNECTION_CORES,
+            false => HOT_CONNECTION_CORES,
+        };
         for key in self
             .unsorted
             .split_off(self.unsorted.len().saturating_sub(count))
@@ -167,7 +189,7 @@ impl DrainQueue {
             self.admitted.insert(key, Instant::NEVER);
             let usage = context.host.get_usage(key);
             // A limit counts connections, so it must take a fair sample of them.
-            if self.limit == usize::MAX && usage.cores >= HOT_CONNECTION_CORES {
+            if self.limit == usize::MAX && usage.cores >= min_hot_cores {
                 self.hot_costs
                     .insert(key, context.shared.capacity.compute_cost(usage).cpu);
             }
@@ -332,6 +354,7 @@ impl DrainQueue {
         let delayed_for = now - *first_delayed_at;
         if delayed_for >= context.shared.config.refusal_timeout {
             *self.status.refused_counts.entry(reason).or_default() += 1;
+            self.refused.push(key);
         } else {
             let max_delay = match reason {
                 Refusal::TransmitQueue => MAX_TRANSMIT_QUEUE_RETRY_DELAY,
@@ -345,10 +368,12 @@ impl DrainQueue {
 
     /// Refuses every connection that waits for credit.
     pub fn refuse_waiting(&mut self, reason: Refusal) {
-        let count = std::mem::take(&mut self.ready).len()
-            + std::mem::take(&mut self.prompt).len()
-            + std::mem::take(&mut self.hot).len()
-            + std::mem::take(&mut self.large).len();
+        let previous_count = self.refused.len();
+        let small = (std::mem::take(&mut self.ready).into_iter()).chain(self.prompt.drain(..));
+        self.refused.extend(small.map(|it| it.1));
+        (self.refused).extend(std::mem::take(&mut self.hot).into_iter().map(|it| it.1));
+        (self.refused).extend(std::mem::take(&mut self.large).into_iter().map(|it| it.1));
+        let count = self.refused.len() - previous_count;
         if count > 0 {
             *self.status.refused_counts.entry(reason).or_default() += count as u64;
         }

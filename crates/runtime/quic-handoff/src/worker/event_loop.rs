@@ -29,6 +29,9 @@ const RECEIVE_SLOT_COUNT: usize = 32;
 const SLICE_LENGTH: usize = 16 << 10;
 /// The same during a handoff, which waits for the end of a slice three times.
 const HANDOFF_SLICE_LENGTH: usize = 2 << 10;
+/// After this time, the rest of a batch waits for the next iteration. A starved worker needs seconds
+/// for 2 MB, in which it would take no command and report no status.
+const MAX_BATCH_TIME: Duration = Duration::from_millis(20);
 /// How soon the worker tries again when the kernel has not taken or not yet sent its output.
 const FLUSH_RETRY_DELAY: Duration = Duration::from_micros(100);
 /// Iterations that are closer than this on average serve timers in passing. It is below the timer wheel's
@@ -49,6 +52,8 @@ pub(super) struct EventLoop<A: Application> {
     control: Mailbox<Event>,
     handoff_batch: ReceiveBatch,
     client_batch: ReceiveBatch,
+    /// While `client_batch` has unhandled datagrams: the index of its socket, and of the first of them.
+    resume_position: Option<(usize, usize)>,
     local_batch: LocalBatch,
     is_status_requested: bool,
     /// Whether this iteration may have left client packets in a socket.
@@ -83,6 +88,7 @@ impl<A: Application> EventLoop<A> {
             control,
             handoff_batch: ReceiveBatch::new(RECEIVE_SLOT_COUNT, ReceiveBatch::MAX_SLOT_SIZE),
             client_batch: ReceiveBatch::new(RECEIVE_SLOT_COUNT, ReceiveBatch::MAX_SLOT_SIZE),
+            resume_position: None,
             local_batch: LocalBatch::default(),
             is_status_requested: false,
             has_backlog: false,
@@ -123,9 +129,7 @@ impl<A: Application> EventLoop<A> {
                 // Held packets follow a COMMIT, and their replies then share packets with the new IDs.
                 is_readable[TUNNEL] = reads_input;
             }
-            for index in (TUNNEL..socket_count).filter(|&index| is_readable[index]) {
-                self.receive_client_packets(index)?;
-            }
+            self.receive_client_packets(&is_readable[..socket_count])?;
             self.receive_local_packets()?;
             self.receive_steered_packets()?;
             if self.worker.needs_peer_messages(read_clock()) {
@@ -143,6 +147,9 @@ impl<A: Application> EventLoop<A> {
             if !is_flushed {
                 deadline = deadline.min(now + FLUSH_RETRY_DELAY);
             }
+            if self.resume_position.is_some() {
+                deadline = now;
+            }
             let end_time = read_clock();
             (self.worker).finish_iteration(wake_time..end_time, deadline, &mut self.sockets);
             let has_backlog = std::mem::take(&mut self.has_backlog);
@@ -158,7 +165,7 @@ impl<A: Application> EventLoop<A> {
                 deadline = deadline.min(batch_time);
             }
             if reads_input && std::mem::take(&mut self.is_status_requested) {
-                self.report_status(wake_time, is_flushed);
+                self.report_status(wake_time, is_flushed && self.resume_position.is_none());
             }
             let is_urgent = !is_flushed || self.worker.is_handoff_in_progress();
             let gap = wake_time - std::mem::replace(&mut previous_wake_time, wake_time);
@@ -281,12 +288,29 @@ impl<A: Application> EventLoop<A> {
         })
     }
 
-    fn receive_client_packets(&mut self, index: usize) -> io::Result<()> {
-        let count = self.client_batch.receive(self.sockets.get_socket(index))?;
-        self.moderator.record_datagrams(count);
-        self.has_backlog |= self.client_batch.is_full();
-        let datagrams = self.client_batch.iter_mut();
-        handle_client_packets(
+    /// Handles one batch from each readable socket, or continues where [`MAX_BATCH_TIME`] ended that.
+    fn receive_client_packets(&mut self, is_readable: &[bool]) -> io::Result<()> {
+        let mut first_index = TUNNEL;
+        if let Some((index, start)) = self.resume_position {
+            self.has_backlog = true;
+            self.handle_client_batch(index, start)?;
+            first_index = index + 1;
+        }
+        for index in (first_index..is_readable.len()).filter(|&index| is_readable[index]) {
+            if self.resume_position.is_some() {
+                break;
+            }
+            let count = self.client_batch.receive(self.sockets.get_socket(index))?;
+            self.moderator.record_datagrams(count);
+            self.has_backlog |= self.client_batch.is_full();
+            self.handle_client_batch(index, 0)?;
+        }
+        Ok(())
+    }
+
+    /// Handles the datagrams of `client_batch` from `start` on. `index` is that of their socket.
+    fn handle_client_batch(&mut self, index: usize, start: usize) -> io::Result<()> {
+        let handled_count = handle_client_packets(
             &mut self.worker,
             &mut self.sockets,
             &mut self.handoff_batch,
@@ -295,8 +319,12 @@ impl<A: Application> EventLoop<A> {
             } else {
                 Source::Balancer
             },
-            datagrams,
-        )
+            self.client_batch.iter_mut().skip(start),
+            MAX_BATCH_TIME,
+        )?;
+        self.resume_position = handled_count.map(|count| (index, start + count));
+        self.has_backlog |= self.resume_position.is_some();
+        Ok(())
     }
 
     fn receive_local_packets(&mut self) -> io::Result<()> {
@@ -317,7 +345,9 @@ impl<A: Application> EventLoop<A> {
             &mut self.handoff_batch,
             Source::Tunnel,
             datagrams,
+            Duration::MAX,
         )
+        .map(drop)
     }
 
     fn receive_steered_packets(&mut self) -> io::Result<()> {
@@ -338,6 +368,7 @@ impl<A: Application> EventLoop<A> {
             &mut self.handoff_batch,
             source,
             datagrams,
+            Duration::MAX,
         )?;
         self.sockets.fast_receiver = Some(receiver);
         Ok(())
@@ -372,24 +403,29 @@ enum Source {
 }
 
 /// Passes `datagrams` to the worker in slices, between which it sends and reads peer messages.
+/// If `timeout` ends before the last slice, it returns how many datagrams it has passed.
 fn handle_client_packets<'a>(
     worker: &mut Worker<impl Application>,
     sockets: &mut Sockets,
     handoff_batch: &mut ReceiveBatch,
     source: Source,
     datagrams: impl Iterator<Item = Datagram<'a>>,
-) -> io::Result<()> {
+    timeout: Duration,
+) -> io::Result<Option<usize>> {
     let mut datagrams = datagrams.peekable();
-    loop {
-        let max_length = if worker.is_handoff_in_progress() {
+    let (start_time, mut count) = (read_clock(), 0);
+    let mut now = start_time;
+    while now - start_time < timeout {
+        let max_length = if worker.is_handoff_in_progress() || worker.needs_short_slices(now) {
             HANDOFF_SLICE_LENGTH
         } else {
             SLICE_LENGTH
         };
-        let (now, mut slice_length) = (read_clock(), 0);
+        let mut slice_length = 0;
         let slice = std::iter::from_fn(|| {
             let datagram = datagrams.next_if(|_| slice_length < max_length)?;
             slice_length += datagram.payload.len();
+            count += 1;
             Some((datagram.source, datagram.ecn, datagram.payload))
         });
         match source {
@@ -401,12 +437,14 @@ fn handle_client_packets<'a>(
             Source::Balancer => worker.handle_service_datagrams(now, slice, sockets),
         }
         if datagrams.peek().is_none() {
-            return Ok(());
+            return Ok(None);
         }
         receive_peer_messages(worker, sockets, handoff_batch)?;
         worker.poll(read_clock(), false, sockets);
         sockets.flush();
+        now = read_clock();
     }
+    Ok(Some(count))
 }
 
 fn receive_peer_messages(
