@@ -52,7 +52,12 @@ set -e
 if [ "$1" = configure ] && [ -d /run/systemd/system ]; then
     systemd-sysusers quic-handoff.conf
     systemctl daemon-reload
-    systemctl restart systemd-sysctl || true
+    # Other values may have been set at run time, and so may these after the first installation.
+    for name in rmem_max wmem_max; do
+        if [ -z "$2" ] && [ "$(cat /proc/sys/net/core/$name)" -lt 16777216 ]; then
+            /lib/systemd/systemd-sysctl --prefix=/net/core/$name || true
+        fi
+    done
 fi
 SCRIPT
 chmod 755 "$root/DEBIAN/postinst"
