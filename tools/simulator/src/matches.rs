@@ -18,6 +18,8 @@ pub struct MatchSettings {
     pub has_pages: bool,
     /// For how long a room runs on without members.
     pub empty_lifetime: Option<Duration>,
+    /// Whether a room with members has a timer too, which never fires.
+    pub has_permanent_timer: bool,
     /// Whether a room's `can_freeze` is always false.
     pub refuses_freeze: bool,
 }
@@ -105,7 +107,8 @@ pub(crate) struct Match {
 
 impl<State: AsMut<Client>> Group<State> for Match {
     fn join(&mut self, members: &mut dyn Members<State>, key: ConnectionKey) -> Result<(), String> {
-        members.set_timer(None);
+        let has_timer = self.padding.settings.has_permanent_timer;
+        members.set_timer(has_timer.then(|| members.age() + Duration::from_secs(3_600)));
         self.room.join(members, key)
     }
 

@@ -40,7 +40,7 @@ impl Scenario {
             has_estimate: random.random_bool(0.7),
             has_pages: random.random_bool(0.5),
             empty_lifetime: Some(Duration::from_millis(random.random_range(100..2_000))),
-            refuses_freeze: false,
+            ..MatchSettings::default()
         };
         let distance = Action::ImpairLink {
             members: [Member::Node(1), Member::Node(2)],

@@ -163,6 +163,11 @@ pub trait Host {
     /// connection's idle timeout, within which a RELEASE can still save it.
     fn commit(&mut self, key: ConnectionKey, frozen: Self::Frozen, target: WorkerId) -> Duration;
 
+    /// The shortest idle timeout of the connections in `frozen`, if it has any.
+    fn find_min_idle_timeout(&self, _frozen: &Self::Frozen) -> Option<Duration> {
+        None
+    }
+
     /// Ends a committed handoff.
     fn finish(&mut self, key: ConnectionKey, outcome: Outcome<'_>);
 

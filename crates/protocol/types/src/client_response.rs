@@ -17,6 +17,8 @@ pub struct ClientResponse {
     pub was_active: bool,
     /// It has sent a packet at a time when it should have had this worker's first.
     pub is_sending: bool,
+    /// Either side has closed the connection.
+    pub is_closed: bool,
     /// The server has closed the connection.
     pub is_closed_by_server: bool,
     /// Set if the worker had processed a packet of the client before that close, which the client

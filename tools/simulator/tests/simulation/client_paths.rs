@@ -283,3 +283,23 @@ fn blocked_target_is_not_used_if_the_source_cannot_reach_the_tunnel_of_a_relayin
         .add_action(START, block_tunnel(Member::Node(3), 0));
     assert_eq!(run_refused(&scenario).returned, 0);
 }
+
+/// A connection is still on its target for three probe timeouts after its client's close.
+#[test]
+fn clients_that_close_do_not_fail_the_check_of_the_balancer() {
+    let text = r#"
+        [[class]]
+        name = "distant"
+        rtt_ms = 200
+        echo = { rate_hz = 20, request_bytes = 50, response_bytes = 100 }
+    "#;
+    let mut scenario = create_scenario(0, Ingress::Ecmp, 2);
+    scenario.workload = quic_handoff_load::Workload::parse(text).unwrap();
+    (scenario.client_count, scenario.routing_lag) = (12, millis(1_500));
+    let close = Action::Close {
+        clients: 0..12,
+        is_graceful: false,
+    };
+    scenario.add_action(Trigger::Time(millis(1_600)), close);
+    assert_eq!(run_lossless(&scenario).drains[0].progress.confirmed, 12);
+}

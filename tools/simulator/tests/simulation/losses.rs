@@ -1,6 +1,7 @@
 //! The counts of a drain whose targets restart, pass connections on or die.
 
-use quic_handoff_admin::DrainProgress;
+use quic_handoff_admin::{DrainPhase, DrainProgress};
+use quic_handoff_load::Workload;
 use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{Action, Member, Scenario, Trigger, create_rooms_workload};
 
@@ -124,6 +125,86 @@ fn losses_are_unknown_if_the_source_pauses_with_connections_for_their_idle_timeo
         assert_eq!(
             (lost_count > 0, progress.has_losses()),
             (expected, expected),
+            "{progress:?}"
+        );
+    }
+}
+
+/// One room of `member_count` on node 1, whose drain starts after 1 s.
+fn create_room_drain(member_count: usize) -> Scenario {
+    let mut scenario = create_long_drain(0);
+    let text = format!(
+        "connection = {{ idle_timeout = '5s' }}
+        rooms = {{ members = {member_count}, chat_rate_hz = 5, chat_bytes = 40 }}
+        class = [{{ name = 'member', rtt_ms = 20 }}]"
+    );
+    (scenario.workload, scenario.client_count) = (Workload::parse(&text).unwrap(), member_count);
+    scenario.actions[0].0 = Trigger::Time(millis(1_000));
+    scenario
+}
+
+/// A RELEASE can save such a room after any time, which says nothing about its members' timeouts.
+#[test]
+fn losses_are_unknown_if_the_target_of_a_room_with_a_timer_pauses_for_the_idle_timeout() {
+    let mut scenario = create_room_drain(4);
+    scenario.matches.has_permanent_timer = true;
+    scenario.actions[0].1 = Action::Drain {
+        node: 1,
+        targets: vec![2],
+    };
+    let (member, duration) = (Member::Node(2), millis(5_300));
+    let pause = Action::Pause { member, duration };
+    scenario.add_action(Trigger::Emptied(1), pause.delay_by(millis(200)));
+    let (progress, lost_count) = run_drain(&scenario);
+    assert_eq!(
+        (lost_count, progress.has_losses()),
+        (4, true),
+        "{progress:?}"
+    );
+}
+
+#[test]
+fn group_without_members_or_a_target_refuses_a_drain_and_is_lost_in_a_shutdown() {
+    for (action, expected) in [
+        (Action::drain(1), (DrainPhase::Refused, 0)),
+        (Action::Terminate(1), (DrainPhase::SafeToStop, 1)),
+    ] {
+        let mut scenario = create_room_drain(2);
+        (scenario.node_count, scenario.routing_lag) = (2, millis(100));
+        scenario.matches.empty_lifetime = Some(millis(20_000));
+        let close = Action::Close {
+            clients: 0..2,
+            is_graceful: true,
+        };
+        let block = Action::BlockTunnel {
+            sender: Member::Router(0),
+            receiver: Member::Node(2),
+            first_worker: 0,
+        };
+        scenario.actions = vec![
+            (Trigger::Time(millis(400)), close),
+            (Trigger::Time(millis(1_900)), block),
+            (Trigger::Time(millis(2_000)), action),
+        ];
+        let progress = run_drain(&scenario).0;
+        assert_eq!(
+            (progress.phase, progress.lost_groups),
+            expected,
+            "{progress:?}"
+        );
+    }
+}
+
+#[test]
+fn drain_is_refused_at_once_if_a_room_fits_no_single_target() {
+    for (capacity, expected) in [(4, DrainPhase::Refused), (6, DrainPhase::SafeToStop)] {
+        let mut scenario = create_room_drain(6);
+        scenario.routing_lag = millis(100);
+        (scenario.peer_capacity, scenario.source_capacity) = (capacity, Some(100));
+        let progress = run_passing(&scenario).drains.remove(0).progress;
+        assert_eq!(
+            (progress.phase, progress.aborted),
+            (expected, 0),
             "{progress:?}"
         );
     }

@@ -646,7 +646,7 @@ impl Drain {
     fn select_targets(&self, now: Instant, site: &mut SiteView, workers: &Workers) -> Selection {
         site.select_targets(
             now,
-            self.count_unmoved(workers),
+            (self.count_unmoved(workers), workers.find_max_group_size()),
             &self.options,
             &self.targets,
             &self.health,
@@ -666,7 +666,7 @@ impl Drain {
         if site.paths.allows_partial
             && self.is_full()
             && !self.health.uses_reserve
-            && self.count_unmoved(workers) > 0
+            && (self.count_unmoved(workers) > 0 || workers.find_max_group_size().is_some())
             && (!self.capacity_errors.is_empty() || self.is_behind_pace(now, site, workers))
         {
             tracing::warn!("the deadline is near, so the targets are asked for their reserve");

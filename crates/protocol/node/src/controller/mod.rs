@@ -303,9 +303,10 @@ impl Controller {
             .workers
             .count_connections()
             .min(options.limit.unwrap_or(u64::MAX));
-        let selection =
-            self.site
-                .select_targets(now, connection_count, options, &[], &Default::default());
+        let counts = (connection_count, self.workers.find_max_group_size());
+        let selection = self
+            .site
+            .select_targets(now, counts, options, &[], &Default::default());
         self.site.start_path_checks(now, &mut self.workers);
         selection.is_complete().then(|| {
             let mut plan = selection.plan;

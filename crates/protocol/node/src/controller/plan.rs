@@ -129,15 +129,38 @@ pub(super) fn choose_targets(
             plan.reasons
                 .extend(demand.describe_shortage(plan.cost, spare));
         }
-        let rejections = plan.rejected_targets.iter().take(TARGET_COUNT);
-        plan.reasons.extend(rejections.map(|target| {
-            format!(
-                "node {} is not a target: {}",
-                target.server_id, target.reason
-            )
-        }));
+        describe_rejections(&mut plan);
     }
     plan
+}
+
+/// The most connections that the limit of any one usable candidate admits.
+pub(super) fn find_max_free_count(options: &DrainOptions, candidates: &[Candidate]) -> u64 {
+    let usable = candidates.iter().filter(|candidate| {
+        candidate.rejection_reason.is_none()
+            && (options.targets.is_empty() || options.targets.contains(&candidate.server_id))
+    });
+    usable.map(|it| it.free_count).max().unwrap_or(0)
+}
+
+/// Adds a reason to `plan` if no single target can take a group of `member_count`, which may be 0.
+pub(super) fn check_largest_group(plan: &mut DrainPlan, member_count: u64, max_free_count: u64) {
+    if plan.reasons.is_empty() && (plan.targets.is_empty() || max_free_count < member_count) {
+        plan.reasons.push(format!(
+            "no single target can take a group with {member_count} members"
+        ));
+        describe_rejections(plan);
+    }
+}
+
+fn describe_rejections(plan: &mut DrainPlan) {
+    let rejections = plan.rejected_targets.iter().take(TARGET_COUNT);
+    plan.reasons.extend(rejections.map(|target| {
+        format!(
+            "node {} is not a target: {}",
+            target.server_id, target.reason
+        )
+    }));
 }
 
 fn sum_free_capacity<'a>(targets: impl IntoIterator<Item = &'a Target>) -> u64 {

@@ -12,7 +12,7 @@ use super::demand::{Demand, get_spare};
 use super::links::{DialState, Links};
 use super::path_checks::PathChecks;
 use super::pauses::Pauses;
-use super::plan::{Candidate, choose_targets};
+use super::plan::{Candidate, check_largest_group, choose_targets, find_max_free_count};
 use super::target_health::TargetHealth;
 use super::workers::Workers;
 use super::{Capabilities, ControllerConfig, DrainPolicy, Environment};
@@ -41,6 +41,8 @@ pub(super) struct Selection {
     pub(super) plan: DrainPlan,
     /// The planned targets that have a link, and that client packets reach.
     pub(super) ready_targets: Vec<ServerId>,
+    /// Whether a group runs, which needs a target even without members.
+    has_group: bool,
 }
 
 impl Selection {
@@ -55,7 +57,8 @@ impl Selection {
             .targets
             .iter()
             .filter(|target| self.ready_targets.contains(&target.server_id));
-        ready.map(|target| target.free_capacity).sum::<u64>() >= self.plan.connections
+        ready.map(|target| target.free_capacity).sum::<u64>()
+            >= self.plan.connections.max(self.has_group.into())
     }
 }
 
@@ -244,7 +247,7 @@ impl SiteView {
     pub(super) fn select_targets(
         &mut self,
         now: Instant,
-        connection_count: u64,
+        (connection_count, max_group_size): (u64, Option<usize>),
         options: &DrainOptions,
         current_targets: &[ServerId],
         health: &TargetHealth,
@@ -267,12 +270,15 @@ impl SiteView {
                     .or_else(|| self.find_rejection_reason(now, server_id, node, allows_partial)),
                 is_current_target: current_targets.contains(&server_id),
             });
-            choose_targets(
-                self.server_id,
-                (connection_count, self.demand),
-                options,
-                candidates.collect(),
-            )
+            let candidates: Vec<_> = candidates.collect();
+            let max_free_count = find_max_free_count(options, &candidates);
+            let demand = (connection_count, self.demand);
+            let mut plan = choose_targets(self.server_id, demand, options, candidates);
+            // A drain with a limit leaves the groups that do not fit.
+            if let Some(size) = max_group_size.filter(|_| options.limit.is_none()) {
+                check_largest_group(&mut plan, size as u64, max_free_count);
+            }
+            plan
         };
         let mut plan = create_plan(false);
         // A target that can serve only some connections is better than closing all of them.
@@ -311,6 +317,7 @@ impl SiteView {
         Selection {
             plan,
             ready_targets,
+            has_group: max_group_size.is_some(),
         }
     }
 

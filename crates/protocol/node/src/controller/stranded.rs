@@ -56,7 +56,7 @@ impl StrandedMover {
             targets: vec![target],
             ..DrainOptions::default()
         };
-        let selection = site.select_targets(now, 1, &options, &[], &Default::default());
+        let selection = site.select_targets(now, (1, None), &options, &[], &Default::default());
         if !selection.is_complete() {
             return;
         }

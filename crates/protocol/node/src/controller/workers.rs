@@ -172,6 +172,7 @@ impl Workers {
             totals.returned_count += status.statistics.returned_count;
             totals.lost_count += status.statistics.lost_count;
             totals.lost_group_count += status.statistics.lost_group_count;
+            totals.lost_group_count += status.discarded_group_count;
             totals.lost_count += status.counters.inputs_abandoned_by_drain;
             totals.closed_count += status.drain_close_count;
             totals.aborted_count += status.statistics.aborted_count;
@@ -271,6 +272,11 @@ impl Workers {
     /// Connections and handshakes.
     pub(super) fn count_connections(&self) -> u64 {
         self.statuses().map(count_connections).sum()
+    }
+
+    /// The most members of a running group, if any runs.
+    pub(super) fn find_max_group_size(&self) -> Option<usize> {
+        self.statuses().filter_map(|it| it.max_group_size).max()
     }
 
     /// Whether a connection, handshake or group is running, frozen, in doubt or prepared.

@@ -169,6 +169,8 @@ impl<A: Application> Worker<A> {
             drain_close_count: self.drain_close_count,
             connection_count: count(Category::Established) + count(Category::Frozen),
             group_count: self.groups.count_groups(),
+            max_group_size: self.groups.find_max_size(),
+            discarded_group_count: self.groups.discarded_count,
             can_hold_groups: self.groups.directory.can_hold_groups(),
             handshake_count: count(Category::Handshaking),
             closing_count: count(Category::Closed),

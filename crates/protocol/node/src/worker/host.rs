@@ -473,6 +473,11 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         idle_timeout
     }
 
+    fn find_min_idle_timeout(&self, frozen: &Self::Frozen) -> Option<Duration> {
+        let connections = (0..).map_while(|index| frozen.get_connection(index));
+        connections.map(|it| it.transport.idle_timeout()).min()
+    }
+
     fn finish(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
         self.finish_unit(key, outcome);
     }

@@ -19,6 +19,10 @@ pub struct Status {
     pub connection_count: usize,
     /// Groups, in any state.
     pub group_count: usize,
+    /// The most members of a running group, if any runs.
+    pub max_group_size: Option<usize>,
+    /// The groups without members that [`Command::CloseAll`](crate::Command::CloseAll) has ended.
+    pub discarded_group_count: u64,
     /// Whether the node is enrolled in the directory of groups.
     pub can_hold_groups: bool,
     /// Handshakes in progress.

@@ -35,6 +35,8 @@ pub(super) enum Instruction {
     Return = 2,
     /// Keep it, and have its client confirm it again. Release `f22cd66` only keeps it.
     Reconfirm = 3,
+    /// Keep it, and report on that second confirmation. Release `f22cd66` takes it for `Keep`.
+    AwaitReconfirmation = 4,
 }
 
 /// What the target reports about one connection.
@@ -73,7 +75,13 @@ pub(crate) fn answer_confirmation_query<H: Host>(
             context.host.restart_confirmation(key);
         }
         let mut observation = observe_connection(context.host, key);
-        if matches!(observation, Observation::Absent)
+        // The client of a closed connection acknowledges nothing, whatever its path is like.
+        if matches!(observation, Observation::Running(response) if response.is_closed)
+            && (instruction == Instruction::Reconfirm as u8
+                || instruction == Instruction::AwaitReconfirmation as u8)
+        {
+            observation = Observation::Absent;
+        } else if matches!(observation, Observation::Absent)
             && let Some(redirect) = context.shared.redirects.get(context.now, key)
             && redirect.owner.server_id == context.shared.local.server_id
         {

@@ -88,6 +88,7 @@ impl Watch {
             State::Recalled(Reason::Silence) => (key, Instruction::ReturnUnlessConfirmed),
             State::Recalled(_) => (key, Instruction::Return),
             State::Reconfirming { has_started: false } => (key, Instruction::Reconfirm),
+            State::Reconfirming { .. } => (key, Instruction::AwaitReconfirmation),
             _ => (key, Instruction::Keep),
         }));
         let attempt = self.unanswered_count;

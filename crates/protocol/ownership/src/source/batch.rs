@@ -145,11 +145,12 @@ impl Batch {
         let mut idle_timeout = Duration::ZERO;
         for (entry, frozen) in self.entries.iter().zip(connections) {
             self.insert_redirect(context, entry, Route::Direct);
+            let min_timeout = context.host.find_min_idle_timeout(&frozen);
             let timeout = context.host.commit(entry.key, frozen, self.target.worker);
             idle_timeout = idle_timeout.max(timeout);
-            if self.needs_confirmation && entry.count_connections() > 0 {
+            if let Some(min_timeout) = min_timeout.filter(|_| self.needs_confirmation) {
                 (context.shared.confirmations)
-                    .record_idle_timeout(self.target.worker.server_id, timeout);
+                    .record_idle_timeout(self.target.worker.server_id, min_timeout);
             }
         }
         self.deadline = now + idle_timeout.min(context.shared.config.max_in_doubt_timeout);

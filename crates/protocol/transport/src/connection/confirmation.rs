@@ -16,6 +16,7 @@ impl Connection {
         // A packet with an error does not count as received.
         let has_input = self.recovery.has_received_since_restart() || self.has_client_error();
         ClientResponse {
+            is_closed: self.is_closed(),
             is_closed_by_server,
             closing_client_hash: (is_closed_by_server && has_input)
                 .then(|| hash_prefix(self.client_address())),

@@ -38,6 +38,8 @@ pub(crate) struct Groups<A: Application> {
     pub(crate) directory: Directory,
     /// Each group has a key like a connection's, by which a handoff knows it.
     entries: FxHashMap<ConnectionKey, GroupEntry<A::State>>,
+    /// The groups without members that [`Self::end_groups`] has ended. No closed connection shows that.
+    pub(crate) discarded_count: u64,
     /// Clients choose names, so the hash is keyed.
     keys_by_name: HashMap<NameHash, ConnectionKey>,
     keys_by_member: FxHashMap<ConnectionKey, ConnectionKey>,
@@ -88,6 +90,7 @@ impl<A: Application> Groups<A> {
         Self {
             directory: Directory::new(holder, worker_count, random),
             entries: FxHashMap::default(),
+            discarded_count: 0,
             keys_by_name: Default::default(),
             keys_by_member: FxHashMap::default(),
             timers: BTreeSet::new(),
@@ -101,6 +104,12 @@ impl<A: Application> Groups<A> {
     /// The groups in any state.
     pub(crate) fn count_groups(&self) -> usize {
         self.entries.len()
+    }
+
+    /// The most members of a running group, if any runs.
+    pub(crate) fn find_max_size(&self) -> Option<usize> {
+        let running = self.entries.values().filter(|entry| entry.group.is_some());
+        running.map(|entry| entry.members.len()).max()
     }
 
     #[inline]
@@ -287,6 +296,7 @@ impl<A: Application> Groups<A> {
     /// Ends every running group, because the node is closing their members.
     pub(crate) fn end_groups(&mut self, core: &mut Core<A>) {
         for key in self.list_running_groups().collect::<Vec<_>>() {
+            self.discarded_count += u64::from(self.entries[&key].members.is_empty());
             self.end_group(core, key);
         }
     }
