@@ -153,14 +153,7 @@ impl Site {
 
     /// The live nodes, by server ID.
     pub fn list_nodes(&self) -> Result<Vec<NodeAddress>> {
-        let members = self.list_members()?;
-        let convert_member = |member: &MemberStatus| {
-            Some(NodeAddress {
-                server_id: member.server_id?,
-                address: member.address,
-            })
-        };
-        Ok(members.iter().filter_map(convert_member).collect())
+        Ok(select_nodes(&self.list_members()?))
     }
 
     /// The addresses in the configuration file at which none of `members` is.
@@ -198,4 +191,15 @@ impl Site {
             )
         })
     }
+}
+
+/// The members that are nodes.
+pub fn select_nodes(members: &[MemberStatus]) -> Vec<NodeAddress> {
+    let convert_member = |member: &MemberStatus| {
+        Some(NodeAddress {
+            server_id: member.server_id?,
+            address: member.address,
+        })
+    };
+    members.iter().filter_map(convert_member).collect()
 }

@@ -10,12 +10,13 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use quic_handoff_admin::MemberStatus;
 use quic_handoff_types::ServerId;
 
 use crate::drain::DeadlineOptions;
 use crate::lock::lock_path;
 use crate::output::{format_list, print_json, print_progress, print_result};
-use crate::site::{NodeAddress, Site, parse_server_id};
+use crate::site::{NodeAddress, Site, parse_server_id, select_nodes};
 use executor::{Executor, Report, is_taking_over};
 use state::{NodeRecord, RolloutState, Stage};
 
@@ -68,8 +69,10 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     // Two rollouts at once would exceed `--max-unavailable`, and one could stop a node that the
     // other has just returned to service.
     let _lock = lock_path(&arguments.config, "rollout")?;
-    let state = prepare_state(arguments, &site, &state_path)?;
-    let absent = find_absent_nodes(arguments, &site, &state)?;
+    // With two lists, a node that joins between them would be neither patched nor absent.
+    let members = site.list_members()?;
+    let state = prepare_state(arguments, &site, &members, &state_path)?;
+    let absent = find_absent_nodes(arguments, &site, &members, &state)?;
     state.save(&state_path)?;
 
     let mut report = match report_dead_patched_nodes(arguments, &site, &state)? {
@@ -100,7 +103,12 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
 }
 
 /// Merges the record of an unfinished rollout with the nodes that are live now.
-fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<RolloutState> {
+fn prepare_state(
+    arguments: &Arguments,
+    site: &Site,
+    members: &[MemberStatus],
+    path: &Path,
+) -> Result<RolloutState> {
     let mut state = RolloutState::load(path)?.unwrap_or_else(|| RolloutState {
         site: site.name.clone(),
         command: arguments.command.clone(),
@@ -130,7 +138,7 @@ fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<Roll
             record.old_incarnation = None;
         }
     }
-    let mut live_nodes = site.list_nodes()?;
+    let mut live_nodes = select_nodes(members);
     // The interim node of an upgrade stays in the member list for a moment after it has stopped.
     let recorded_nodes = (state.nodes.iter()).map(|(&id, record)| (id, record.address));
     let interim_nodes: Vec<_> = (live_nodes.iter().map(|node| (node.server_id, node.address)))
@@ -172,9 +180,10 @@ fn prepare_state(arguments: &Arguments, site: &Site, path: &Path) -> Result<Roll
 fn find_absent_nodes(
     arguments: &Arguments,
     site: &Site,
+    members: &[MemberStatus],
     state: &RolloutState,
 ) -> Result<Vec<SocketAddr>> {
-    let mut absent = site.find_absent_nodes(&site.list_members()?);
+    let mut absent = site.find_absent_nodes(members);
     absent.retain(|&address| state.nodes.values().all(|node| node.address != address));
     // The file has no server IDs, so each unknown ID can only stand for one of those addresses.
     let unknown_ids: BTreeSet<_> = (arguments.skip.iter())

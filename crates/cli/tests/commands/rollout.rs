@@ -140,6 +140,32 @@ fn node_that_is_down_can_be_skipped() {
 }
 
 #[test]
+fn node_that_joins_as_the_rollout_starts_is_reported_as_absent() {
+    let mut site = TestSite::prepare_with(4, |_| {}, |_| {});
+    site.routers[0].start().unwrap();
+    (site.nodes[1..3].iter_mut()).for_each(|node| node.start().unwrap());
+    let wait_for_nodes = |site: &TestSite, count| {
+        wait_until("node 2 has heard the others", || {
+            site.get_status(1).is_ok_and(|it| it.node_count == count)
+        });
+    };
+    wait_for_nodes(&site, 2);
+    // The command tries node 1 first, which shows when it has its first list of members.
+    let listener = std::net::TcpListener::bind(site.layout.nodes[0].site.address).unwrap();
+    let words = "rollout --json --config admin.toml --skip 1 --no-restart --exec true";
+    let directory = site.directory().to_owned();
+    let rollout = std::thread::spawn(move || run_in_directory(&directory, words));
+    drop(listener.accept().unwrap());
+    let second_connection = listener.accept().unwrap();
+    site.nodes[3].start().unwrap();
+    wait_for_nodes(&site, 3);
+    drop((listener, second_connection));
+    let report = rollout.join().unwrap().expect_failure(1, &[]).parse_json();
+    let address = json!(site.layout.nodes[3].site.address);
+    assert!(report["absent"].as_array().unwrap().contains(&address));
+}
+
+#[test]
 fn resumed_rollout_stops_at_a_patched_node_that_has_died() {
     let mut site = TestSite::start(4);
     site.run_rollout("test $QUIC_HANDOFF_SERVER_ID = 1", "")

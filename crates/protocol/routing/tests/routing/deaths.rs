@@ -323,6 +323,23 @@ fn declaration_covers_the_interim_node() {
 }
 
 #[test]
+fn declaration_spares_a_node_with_the_interim_id_on_another_machine() {
+    for is_paused in [false, true] {
+        let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+        let role = Role::Node(ServerId(2).to_interim().unwrap());
+        site.start_member_with(4, role, |info| {
+            (info.endpoint.site_address).set_ip([127, 0, 0, 2].into());
+        });
+        site.run_while_asserting(SECOND, |_| true);
+        site.stopped
+            .extend([2].into_iter().chain(is_paused.then_some(4)));
+        site.run_while_asserting(2 * SECOND, |_| true);
+        let declared = site.members[0].declare_dead(site.now, ServerId(2));
+        assert_eq!(declared, Ok(vec![get_incarnation(&site, 2)]));
+    }
+}
+
+#[test]
 fn ids_of_a_successor_are_not_taken_for_those_of_the_crashed_process() {
     for uptime_days in [0, 1, 7, 60] {
         let mut site = VirtualSite::start(3, 1, Duration::ZERO);

@@ -7,7 +7,7 @@ use quic_handoff_types::{Instant, ServerId};
 
 use super::message::{Kind, Message};
 use super::roster::Process;
-use crate::{Incarnation, MemberInfo, MemberState, Membership, Role};
+use crate::{Endpoint, Incarnation, MemberInfo, MemberState, Membership, Role};
 
 /// Messages round the age of a process down to seconds, and it can be passed on twice.
 const AGE_PRECISION: Duration = Duration::from_secs(2);
@@ -21,14 +21,22 @@ impl Membership {
         now: Instant,
         server_id: ServerId,
     ) -> Result<Vec<Incarnation>, String> {
-        let ids = [server_id, server_id.to_interim().unwrap_or(server_id)];
+        let own_processes = (self.deaths.roster.iter()).filter(|it| it.server_id == server_id);
+        let hosts: Vec<_> = (own_processes.map(|it| it.endpoint.site_address.ip())).collect();
+        // An ordinary node on another machine may have the interim ID.
+        let is_covered = |id: ServerId, endpoint: &Endpoint| {
+            id == server_id
+                || Some(id) == server_id.to_interim()
+                    && (hosts.is_empty() || hosts.contains(&endpoint.site_address.ip()))
+        };
         let peers = (self.peers.values()).filter(|peer| peer.is_heard() || peer.is_live());
         let live: Vec<_> = (peers.map(|peer| &peer.info).chain([&self.local]))
-            .filter(|info| ids.map(Role::Node).contains(&info.role))
+            .filter(|it| (it.role.server_id()).is_some_and(|id| is_covered(id, &it.endpoint)))
             .collect();
         let known = self.deaths.roster.iter().copied();
         let processes: Vec<_> = known
-            .filter(|it| ids.contains(&it.server_id) && (live.is_empty() || is_replaced(it, &live)))
+            .filter(|it| is_covered(it.server_id, &it.endpoint))
+            .filter(|it| live.is_empty() || is_replaced(it, &live))
             .collect();
         if processes.is_empty() && !live.is_empty() {
             return Err(format!(
