@@ -127,3 +127,19 @@ async fn last_reply_precedes_the_reset_of_a_backend_that_closes_with_unread_inpu
     site.connector.member.resume().unwrap();
     reading.await.unwrap();
 }
+
+/// Linux's TCP would keep the reply readable, but quinn discards it at the reset.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the reset has discarded the unread reply")]
+async fn known_issue_client_that_reads_after_the_reset_misses_the_last_reply() {
+    let site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, mut receive, mut socket) = backend.open_stream(&client).await;
+    send.write_all(b"unread").await.unwrap();
+    wait_for(socket.peek(&mut [0])).await.unwrap();
+    socket.write_all(b"-ERR").await.unwrap();
+    drop(socket);
+    wait_until(|| client.stats().frame_rx.reset_stream > 0).await;
+    let result = wait_for(receive.read_exact(&mut [0; 4])).await;
+    result.expect("the reset has discarded the unread reply");
+}

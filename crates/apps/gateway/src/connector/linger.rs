@@ -37,8 +37,19 @@ pub(super) struct Linger {
     progress_time: Instant,
     /// The latest progress, or output of the backend.
     activity_time: Instant,
-    /// The latest answer about the unread bytes, and when to ask again.
-    query: Option<(Option<usize>, Instant)>,
+    /// The backend's first output since the latest progress.
+    first_output_time: Instant,
+    /// Its first output after it has written for too long without progress.
+    late_output_time: Instant,
+    query: Option<Query>,
+}
+
+/// The latest answer about the unread bytes.
+#[derive(Clone, Copy)]
+struct Query {
+    unread_size: Option<usize>,
+    time: Instant,
+    next_time: Instant,
 }
 
 impl Linger {
@@ -47,8 +58,28 @@ impl Linger {
         remaining_size: usize::MAX,
         progress_time: Instant::NEVER,
         activity_time: Instant::NEVER,
+        first_output_time: Instant::NEVER,
+        late_output_time: Instant::NEVER,
         query: None,
     };
+
+    fn record_progress(&mut self, now: Instant) {
+        (self.progress_time, self.activity_time) = (now, now);
+        (self.first_output_time, self.late_output_time) = (Instant::NEVER, Instant::NEVER);
+    }
+
+    /// Records output of a backend that has unread input, and may write for `timeout` without reading it.
+    fn record_output(&mut self, now: Instant, timeout: Duration) {
+        self.first_output_time = self.first_output_time.min(now);
+        if now - self.first_output_time >= timeout {
+            self.late_output_time = self.late_output_time.min(now);
+        }
+    }
+
+    /// An earlier answer does not show whether a read came with that output.
+    fn is_write_only(&self) -> bool {
+        (self.query).is_some_and(|query| query.time > self.late_output_time)
+    }
 }
 
 /// What a worker keeps for closed clients and removed channels.
@@ -95,11 +126,16 @@ impl Lingering {
         if now >= self.queries.1 {
             self.queries = (0, now + SWEEP_INTERVAL);
         }
-        let is_due = (linger.query).is_none_or(|(size, time)| size > Some(0) && now >= time);
+        let is_due =
+            (linger.query).is_none_or(|it| it.unread_size > Some(0) && now >= it.next_time);
         if is_due && self.queries.0 < MAX_QUERY_COUNT {
             self.queries.0 += 1;
             let interval = SWEEP_INTERVAL * (1 + self.channel_count / MAX_QUERY_COUNT);
-            linger.query = Some((channel.count_unread_bytes(), now + interval));
+            linger.query = Some(Query {
+                unread_size: channel.count_unread_bytes(),
+                time: now,
+                next_time: now + interval,
+            });
         }
     }
 
@@ -129,22 +165,30 @@ impl Lingering {
         if undelivered_size == 0 {
             self.query_unread_size(now, &mut linger, channel);
         }
-        let unread_size = linger.query.and_then(|(size, _)| size);
+        let unread_size = linger.query.and_then(|query| query.unread_size);
         let remaining_size = undelivered_size + unread_size.unwrap_or(0);
+        let has_end = channel.pipe.has_end();
         if std::mem::replace(&mut linger.remaining_size, remaining_size) > remaining_size {
-            (linger.progress_time, linger.activity_time) = (now, now);
+            linger.record_progress(now);
+        } else if has_output && undelivered_size == 0 && unread_size > Some(0) {
+            linger.record_output(
+                now,
+                if has_end {
+                    CLOSE_TIMEOUT
+                } else {
+                    MAX_RESET_DELAY
+                },
+            );
         }
         channel.linger = Some(linger);
-        let (idle_time, has_end) = (now - linger.progress_time, channel.pipe.has_end());
+        let idle_time = now - linger.progress_time;
         let read_time = Duration::from_secs(channel.pipe.get_delivered_offset() / MIN_READ_RATE);
         let is_pending = remaining_size > 0
             || linger.query.is_none()
             || has_end && !channel.is_input_acknowledged();
-        // A backend that only writes would otherwise never learn that its client has gone.
-        let is_write_only = undelivered_size == 0 && unread_size > Some(0) && has_output;
         let timeout = match (has_end, unread_size) {
-            (true, _) if is_write_only => CLOSE_TIMEOUT,
-            (false, _) if is_write_only => MAX_RESET_DELAY,
+            // A backend that only writes would otherwise never learn that its client has gone.
+            _ if linger.is_write_only() => Duration::ZERO,
             _ if is_pending => DELIVERY_TIMEOUT,
             (true, Some(_)) => CLOSE_TIMEOUT,
             (true, None) => DELIVERY_TIMEOUT.min(CLOSE_TIMEOUT + read_time),

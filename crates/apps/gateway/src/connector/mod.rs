@@ -50,6 +50,9 @@ use crate::protocol::{
 
 /// How long newer datagrams wait for a previous owner. It is within the stall limit of a drain.
 const BARRIER_TIMEOUT: Duration = timing::MAX_STALL.saturating_sub(Duration::from_millis(50));
+/// How long a session waits for its next owner in a handoff. A batch can be in doubt for
+/// [`timing::MAX_IN_DOUBT_TIMEOUT`], and a paused owner keeps it for the clients' idle timeout, by default this long.
+const DETACH_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time between searches for expired sessions, while any session can expire.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// A flush writes to this many channels, or to an eighth of those that wait if that is more.
@@ -353,7 +356,7 @@ impl<B: Backend> Connector<B> {
             }
             Frame::Detach => {
                 session.fence.detach(link);
-                session.expires_at = now + self.resume_timeout;
+                session.expires_at = now + self.resume_timeout.max(DETACH_TIMEOUT);
                 self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
                 self.start_barrier(now, key);
             }

@@ -210,15 +210,31 @@ impl RecordCipher {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    /// A cipher that opens its own records, and is about to change its key.
-    fn create_cipher() -> RecordCipher {
-        let [sealing_secret, opening_secret] = [(); 2].map(|()| Secret {
+    fn create_secrets() -> [Secret; 2] {
+        [(); 2].map(|()| Secret {
             bytes: Zeroizing::new([7; 32]),
             key: None,
-        });
+        })
+    }
+
+    pub fn create_packet_cipher() -> PacketCipher {
+        let [sealing_secret, opening_secret] = create_secrets();
+        PacketCipher {
+            link_id: 1,
+            sealing_secret,
+            opening_secret,
+            sent_counts: [0; 2],
+            windows: Default::default(),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// A cipher that opens its own records, and is about to change its key.
+    pub fn create_cipher() -> RecordCipher {
+        let [sealing_secret, opening_secret] = create_secrets();
         let count = (1 << RECORD_KEY_SHIFT) - 2;
         RecordCipher {
             sealing_secret,

@@ -10,6 +10,8 @@ mod epoll;
 mod handshake;
 mod path;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod tls_records;
 
 use std::io;
@@ -62,7 +64,7 @@ pub struct LinkCounters {
 }
 
 impl LinkEnd {
-    /// Sends `output`. The datagrams leave first, so that a ping's echo never overtakes them.
+    /// Sends `output`. The datagrams leave first, so that neither a close nor a ping's echo overtakes them.
     pub fn transmit(
         &mut self,
         (socket, datagram_socket): (&TcpStream, &UdpSocket),
@@ -70,9 +72,6 @@ impl LinkEnd {
         output: &Output,
         counters: &mut LinkCounters,
     ) -> io::Result<()> {
-        if !output.reliable.is_empty() {
-            self.stream.queue_frames(&output.reliable)?;
-        }
         let capacity = self.packet_size.saturating_sub(PACKET_OVERHEAD);
         let (mut start, mut ends) = (0, &output.unreliable_ends[..]);
         while !ends.is_empty() {
@@ -88,6 +87,9 @@ impl LinkEnd {
             } else {
                 counters.drops.add(DropReason::LinkBacklog, count);
             }
+        }
+        if !output.reliable.is_empty() {
+            self.stream.queue_frames(&output.reliable)?;
         }
         self.stream.send_queued(socket, epoll)
     }

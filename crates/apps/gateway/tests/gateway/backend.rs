@@ -22,7 +22,9 @@ pub struct Socket {
     pub has_failed: bool,
     /// How much of `received` counts as not read.
     pub unread_length: usize,
-    /// How often the connector has asked for that.
+    /// The backend is on another machine, so the connector cannot learn that.
+    pub is_remote: bool,
+    /// How often the connector has asked for it.
     pub query_count: usize,
     pub datagrams: VecDeque<Vec<u8>>,
     read_length: usize,
@@ -122,7 +124,8 @@ impl BackendStream for SocketHandle {
 
     fn count_unread_bytes(&self) -> Option<usize> {
         self.socket.borrow_mut().query_count += 1;
-        Some(self.socket.borrow().unread_length)
+        let socket = self.socket.borrow();
+        (!socket.is_remote).then_some(socket.unread_length)
     }
 
     fn close(mut self) {

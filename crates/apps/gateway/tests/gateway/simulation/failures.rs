@@ -5,6 +5,8 @@ use quic_handoff_gateway::protocol::{Frame, NO_SESSION};
 
 use super::*;
 
+const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
 impl Simulation {
     fn count_reset_sockets(&self) -> usize {
         let sockets = self.backend.0.borrow();
@@ -49,8 +51,30 @@ fn connection_lost_in_a_handoff_is_a_reset_at_the_backend() {
     simulation.run_until_idle();
     simulation
         .connector
-        .handle_timeout(Instant::default() + RESUME_TIMEOUT);
+        .handle_timeout(Instant::default() + DEFAULT_IDLE_TIMEOUT);
     assert_eq!(simulation.count_reset_sockets(), 1);
+}
+
+#[test]
+fn session_waits_for_a_handoff_whose_target_is_paused() {
+    let mut simulation = Simulation::start_traffic(0);
+    let (state, mut snapshot) = (simulation.clients[0].state.take().unwrap(), Vec::new());
+    simulation.nodes[0].gateway.save(&state, &mut snapshot);
+    let mut restored = simulation.nodes[1].gateway.restore(1, &snapshot).unwrap();
+    (simulation.nodes[0].gateway).remove(ConnectionKey::from_bits(0), state, Removal::Moved);
+    simulation.run_until_idle();
+    let pause = DEFAULT_IDLE_TIMEOUT - Duration::from_secs(1);
+    (simulation.connector).handle_timeout(Instant::default() + pause);
+
+    let client = &mut simulation.clients[0];
+    (client.node, client.connection.epoch) = (1, client.connection.epoch + 1);
+    (simulation.nodes[1].gateway).activate(&mut restored, &mut client.connection);
+    client.state = Some(restored);
+    simulation.send_on_stream(0, StreamId(0), b" again", None);
+    simulation.run_until_idle();
+    assert_eq!(simulation.count_reset_sockets(), 0);
+    let sockets = simulation.backend.0.borrow();
+    assert!((sockets.values()).any(|socket| socket.borrow().received == b"hello again"));
 }
 
 #[test]

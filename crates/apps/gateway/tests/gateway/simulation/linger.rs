@@ -104,6 +104,46 @@ fn closed_client_stays_on_its_node_until_the_connector_knows_of_the_close() {
 }
 
 #[test]
+fn closed_client_with_only_finished_streams_also_waits_for_the_connector() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.send_on_stream(0, StreamId(0), b"end", Some(End::Finished));
+    simulation.run_until_idle();
+    simulation.toggle_link(0);
+    let client = &mut simulation.clients[0];
+    client.connection.is_closed = true;
+    let (gateway, state) = (
+        &mut simulation.nodes[0].gateway,
+        client.state.as_mut().unwrap(),
+    );
+    gateway.handle_close(state, &mut client.connection);
+    assert_eq!(gateway.count_pending_input(state), 1);
+    simulation.run_until_idle();
+    let state = simulation.clients[0].state.as_ref().unwrap();
+    assert_eq!(simulation.nodes[0].gateway.count_pending_input(state), 0);
+}
+
+/// Each of its reads follows a write, as that of a backend that greets first.
+#[test]
+fn backend_that_resumes_after_pauses_is_not_taken_for_write_only() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.send_on_stream(0, StreamId(4), b"unread", None);
+    simulation.run_until_idle();
+    let socket = simulation.backend.0.borrow()[&SOCKET].clone();
+    socket.borrow_mut().unread_length = 6;
+    simulation.remove_client();
+    for _ in 0..3 {
+        for _ in 0..2 {
+            simulation.advance_connector_time(Duration::from_secs(12));
+            socket.borrow_mut().received.push(1);
+            simulation.run_backend(SOCKET, 1);
+            simulation.advance_connector_time(Duration::from_millis(100));
+        }
+        socket.borrow_mut().unread_length -= 1;
+    }
+    assert!(!socket.borrow().is_reset);
+}
+
+#[test]
 fn backend_with_unread_input_is_reset_soon_only_if_it_keeps_writing() {
     for is_writing in [true, false] {
         let mut simulation = Simulation::start_traffic(0);
@@ -145,4 +185,19 @@ fn many_lingering_sockets_are_queried_in_turn_at_a_bounded_rate() {
         .for_each(|it| it.borrow_mut().unread_length = 0);
     (0..10).for_each(|_| simulation.advance_connector_time(Duration::from_millis(100)));
     assert!(sockets.iter().all(|it| it.borrow().is_reset));
+}
+
+#[test]
+#[should_panic(expected = "the reset precedes the backend's read")]
+fn known_issue_silent_backend_on_another_machine_is_reset_before_it_reads() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.send_on_stream(0, StreamId(4), b"unread", None);
+    simulation.run_until_idle();
+    let socket = simulation.backend.0.borrow()[&SOCKET].clone();
+    socket.borrow_mut().unread_length = 6;
+    socket.borrow_mut().is_remote = true;
+    simulation.remove_client();
+    (0..15).for_each(|_| simulation.advance_connector_time(Duration::from_secs(1)));
+    let is_reset = socket.borrow().is_reset;
+    assert!(!is_reset, "the reset precedes the backend's read");
 }
