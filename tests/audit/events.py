@@ -99,7 +99,12 @@ class EventLog:
             period = {"start_us": start_us, "end_us": end_us}
             if max([end_us - start_us - SAMPLE_INTERVAL_US, *delays]) > MAX_CPU_WAIT_US:
                 self.append_event(
-                    {"kind": "overload", "machine_index": self.machine_index, **period}
+                    {
+                        "kind": "overload",
+                        "machine_index": self.machine_index,
+                        "log": self.name,
+                        **period,
+                    }
                 )
             for kind, value in counters.items():
                 increase = value - previous_counters[kind]

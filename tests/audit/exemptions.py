@@ -6,9 +6,11 @@ from itertools import compress
 
 from events import Record
 from history import History, find_overlapping
+from plan import NODES
 
 OUTAGES = ("crash", "pause", "isolate", "mute")
-FAULTS = (*OUTAGES, "cut-link", "one-way-cut", "lossy-link")
+LINK_FAULTS = ("cut-link", "one-way-cut", "lossy-link")
+FAULTS = (*OUTAGES, *LINK_FAULTS)
 DRAINS = (
     "drain",
     "sigterm",
@@ -25,6 +27,8 @@ DETECTION_US = 1_500_000
 SHUTDOWN_TIMEOUT_US = 30_000_000
 # Placement fills 85% of a worker. Below this share, a refusal for lack of capacity is wrong.
 MIN_FULL_PERCENT = 70
+# At the end of a SIGTERM, placement fills 95%. A target that never reaches this share has room.
+MIN_SHUTDOWN_PERCENT = 85
 
 
 def list_exempt_slots(
@@ -96,18 +100,67 @@ def list_full_shutdowns(history: History) -> list[Record]:
         samples = find_overlapping(
             history.select_events("load"), deadline_us - DETECTION_US, deadline_us
         )
-        loads = [
-            each["percent"] for each in samples if each["member"] != sigterm["member"]
-        ]
+        peers = {each["member"] for each in samples}.union(NODES) - {sigterm["member"]}
+        loads = (
+            [each["percent"] for each in samples if each["member"] == peer] or [0]
+            for peer in peers
+        )
+        is_full = all(
+            min(percents) >= MIN_FULL_PERCENT and max(percents) >= MIN_SHUTDOWN_PERCENT
+            for percents in loads
+        )
         has_timed_out = deadline_us <= sigterm["end_us"] <= deadline_us + DETECTION_US
-        if has_timed_out and min(loads, default=0) >= MIN_FULL_PERCENT:
+        if has_timed_out and is_full:
             shutdowns.append(sigterm)
     return shutdowns
 
 
+def list_permitted_overloads(history: History) -> list[Record]:
+    """A peak load runs on idle cores, so a member's wait for a core is the site's own doing there."""
+    return [
+        event
+        for event in history.select_events("overload")
+        if not history.is_peak or event.get("log", "clients") == "clients"
+    ]
+
+
+def can_be_target(member: str, drain: Record) -> bool:
+    return (
+        member.startswith("node")
+        and member != drain["member"]
+        and member in drain.get("targets", [member])
+    )
+
+
+def list_handshake_outages(history: History, connection: Record) -> list[Record]:
+    """The outages of routers, of the nodes that answered the handshake, and of their targets."""
+    outages = extend_by_recovery(history.select_events(*OUTAGES))
+    initial_ranges = history.handshake_ranges.get((connection["id"], "initial"), [])
+    senders = {
+        each["member"] for each in initial_ranges + history.list_ranges(connection)
+    }
+    # A node that is drained or starting refuses a handshake that it cannot pass on.
+    absences = [
+        event
+        for event in find_overlapping(
+            extend_by_recovery(history.select_events(*DRAINS, "start")),
+            connection["opened_us"],
+            connection["ended_us"],
+        )
+        if event["member"] in senders or event["kind"] in ("rollout", "rebalance")
+    ]
+    if absences or not senders or history.select_events("ecmp-route"):
+        return outages
+    return [
+        outage
+        for outage in outages
+        if outage["member"].startswith("router") or outage["member"] in senders
+    ]
+
+
 def list_permitted_overflows(history: History) -> list[Record]:
     """A member's full socket buffer permits a loss only if a thread was waiting for a core."""
-    overloads = history.select_events("overload")
+    overloads = list_permitted_overloads(history)
     return [
         event
         for event in history.select_events("overflow")

@@ -15,14 +15,19 @@ from exemptions import (
     list_exempt_slots,
     list_path_outages,
     list_permitted_overflows,
+    list_permitted_overloads,
     list_time_slots,
 )
-from guarantees import MAX_STALL_US, Counts, describe_connection, describe_drops
+from guarantees import (
+    ACTIVE_WORKLOADS,
+    MAX_STALL_US,
+    Counts,
+    describe_connection,
+    describe_drops,
+)
 from history import History, find_overlapping
 from plan import NODES
 
-# These clients send at least every 100 ms.
-ACTIVE_WORKLOADS = ("interactive", "busy", "realtime", "rooms")
 # These may have missed a drain, and then return with the IDs of a node that has stopped.
 SILENT_WORKLOADS = ("idle", "unreachable")
 MAX_RESET_DELAY_US = 1_000_000
@@ -148,7 +153,7 @@ def check_resets(history: History, counts: Counts) -> Iterator[str]:
     if history.has_mixed_releases:
         return
     faults = extend_by_recovery(history.select_events(*FAULTS))
-    delays = history.select_events("overload")
+    delays = list_permitted_overloads(history)
     for crash in history.select_events("crash"):
         proof_us = min(
             (
@@ -210,7 +215,7 @@ def have_all_nodes_restarted(history: History, connection: Record) -> bool:
 def check_handshakes(history: History, counts: Counts) -> Iterator[str]:
     """Outside an outage of its own path, a handshake needs at most one retransmission."""
     outages = list_path_outages(history)
-    periods = history.select_events("overload") + list_permitted_overflows(history)
+    periods = list_permitted_overloads(history) + list_permitted_overflows(history)
     for connection, untimed in list_exempt_slots(history, periods):
         opened_us, connected_us = connection["opened_us"], connection["connected_us"]
         if connected_us is None or connection["workload"] == "slow-handshake":
@@ -254,10 +259,11 @@ def check_rooms(history: History, counts: Counts) -> Iterator[str]:
                 answered_us
                 > membership["requested_us"] + JOIN_TIMEOUT_US + MAX_STALL_US
             )
-            if (room_id is None or is_late) and not find_overlapping(
-                outages, membership["requested_us"], answered_us
-            ):
-                yield f"{name}: a join failed or was late without an outage, at {answered_us}"
+            causes = find_overlapping(outages, membership["requested_us"], answered_us)
+            # A router holds no room and no part of the directory, so its outage only delays a join.
+            has_faulty_node = any(each["member"] in NODES for each in causes)
+            if room_id is None and not has_faulty_node or is_late and not causes:
+                yield f"{name}: a join failed or was late, and no outage explains that, at {answered_us}"
             if room_id is None:
                 continue
             counts["room_events"] += len(membership["events"])
@@ -272,7 +278,10 @@ def check_rooms(history: History, counts: Counts) -> Iterator[str]:
                     yield f"{name}: event {sequence} of room {room_id} differs between members"
             for start_us, end_us in membership["voice_gaps"]:
                 # A new member can get a late frame whose successors the room had already sent.
-                if end_us < answered_us + MAX_VOICE_INTERVAL_US:
+                if (
+                    start_us < answered_us
+                    and end_us < answered_us + MAX_VOICE_INTERVAL_US
+                ):
                     continue
                 # A handoff can reorder frames, and a member that has left gets no late one.
                 due_us = end_us + MAX_STALL_US

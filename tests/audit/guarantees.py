@@ -9,15 +9,19 @@ from exemptions import (
     DETECTION_US,
     DRAINS,
     FAULTS,
+    LINK_FAULTS,
     OUTAGES,
     SHUTDOWN_TIMEOUT_US,
+    can_be_target,
     extend_by_recovery,
     find_interrupted_drain,
     get_time_slots,
     list_exempt_slots,
     list_full_shutdowns,
+    list_handshake_outages,
     list_path_outages,
     list_permitted_overflows,
+    list_permitted_overloads,
     list_time_slots,
 )
 from history import History, find_overlapping
@@ -35,6 +39,8 @@ TIMED_WORKLOADS = (
     "rooms",
     "gateway",
 )
+# These clients send at least every 100 ms.
+ACTIVE_WORKLOADS = ("interactive", "busy", "realtime", "rooms")
 MAX_STALL_US = 300_000
 MAX_DRAIN_US = 10_000_000
 MAX_IN_DOUBT = 512
@@ -114,7 +120,6 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
     drains = [
         each for each in history.select_events(*DRAINS) if each["kind"] != "upgrade"
     ]
-    outages = extend_by_recovery(history.select_events(*OUTAGES))
     shutdowns = list_full_shutdowns(history)
     in_doubt_counts: Counter[int] = Counter()
     for connection in history.connections:
@@ -140,7 +145,7 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
             is_answered
             and not has_reply
             and find_overlapping(
-                outages,
+                list_handshake_outages(history, connection),
                 opened_us,
                 (connection["connected_us"] or opened_us + delay_us) + MAX_STALL_US,
             )
@@ -176,9 +181,14 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
         ):
             counts["lost_with_crashed_owner"] += 1
         elif handoffs and (
-            targets := find_overlapping(
-                causes, handoffs[0]["start_us"], silent_until_us
-            )
+            targets := [
+                crash
+                for crash in find_overlapping(
+                    causes, handoffs[0]["start_us"], silent_until_us
+                )
+                if any(can_be_target(crash["member"], drain) for drain in handoffs)
+                and may_have_frozen_in_fault(history, connection)
+            ]
         ):
             counts["lost_with_crashed_target"] += 1
             in_doubt_counts[targets[0]["start_us"]] += 1
@@ -206,6 +216,19 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
     for time_us, count in in_doubt_counts.items():
         if count > MAX_IN_DOUBT:
             yield f"the crash of a target at {time_us} lost {count} connections of a source"
+
+
+def may_have_frozen_in_fault(history: History, connection: Record) -> bool:
+    """An active client gets packets until its handoff or a fault. A much later crash did not silence it."""
+    last_us = history.ranges[connection["id"]][-1]["last_us"]
+    return connection["workload"] not in ACTIVE_WORKLOADS or bool(
+        find_overlapping(
+            extend_by_recovery(history.select_events(*FAULTS))
+            + list_permitted_overloads(history),
+            last_us - history.clock_uncertainty_us,
+            last_us + DETECTION_US,
+        )
+    )
 
 
 def is_closed_by(history: History, connection: Record, sigterm: Record) -> bool:
@@ -236,7 +259,7 @@ def check_stall(history: History, counts: Counts) -> Iterator[str]:
     )
     ids_in_doubt = defaultdict(set)
     for connection, untimed in list_exempt_slots(
-        history, history.select_events("overload")
+        history, list_permitted_overloads(history)
     ):
         if connection["workload"] not in TIMED_WORKLOADS:
             continue
@@ -327,6 +350,7 @@ def check_commands(history: History, counts: Counts) -> Iterator[str]:
     )
     # The event ends with the old process, and the second step takes about as long as the first.
     upgrades = extend_by_recovery(history.select_events("upgrade"))
+    link_faults = extend_by_recovery(history.select_events(*LINK_FAULTS))
     undrains = history.select_events("undrain")
     for drain in history.select_events("drain", "sigterm"):
         start_us, end_us, report = (
@@ -340,10 +364,22 @@ def check_commands(history: History, counts: Counts) -> Iterator[str]:
             and report["remaining"] + report["closed"] > 0
         ):
             yield f"exit status 0 with connections left or closed: {drain}"
-        if find_overlapping(outages, start_us, end_us):
+        faulty = {
+            each["member"] for each in find_overlapping(outages, start_us, end_us)
+        }
+        if drain["member"] in faulty or faulty and drain["kind"] == "sigterm":
             continue
         # `check_capacity` examines a refusal.
         expected = {0, 3}
+        # A router's outage cuts off a target whose own link to the source has a fault.
+        has_faulty_target = any(
+            can_be_target(member, drain) for member in faulty
+        ) or bool(faulty and find_overlapping(link_faults, start_us, end_us))
+        if has_faulty_target:
+            expected.add(6)
+        # Another member's outage explains a timeout only if it left the drain less than 10 s.
+        if find_overlapping(outages, end_us - MAX_DRAIN_US, end_us) and faulty:
+            expected.add(4)
         if any(
             event["member"] == drain["member"]
             for event in find_overlapping(undrains, start_us, end_us)
@@ -354,13 +390,16 @@ def check_commands(history: History, counts: Counts) -> Iterator[str]:
             for event in find_overlapping(upgrades, start_us, start_us)
         ):
             expected.add(1)
+        # An outage can delay a restarted node's join.
+        restarted_us = start_us - MAX_DRAIN_US if faulty else start_us
         if any(
             event["member"] == drain["member"]
-            for event in find_overlapping(restarts, start_us, start_us - 1)
+            for event in find_overlapping(restarts, restarted_us, start_us - 1)
         ):
             expected.add(1)
-        if drain["exit_status"] not in expected or report and report["lost"]:
-            yield f"a drain failed without an outage: {drain}"
+        has_unexplained_loss = report and report["lost"] and not has_faulty_target
+        if drain["exit_status"] not in expected or has_unexplained_loss:
+            yield f"a drain failed, and no outage explains that: {drain}"
     for command in history.select_events("rebalance", "canary", "cordon", "upgrade"):
         if command["exit_status"] != 0:
             yield f"a command failed: {command}"

@@ -24,6 +24,7 @@ class History:
     captures: dict[str, Record]
     clock_uncertainty_us: int
     has_mixed_releases: bool
+    is_peak: bool
 
     def select_events(self, *kinds: str) -> list[Record]:
         return [event for event in self.events if event["kind"] in kinds]
@@ -57,6 +58,7 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
         captures[path.stem] = capture | {"drop_count": int(drop_count)}
     for connection_ranges in (*ranges.values(), *handshake_ranges.values()):
         connection_ranges.sort(key=lambda packet_range: packet_range["first_number"])
+    settings = read_records(directory, "settings.json")
     return History(
         connections=read_records(directory, "connections.jsonl"),
         events=sorted(
@@ -74,10 +76,8 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
         handshake_ranges=handshake_ranges,
         captures=captures,
         clock_uncertainty_us=clock_uncertainty_us,
-        has_mixed_releases=any(
-            len(settings["binaries"]) > 1
-            for settings in read_records(directory, "settings.json")
-        ),
+        has_mixed_releases=any(len(each["binaries"]) > 1 for each in settings),
+        is_peak=any(each["load"].startswith("peak") for each in settings),
     )
 
 

@@ -10,6 +10,7 @@ from events import Record
 from exemptions import FAULTS, SHUTDOWN_TIMEOUT_US
 from features import MAX_HANDSHAKE_US, MAX_VOICE_INTERVAL_US
 from history import History, load_history
+from plan import NODES
 
 
 def find_connection(history: History, workload: str) -> Record:
@@ -182,6 +183,72 @@ def close_beside_idle_peers(history: History) -> None:
     ]
 
 
+def close_beside_peers(history: History, percents: list[int]) -> None:
+    """Ends a SIGTERM at its timeout, with as many of the other nodes reporting a load as `percents` has."""
+    close_beside_idle_peers(history)
+    sigterm, load = history.events[-2:]
+    peers = (node for node in NODES if node != sigterm["member"])
+    history.events = [sigterm] + [
+        load | {"member": peer, "percent": percent}
+        for peer, percent in zip(peers, percents)
+    ]
+
+
+def close_beside_peers_with_room(history: History) -> None:
+    close_beside_peers(history, [95, 95, 75])
+
+
+def close_beside_silent_peer(history: History) -> None:
+    close_beside_peers(history, [95, 95])
+
+
+def lose_connection_in_drain(
+    history: History, member: str, crash_delay_us: int
+) -> None:
+    """The owner drains to node 5, and `member` crashes that long after the connection's last packet."""
+    connection = find_connection(history, "interactive")
+    last = history.ranges[connection["id"]][-1]
+    crash_us = last["last_us"] + crash_delay_us
+    connection.update(outcome="timed_out", ended_us=crash_us + 1)
+    history.connections = [connection]
+    drain = {"kind": "drain", "targets": ["node-5"], "exit_status": 6}
+    history.events = [
+        drain | {"member": last["member"], "start_us": 0, "end_us": crash_us},
+        create_outage("crash", member, crash_us),
+    ]
+
+
+def lose_connection_with_node_that_was_no_target(history: History) -> None:
+    lose_connection_in_drain(history, "node-6", 0)
+
+
+def lose_connection_long_before_target_crash(history: History) -> None:
+    lose_connection_in_drain(history, "node-5", 5_000_000)
+
+
+def fail_handshake_during_unrelated_crash(history: History) -> None:
+    connection = find_connection(history, "interactive")
+    connection.update(outcome="timed_out", exchanges=[], verified_bytes=0)
+    history.connections = [connection]
+    history.events = [create_outage("crash", "node-5", connection["opened_us"])]
+
+
+def fail_drain_during_router_outage(history: History) -> None:
+    drain = history.select_events("drain")[0] | {"exit_status": 6}
+    history.events = [drain, create_outage("pause", "router-1", drain["start_us"])]
+
+
+def delay_echo_while_node_waits_for_a_core(history: History) -> None:
+    delay_echo(history)
+    history.is_peak = True
+    drain = history.select_events("drain")[0]
+    history.events.append(drain | {"kind": "overload", "log": "node-1"})
+
+
+def create_outage(kind: str, member: str, time_us: int) -> Record:
+    return {"kind": kind, "member": member, "start_us": time_us, "end_us": time_us}
+
+
 def delay_handshake(history: History) -> None:
     remove_events(history, "overload", "overflow")
     find_connection(history, "interactive")["connected_us"] += MAX_HANDSHAKE_US
@@ -222,19 +289,44 @@ def drop_voice_frame(history: History) -> None:
     )
 
 
+def fail_join_during_router_outage(history: History) -> None:
+    membership = find_membership(history)
+    membership["room_id"] = None
+    history.connections = [history.connections[0] | {"memberships": [membership]}]
+    history.events = [create_outage("pause", "router-1", membership["requested_us"])]
+
+
 MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P1": [alter_crc, repeat_request_count, skip_request_count],
     "P2": [reuse_packet_number, reuse_initial_packet_number],
     "P3": [delay_source_packet],
-    "P4": [lose_connection, close_beside_idle_peers],
-    "P5": [delay_echo, delay_echo_during_unrelated_crash],
+    "P4": [
+        lose_connection,
+        close_beside_idle_peers,
+        close_beside_peers_with_room,
+        close_beside_silent_peer,
+        lose_connection_with_node_that_was_no_target,
+        lose_connection_long_before_target_crash,
+        fail_handshake_during_unrelated_crash,
+    ],
+    "P5": [
+        delay_echo,
+        delay_echo_during_unrelated_crash,
+        delay_echo_while_node_waits_for_a_core,
+    ],
     "P6": [drop_datagram, send_reset],
     "reports": [overstate_confirmed, hide_muted_target],
     "capacity": [refuse_idle_site],
     "resets": [omit_reset],
     "handshakes": [delay_handshake],
-    "rooms": [split_room, skip_room_event, alter_room_events, drop_voice_frame],
-    "commands": [leave_connection],
+    "rooms": [
+        split_room,
+        skip_room_event,
+        alter_room_events,
+        drop_voice_frame,
+        fail_join_during_router_outage,
+    ],
+    "commands": [leave_connection, fail_drain_during_router_outage],
     "gateway": [truncate_backend_stream, reopen_backend_socket],
     "evidence": [omit_capture],
 }
