@@ -110,6 +110,16 @@ impl Membership {
         }
     }
 
+    /// Whether this follower knows routers, and hears none. Until they return or are forgotten, it tells
+    /// every node of a change of its state.
+    pub(super) fn has_lost_routers(&self) -> bool {
+        let mut routers = self
+            .peers
+            .values()
+            .filter(|it| it.info.role == Role::Router);
+        self.local.is_follower() && routers.clone().next().is_some() && !routers.any(Peer::is_heard)
+    }
+
     /// Numbers the changes since the previous call. Followers do not call it.
     pub(super) fn record_changes(&mut self) {
         let log = &mut self.change_log;

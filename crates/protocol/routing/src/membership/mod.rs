@@ -246,6 +246,10 @@ impl Membership {
         if std::mem::replace(&mut self.local.state, state) != state {
             self.local.is_bypassed &= state == MemberState::Drained;
             self.announce_change();
+            if self.has_lost_routers() {
+                self.notifies_followers = true;
+                self.notify_peers();
+            }
             self.state_change_version = self.state_version;
         }
     }

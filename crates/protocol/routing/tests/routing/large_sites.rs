@@ -208,6 +208,16 @@ fn isolated_member_returns_and_removes_no_node_from_other_tables() {
 }
 
 #[test]
+fn nodes_notify_each_other_once_the_last_router_has_stopped() {
+    let mut site = start_site(SITE_SIZE, 1);
+    site.stopped.insert(SITE_SIZE);
+    site.start_member(7, Role::Node(ServerId(7)));
+    site.run_while_asserting(SECOND, |_| true);
+    site.members[5].set_state(MemberState::Cordoned);
+    site.run_until(TICK / 20, has_converged);
+}
+
+#[test]
 fn nodes_publish_once_the_last_router_has_stopped() {
     let mut site = start_site(SITE_SIZE, 1);
     site.stopped.insert(SITE_SIZE);
