@@ -86,6 +86,12 @@ fn unresolved_neighbor_delays_only_its_own_connections() {
         (1..SITE_SIZE)
             .for_each(|index| drop(site.connect_admin(index).unwrap().undrain().unwrap()));
 
+        // The neighbor stays unresolved until this count of ARP requests has had no answer.
+        let set_request_count = |count: u32| {
+            let script = format!("echo {count} | tee /proc/sys/net/ipv4/neigh/*/mcast_solicit");
+            namespaces[0].run_script(&script).unwrap();
+        };
+        set_request_count(1000);
         run_on_gateway("ip address delete 10.9.0.200/32 dev gateway");
         namespaces[0]
             .run_script(
@@ -95,11 +101,11 @@ fn unresolved_neighbor_delays_only_its_own_connections() {
             .unwrap();
         let mut admin = site.connect_admin(0).unwrap();
         admin.start_drain(&DrainOptions::default()).unwrap();
-        let progress = admin.wait_for_drain(Duration::from_millis(1500)).unwrap();
-        assert!(
-            progress.moved >= 2 * CLIENTS_PER_FAMILY as u64,
-            "{progress:?}"
-        );
+        wait_until("the clients that are online have moved", || {
+            let progress = admin.wait_for_drain(Duration::from_millis(10)).unwrap();
+            progress.moved >= 2 * CLIENTS_PER_FAMILY as u64
+        });
+        set_request_count(3);
         let progress = admin.wait_for_drain(Duration::from_secs(10)).unwrap();
         assert_eq!(progress.phase, DrainPhase::SafeToStop, "{progress:?}");
         site.nodes[0].kill().unwrap();

@@ -160,16 +160,18 @@ fn packet_from_a_loopback_address_is_left_to_the_kernel() {
     run_in_new_namespace(|| {
         let (_site, _namespaces) = start_site(get_ipv4_address, ReplyMode::Relay);
         run_script("echo 1 > /proc/sys/net/ipv4/conf/gateway/route_localnet").unwrap();
-        for (source, count) in [("10.9.0.1:0", 1), ("127.0.0.9:0", 10), ("10.9.0.1:0", 100)] {
+        let mut expected_count = 0;
+        // The last packet follows all others through the router, so that none is counted later.
+        let routed = "10.9.0.1:0";
+        for (source, count) in [(routed, 1), ("127.0.0.9:0", 10), (routed, 100), (routed, 1)] {
             let socket = std::net::UdpSocket::bind(source).unwrap();
             (0..count).for_each(|_| _ = socket.send_to(&[0x40; 50], "192.0.2.1:443").unwrap());
-            std::thread::sleep(Duration::from_millis(100));
+            expected_count += if source == routed { count } else { 0 };
+            wait_until("the packets are counted", || {
+                count_router_packets("routed_by_hash") >= expected_count
+            });
         }
-        wait_until("the packets are counted", || {
-            count_router_packets("routed_by_hash") > 100
-        });
-        std::thread::sleep(Duration::from_millis(200));
-        assert_eq!(count_router_packets("routed_by_hash"), 101);
+        assert_eq!(count_router_packets("routed_by_hash"), 102);
     });
 }
 

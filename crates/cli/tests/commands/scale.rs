@@ -4,7 +4,7 @@
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
-use quic_handoff_load::{Generator, Workload};
+use quic_handoff_load::{Generator, GeneratorOptions, Workload};
 
 use crate::support::*;
 
@@ -20,18 +20,34 @@ fn sum_cpu_time(site: &TestSite) -> Duration {
 #[test]
 #[ignore = "runs 400 processes, or QUIC_HANDOFF_SITE_SIZE"]
 fn rollout_patches_a_large_site_under_load() {
+    // With 10 connections in each process nothing is batched, so every packet costs a wakeup.
+    run_rollout_under_load(8, |options| {
+        options.workload = Workload::reference().scale_rates(0.25).unwrap();
+        options.handshake_rate = 2000;
+    });
+}
+
+#[test]
+#[ignore = "runs 400 processes, or QUIC_HANDOFF_SITE_SIZE, and saturates the router"]
+fn rollout_patches_a_large_site_at_the_reference_rate() {
+    run_rollout_under_load(4, |options| options.workload = Workload::reference());
+}
+
+fn run_rollout_under_load(router_workers: usize, set_load: fn(&mut GeneratorOptions)) {
     let node_count = get_node_count();
     let start_time = Instant::now();
-    let mut site = TestSite::start_with(node_count, |options| options.router_workers = 8, |_| {});
+    let mut site = TestSite::start_with(
+        node_count,
+        |options| options.router_workers = router_workers,
+        |_| {},
+    );
     let formation_cpu_time = sum_cpu_time(&site);
     println!(
         "{node_count} nodes formed a site in {:.1?}, with {formation_cpu_time:.1?} of CPU time",
         start_time.elapsed()
     );
     let mut options = create_client_options(&site.describe(), 10 * node_count);
-    // With 10 connections in each process nothing is batched, so every packet costs a wakeup.
-    options.workload = Workload::reference().scale_rates(0.25).unwrap();
-    options.handshake_rate = 2000;
+    set_load(&mut options);
     let mut clients = connect_clients(options);
     clients.open_window();
     let options = format!("--max-unavailable {}", node_count / 20);

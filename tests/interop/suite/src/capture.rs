@@ -188,7 +188,7 @@ fn is_retry(datagram: &CapturedDatagram) -> bool {
 }
 
 /// The destination connection ID, if the first packet has a long header.
-fn get_long_header_id(datagram: &CapturedDatagram) -> Option<&[u8]> {
+pub fn get_long_header_id(datagram: &CapturedDatagram) -> Option<&[u8]> {
     match &datagram.payload[..] {
         [0x80..=0xff, _, _, _, _, length, rest @ ..] => rest.get(..usize::from(*length)),
         _ => None,

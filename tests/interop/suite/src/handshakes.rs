@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
+use crate::capture::get_long_header_id;
 use crate::process::wait_until;
 use crate::proxy::Direction::{ToClient, ToServer};
 use crate::proxy::Impairment;
 use crate::scenario::Scenario;
 
-/// The time for a flight to cross the proxy, and for its receiver to answer.
+/// The time for a client that has begun to answer a flight to answer all of it.
 const FLIGHT_TIME: Duration = Duration::from_millis(150);
 
 /// The server's flight reaches the client after two nodes have passed the handshake on.
@@ -45,6 +46,13 @@ fn start_handshake(scenario: &Scenario) -> Result<()> {
 
 fn release_server_flight(scenario: &Scenario) -> Result<()> {
     (scenario.proxy).set_impairment(&[ToClient], Impairment::None)?;
+    wait_until("the client uses the server's connection ID", || {
+        let records = scenario.proxy.lock_records();
+        let sent = (records.datagrams.iter()).filter(|datagram| datagram.direction == ToServer);
+        let mut ids = sent.filter_map(get_long_header_id);
+        let first_id = ids.next();
+        Ok(ids.any(|id| Some(id) != first_id))
+    })?;
     std::thread::sleep(FLIGHT_TIME);
     Ok(())
 }

@@ -1,0 +1,14 @@
+# H7: the checker accepted a corrupt Handshake packet as keyless
+
+**Found by** a model reviewing `accept_keyless_packet`.
+
+**Symptom.** A Handshake packet that no key decrypted passed P6 if its node had got the client's Initial packet and had sent no Initial packet itself.
+
+**Cause.** The rule is for a handshake whose first flight was dropped, so that no keys are logged. It also matched the connection ID of the handshake that the
+client had continued, whose keys are known. A node that had passed an Initial packet on could so send corrupt packets for that handshake.
+
+**Fix.** The rule never applies to that connection ID.
+
+**Test.** `undecryptable_packet_of_the_continued_handshake_violates_p6_at_a_node_that_got_the_initial`.
+
+**Limit.** The packet numbers of a keyless handshake cannot be read, so P2 is not checked for it.
