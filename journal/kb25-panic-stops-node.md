@@ -9,8 +9,7 @@ disk was full.
 
 **Fix.** The worker catches both panics and goes on, so the node drains as at SIGTERM, and then exits with the same error. Going on for good
 was rejected, because the node would look healthy with a broken application. The probe's history now reports a failed write only in `flush`,
-so that it closes no connection. A panic in the methods that only report, such as `report_metrics` and `is_idle`, still stops the node at
-once.
+so that it closes no connection. [KB222](kb222-panic-in-a-reporting-method.md) did the same for the methods that only report.
 
 **Tests.** `embedded::callbacks::panic_outside_any_connection_drains_the_node_before_it_stops`.
 

@@ -278,6 +278,11 @@ impl<A: Application> Session<A> {
         self.site.cancel_drain(node_index);
     }
 
+    /// Closes the connections of a node, as one does that must stop and has no target for them.
+    pub fn close_connections(&mut self, node_index: usize) {
+        self.site.close_connections(node_index);
+    }
+
     /// What the client has got so far.
     pub fn transcript(&self) -> &Transcript {
         &self.clients[self.selected].transcript

@@ -198,6 +198,10 @@ impl<A: Application> Site<A> {
         self.workers[node_index].handle_command(self.network.now, command);
     }
 
+    pub(crate) fn close_connections(&mut self, node_index: usize) {
+        self.workers[node_index].handle_command(self.network.now, Command::CloseAll);
+    }
+
     pub(crate) fn cancel_drain(&mut self, node_index: usize) {
         self.workers[node_index].handle_command(self.network.now, Command::CancelDrain);
     }

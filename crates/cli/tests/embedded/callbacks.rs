@@ -52,7 +52,21 @@ fn panic_in_any_method_is_counted_and_closes_at_most_its_connection() {
 
 #[test]
 fn panic_outside_any_connection_drains_the_node_before_it_stops() {
-    for method in ["poll", "flush"] {
+    check_drain_after_panic(&["poll", "flush"]);
+}
+
+#[test]
+fn panic_in_a_status_method_drains_the_node_before_it_stops() {
+    check_drain_after_panic(&["report_metrics", "is_idle"]);
+}
+
+#[test]
+fn panic_in_a_planning_method_drains_the_node_before_it_stops() {
+    check_drain_after_panic(&["list_dependencies", "next_batch_time"]);
+}
+
+fn check_drain_after_panic(methods: &[&'static str]) {
+    for &method in methods {
         let mut site = Site::start(2, 1, |_| {});
         let clients = site.connect_clients(0, 5);
         let (node, controls) = site.nodes.remove(0);

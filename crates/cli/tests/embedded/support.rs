@@ -68,6 +68,7 @@ impl Application for ControlledProbe {
     }
 
     fn list_dependencies(&self) -> Vec<String> {
+        self.1.enter("list_dependencies");
         Vec::from_iter(self.1.database.map(str::to_owned))
     }
 
@@ -152,6 +153,20 @@ impl Application for ControlledProbe {
 
     fn flush(&mut self) {
         self.1.enter("flush");
+    }
+
+    fn report_metrics(&self, _: &mut quic_handoff::Metrics) {
+        self.1.enter("report_metrics");
+    }
+
+    fn is_idle(&self) -> bool {
+        self.1.enter("is_idle");
+        true
+    }
+
+    fn next_batch_time(&self) -> quic_handoff::Instant {
+        self.1.enter("next_batch_time");
+        quic_handoff::Instant::default()
     }
 }
 

@@ -186,6 +186,24 @@ fn input_that_the_application_never_reads_is_discarded_after_a_timeout() {
 }
 
 #[test]
+fn stopping_node_keeps_input_for_as_long_as_the_application_takes_it() {
+    for protocol in [Protocol::Native, Protocol::Http3] {
+        for (mode, expected_size) in [(Mode::Held, 250_000), (Mode::Idle, 0)] {
+            let (mut client, log) = protocol.connect(mode, Handoffs::Never);
+            protocol.open_session(&mut client);
+            let stream = protocol.open_stream(&mut client);
+            client.write(stream, &vec![1; 250_000]);
+            client.close(0, "");
+            client.close_connections(0);
+            client.run_for(Duration::from_secs(6));
+            let log = log.borrow();
+            assert_eq!(log.bytes.get(&stream).map_or(0, Vec::len), expected_size);
+            assert_eq!(log.closes.len(), 1);
+        }
+    }
+}
+
+#[test]
 fn close_by_the_application_gives_up_unread_input() {
     for protocol in [Protocol::Native, Protocol::Http3] {
         let (mut client, log) = protocol.connect(Mode::Idle, Handoffs::Never);

@@ -40,7 +40,8 @@ const PARTIAL_PATH_PERIOD: Duration = Duration::from_secs(5);
 /// How long after its last commit a drain waits for unconfirmed clients, if client packets may not
 /// reach some target. A client that has tried that target answers only at its next probe timeout.
 const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The extra time that a drain gets to become safe to stop, after it closed connections.
+/// The extra time that a drain gets to become safe to stop, after it closed connections or the
+/// application last took their input.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Stands for the idle timeout of connections that have all ended before any could move.
 const ASSUMED_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -281,6 +282,12 @@ impl Drain {
                 self.stage = Stage::Connecting
             }
             Stage::Deferred | Stage::LastNode | Stage::Finished(_) => {}
+        }
+        if let Some(time) = workers
+            .get_last_input_progress()
+            .filter(|_| self.is_closing)
+        {
+            self.deadline = self.deadline.max(compute_close_deadline(time, site));
         }
         if now >= self.deadline && !self.phase().is_finished() {
             self.handle_deadline(now, unmet_condition, site, workers);
@@ -572,7 +579,7 @@ impl Drain {
                 "closing the connections that no target took"
             );
             self.is_closing = true;
-            self.deadline = now + CLOSE_TIMEOUT + site.policy.balancer_quiet_period;
+            self.deadline = compute_close_deadline(now, site);
             workers.broadcast(&Command::CancelDrain);
             workers.broadcast(&Command::CloseAll);
             return;
@@ -762,4 +769,8 @@ impl Drain {
         );
         self.stage = Stage::Finished(Box::new(progress));
     }
+}
+
+fn compute_close_deadline(progress_time: Instant, site: &SiteView) -> Instant {
+    progress_time + CLOSE_TIMEOUT + site.policy.balancer_quiet_period
 }

@@ -34,6 +34,8 @@ struct TestNode {
     refuses_handoffs: bool,
     /// Whether its drains make no progress.
     is_stalled: bool,
+    /// Its application takes the input of one closed connection until this time.
+    input_end_time: Option<Instant>,
     commands: Vec<Command>,
     dependency_errors: Vec<String>,
 }
@@ -105,6 +107,7 @@ impl Site {
                     },
                     refuses_handoffs: false,
                     is_stalled: false,
+                    input_end_time: None,
                     commands: Vec::new(),
                     dependency_errors: Vec::new(),
                 }
@@ -193,6 +196,10 @@ impl Site {
         let node = &mut self.nodes[index];
         match action {
             Action::RequestStatus { .. } => {
+                if let Some(end_time) = node.input_end_time {
+                    node.status.connection_count = usize::from(self.now < end_time);
+                    node.status.last_input_progress = Some(self.now.min(end_time));
+                }
                 node.controller
                     .handle_status(0, self.now, node.status.clone())
             }
@@ -378,6 +385,17 @@ fn timeout_keeps_or_closes_refused_connections() {
         (progress.phase, progress.closed, progress.remaining),
         (DrainPhase::SafeToStop, 100, 0)
     );
+}
+
+#[test]
+fn drain_that_closes_waits_while_the_application_takes_input() {
+    let mut site = Site::start(&[1, 0], |_, _| {});
+    let end_time = site.now + Duration::from_secs(20);
+    site.nodes[0].is_stalled = true;
+    site.nodes[0].input_end_time = Some(end_time);
+    let progress = site.run_drain(create_timeout_options(TimeoutAction::Close));
+    assert_eq!(progress.phase, DrainPhase::SafeToStop);
+    assert!(site.now >= end_time);
 }
 
 #[test]

@@ -136,6 +136,13 @@ impl Workers {
             .max()
     }
 
+    /// See [`Status::last_input_progress`].
+    pub(super) fn get_last_input_progress(&self) -> Option<Instant> {
+        self.statuses()
+            .filter_map(|status| status.last_input_progress)
+            .max()
+    }
+
     /// When a worker last committed a batch.
     pub(super) fn get_last_commit(&self) -> Option<Instant> {
         self.statuses()

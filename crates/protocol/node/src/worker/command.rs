@@ -1,5 +1,7 @@
 //! The worker's side of its conversation with the controller: commands and queries.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use quic_handoff_admin_messages::IdRotationStatus;
 use quic_handoff_application::Application;
 use quic_handoff_ownership::Member;
@@ -188,6 +190,7 @@ impl<A: Application> Worker<A> {
             last_service_packet: self.last_service_packet,
             last_tunnel_packet: self.last_tunnel_packet,
             last_commit: self.transfers.last_commit,
+            last_input_progress: self.core.last_input_progress,
             census_reports: self.transfers.lineages.build_reports(&self.core.table),
             unresolved_ids: self.handoff.list_unresolved_ids(),
             next_id_index: (!self.admission.is_accepting)
@@ -195,6 +198,7 @@ impl<A: Application> Worker<A> {
             counters: super::status::Counters {
                 dropped_datagram_frames: self.core.transport.buffers.dropped_datagram_count,
                 site_datagram_gaps: self.receiver.count_gaps(),
+                query_panics: self.core.query_panics.sum_counts(),
                 ..self.core.counters
             },
             statistics: *self.handoff.statistics(),
@@ -206,7 +210,7 @@ impl<A: Application> Worker<A> {
                 .chain(self.handoff.get_unknown_link_times())
                 .map(|(peer, time)| (*peer, *time))
                 .collect(),
-            dependencies: (self.core.application.list_dependencies().into_iter())
+            dependencies: (self.core.list_dependencies().into_iter())
                 .chain((self.groups.count_groups() > 0).then(|| ENROLLMENT_DEPENDENCY.into()))
                 .collect(),
         }
@@ -218,7 +222,10 @@ impl<A: Application> Worker<A> {
         let results = dependencies.iter().map(|name| match name.as_str() {
             ENROLLMENT_DEPENDENCY if self.groups.directory.can_hold_groups() => Ok(()),
             ENROLLMENT_DEPENDENCY => Err(ENROLLMENT_ERROR.into()),
-            _ => application.check_dependency(name),
+            _ => catch_unwind(AssertUnwindSafe(|| application.check_dependency(name)))
+                .unwrap_or_else(|_| {
+                    Err(format!("the application panicked in its check of {name}"))
+                }),
         });
         results.filter_map(Result::err).collect()
     }

@@ -15,6 +15,7 @@ use super::held::HoldBudget;
 use super::issuer::Issuer;
 use super::meter::Meter;
 use super::packet::Packet;
+use super::queries::QueryPanics;
 use super::run_queue::RunQueue;
 use super::table::ConnectionTable;
 use super::{Counters, Output};
@@ -39,6 +40,9 @@ pub(crate) struct Core<A: Application> {
     /// How many events the application has been given.
     pub(crate) event_count: u64,
     pub(crate) counters: Counters,
+    pub(crate) query_panics: QueryPanics,
+    /// See [`Status::last_input_progress`](super::Status::last_input_progress).
+    pub(crate) last_input_progress: Option<Instant>,
 }
 
 impl<A: Application> Core<A> {

@@ -13,15 +13,15 @@ use super::table::{ApplicationSession, Metadata, Slot};
 
 /// How long a delayed close waits for the acknowledgment of its final stream.
 const FINAL_STREAM_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long unread input stays on a node that closes its connections in order to stop. It is below
-/// the time that the drain then has left.
+/// How long unread input stays without progress on a node that closes its connections in order to
+/// stop. It is below the time for which the drain then waits.
 const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The state of a connection between its end and the removal of the application's state.
 pub(crate) struct Ending {
     delayed_close: Option<DelayedClose>,
     retention: Option<Retention>,
-    /// Unread input is discarded at this instant, whatever the application's progress.
+    /// The node is about to stop, and discards unread input at this instant unless there is progress.
     final_deadline: Instant,
 }
 
@@ -204,8 +204,13 @@ impl<A: Application> Core<A> {
         else {
             return;
         };
-        if std::mem::replace(&mut retention.input_count, input_count) != input_count {
+        let previous_count = std::mem::replace(&mut retention.input_count, input_count);
+        if input_count != previous_count {
             retention.deadline = now + self.application.unread_input_timeout();
+        }
+        if input_count < previous_count && *final_deadline != Instant::NEVER {
+            *final_deadline = now + STOP_TIMEOUT;
+            self.last_input_progress = Some(now);
         }
         if input_count > 0 {
             if now < retention.deadline.min(*final_deadline) {

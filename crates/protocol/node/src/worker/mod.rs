@@ -28,6 +28,7 @@ mod path_probes;
 mod precopy;
 mod predecessor;
 mod prefetch;
+mod queries;
 mod quota;
 mod recent_ids;
 mod reset_index;
@@ -163,6 +164,8 @@ impl<A: Application> Worker<A> {
                 scratch: vec![0; MAX_DATAGRAM_SIZE].into(),
                 event_count: 0,
                 counters: Counters::default(),
+                last_input_progress: None,
+                query_panics: Default::default(),
             },
             expired_slots: Vec::new(),
             command_count: 0,

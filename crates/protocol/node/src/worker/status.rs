@@ -46,6 +46,8 @@ pub struct Status {
     pub last_tunnel_packet: Option<Instant>,
     /// When the worker last committed a batch.
     pub last_commit: Option<Instant>,
+    /// When the application last took input of a connection that a drain has closed or waits for.
+    pub last_input_progress: Option<Instant>,
     /// What the worker holds of each dead process's connections, as soon as that is settled.
     pub census_reports: Vec<(Incarnation, Report)>,
     /// The issuers and serials of some connection IDs whose owner no lookup finds.
@@ -114,6 +116,8 @@ pub struct Counters {
     pub poll_panics: u64,
     /// The same for its `flush`.
     pub flush_panics: u64,
+    /// The same for its methods that only report, such as `report_metrics`.
+    pub query_panics: u64,
     /// Closed connections whose unread input was discarded after a timeout.
     pub abandoned_inputs: u64,
     /// Those of them that had closed before a drain's timeout, which then ended the wait.

@@ -44,6 +44,8 @@ const MAX_RECEIVE_BATCHES: usize = 64;
 const TABLE_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
 /// The time that systemd is asked to allow after a shutdown's deadline, for closing connections.
 const STOP_TIMEOUT_MARGIN: Duration = Duration::from_secs(15);
+/// The least time between two extensions of the stop timeout.
+const EXTENSION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What other threads tell the control thread.
 pub(crate) enum Event {
@@ -88,6 +90,8 @@ pub(crate) struct ControlThread {
     is_shutting_down: bool,
     /// The application has panicked outside any connection, so the node drains and then fails.
     has_application_panicked: bool,
+    /// The earliest progress that extends the supervisor's stop timeout again.
+    next_extension_time: Instant,
     /// Whether the workers have stopped receiving on the service address for a handover.
     has_left_service_address: bool,
     reservation: Option<Reservation>,
@@ -134,6 +138,7 @@ impl ControlThread {
             start_time: read_clock(),
             is_shutting_down: false,
             has_application_panicked: false,
+            next_extension_time: Instant::default(),
             reservation: None,
             interim_prover: InterimProver::default(),
             supervision,
@@ -226,11 +231,14 @@ impl ControlThread {
         match event {
             Event::Status(report) => {
                 let counters = &report.status.counters;
-                if counters.poll_panics + counters.flush_panics > 0
+                if counters.poll_panics + counters.flush_panics + counters.query_panics > 0
                     && !std::mem::replace(&mut self.has_application_panicked, true)
                 {
-                    tracing::error!("the application panicked in `poll` or `flush`");
+                    tracing::error!("the application panicked outside any connection");
                     self.start_shutdown(now);
+                }
+                if let Some(time) = report.status.last_input_progress {
+                    self.extend_stop_timeout(time);
                 }
                 self.socket_counters[report.worker_index] = report.sockets;
                 if let Some(macs) = report.forwarder_macs {
@@ -289,11 +297,24 @@ impl ControlThread {
     fn start_shutdown(&mut self, now: Instant) {
         let drain = &self.shared.get_settings().config.drain;
         tracing::info!(timeout = ?drain.timeout, "draining in order to stop; a second SIGINT stops the node at once");
-        let stop_timeout = drain.timeout + drain.balancer_quiet_period + STOP_TIMEOUT_MARGIN;
         self.notify_supervisor("STOPPING=1");
-        self.notify_supervisor(&format!("EXTEND_TIMEOUT_USEC={}", stop_timeout.as_micros()));
+        self.notify_stop_timeout(drain.timeout + drain.balancer_quiet_period);
         self.is_shutting_down = true;
         self.controller.start_shutdown(now, drain.timeout);
+    }
+
+    /// Keeps the supervisor from killing a stopping node whose application took input at `progress_time`.
+    fn extend_stop_timeout(&mut self, progress_time: Instant) {
+        if self.is_shutting_down && progress_time >= self.next_extension_time {
+            self.next_extension_time = progress_time + EXTENSION_INTERVAL;
+            let drain = &self.shared.get_settings().config.drain;
+            self.notify_stop_timeout(drain.balancer_quiet_period);
+        }
+    }
+
+    fn notify_stop_timeout(&self, drain_time: Duration) {
+        let timeout = drain_time + STOP_TIMEOUT_MARGIN;
+        self.notify_supervisor(&format!("EXTEND_TIMEOUT_USEC={}", timeout.as_micros()));
     }
 
     fn send_output(&mut self, now: Instant) {

@@ -160,7 +160,7 @@ impl<A: Application> EventLoop<A> {
             if has_backlog {
                 batch_time = Instant::default();
             } else if reads_input {
-                batch_time = self.worker.application().next_batch_time();
+                batch_time = self.worker.get_next_batch_time();
             } else {
                 deadline = deadline.min(batch_time);
             }
@@ -377,9 +377,8 @@ impl<A: Application> EventLoop<A> {
     fn report_status(&mut self, sample_time: Instant, is_flushed: bool) {
         let mut status = self.worker.get_status();
         // Forwarded packets that wait in a send queue are still held by this node.
-        status.is_handoff_idle &= is_flushed && self.worker.application().is_idle();
-        let mut application_metrics = Default::default();
-        (self.worker.application()).report_metrics(&mut application_metrics);
+        status.is_handoff_idle &= is_flushed && self.worker.is_application_idle();
+        let application_metrics = self.worker.collect_application_metrics();
         let report = WorkerReport {
             application_metrics,
             worker_index: self.index,

@@ -219,7 +219,7 @@ impl<A: Application> Worker<A> {
             return;
         }
         let server_id = self.core.id.server_id;
-        let dependencies = self.core.application.list_dependencies();
+        let dependencies = self.core.list_dependencies();
         let (handoff, host) = &mut self.borrow_handoff(now, output);
         moves.retain(|&(worker, key)| match worker.server_id {
             peer if peer == server_id => host.can_change_worker(key),
@@ -254,7 +254,7 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         if entry.is_none_or(|entry| !entry.joined_members.contains(&key)) {
             return true;
         }
-        let dependencies = self.core.application.list_dependencies();
+        let dependencies = self.core.list_dependencies();
         (groups.members.get_node(source)).is_some_and(|node| node.state != MemberState::Cordoned)
             && (groups.join_targets).check_target(self.now, source, &dependencies)
     }
