@@ -217,7 +217,7 @@ impl<A: Application> Site<A> {
                     dependencies.clear();
                 }
                 let join_target = JoinTarget {
-                    is_incompatible: false,
+                    excluded_families: [false; 2],
                     met_dependencies: dependencies,
                     checked_at: now,
                 };

@@ -103,3 +103,17 @@ fn state_too_large_for_the_stall_budget_is_never_saved_unless_it_has_pages() {
         assert_eq!(run_commands(session, 0, &["check"]), expected_reply);
     }
 }
+
+#[test]
+fn state_that_was_measured_above_the_stall_budget_moves_once_it_has_shrunk() {
+    let session = &mut connect_session(MatchServer::default());
+    run_commands(session, 0, &[&format!("grow {}", 220 * KIB * KIB)]);
+    session.start_drain(0);
+    session.run_for(Duration::from_millis(500));
+    session.cancel_drain(0);
+    assert_eq!(session.get_application(0).save_count.get(), 1);
+    run_commands(session, 0, &["grow 1"]);
+    session.start_drain(0);
+    session.run_for(Duration::from_secs(4));
+    assert_eq!(run_commands(session, 0, &["check"]), "1 bytes on node 2");
+}

@@ -134,6 +134,7 @@ impl WorkerThread {
             unflushed: Vec::new(),
             has_activated: false,
             commit_time: None,
+            commit_flush_count: None,
         };
         let mut is_status_requested = false;
         for input in self.urgent_inputs.drain(..) {
@@ -259,6 +260,8 @@ struct ThreadOutput<'a, 'w> {
     unflushed: Vec<QueuedDatagram>,
     has_activated: bool,
     commit_time: Option<Instant>,
+    /// While a batch commits, how often the peer messages have been flushed.
+    commit_flush_count: Option<usize>,
 }
 
 struct QueuedDatagram {
@@ -362,6 +365,7 @@ impl Output for ThreadOutput<'_, '_> {
     }
 
     fn flush_peer_messages(&mut self) {
+        self.commit_flush_count = self.commit_flush_count.map(|count| count + 1);
         self.flush(|is_handoff| is_handoff);
     }
 
@@ -401,6 +405,11 @@ impl Output for ThreadOutput<'_, '_> {
         self.has_activated |= matches!(step, Step::Activated | Step::Aborted);
         if step == Step::Committed {
             self.commit_time = Some(time);
+            self.commit_flush_count = Some(0);
+        }
+        if step == Step::CommitSent && self.commit_flush_count.take() > Some(1) {
+            let event = format_args!("node {server_id} has sent COMMIT before its last removal");
+            self.simulation.recorder.log(time, event);
         }
         if step == Step::ReadySent {
             self.simulation.recorder.ready_times.push((server_id, time));

@@ -203,6 +203,33 @@ fn rooms_leave_a_worker_that_cannot_carry_them() {
 }
 
 #[test]
+fn room_is_removed_from_its_worker_before_another_of_that_node_gets_commit() {
+    let mut commit_count = 0;
+    for seed in 0..4 {
+        let mut workload = create_large_room_workload(6);
+        workload
+            .rooms
+            .as_mut()
+            .unwrap()
+            .voice
+            .as_mut()
+            .unwrap()
+            .rate_hz = 100.0;
+        let mut scenario = Scenario::new(seed, workload, 36);
+        (scenario.ingress, scenario.worker_count) = (Ingress::Direct, 2);
+        let cost = Duration::from_micros(230);
+        scenario
+            .add_action(crate::START, Action::SlowDown { node: 1, cost })
+            .add_action(Trigger::Time(millis(2_000)), Action::Undrain(1));
+        let log = run_lossless(&scenario).log;
+        let (_, log) = log.split_once("SlowDown").unwrap();
+        commit_count += log.matches("commit_sent").count();
+        assert!(!log.contains("before its last removal"), "{log}");
+    }
+    assert!(commit_count > 0);
+}
+
+#[test]
 fn room_of_a_thousand_moves_in_one_commit() {
     let scenario = create_drain(1, create_large_room_workload(1_000), 1_000);
     let outcome = run_lossless(&scenario);

@@ -99,6 +99,21 @@ fn old_process_stays_if_the_new_node_could_not_bind_its_ports() {
 }
 
 #[test]
+fn old_process_stays_if_the_new_node_could_not_use_xdp() {
+    let mut site = UpgradableSite::start(1, |options| {
+        (options.mode, options.router_count) = (quic_handoff_config::ReplyMode::Direct, 0);
+    });
+    site.edit_first_config(|config| {
+        config.xdp = Some(quic_handoff_config::XdpConfig {
+            interface: "absent0".into(),
+            gateway_mac: [2, 0, 0, 0, 0, 1],
+        });
+    });
+    (site.upgrade_first_node()).expect_failure(1, &["absent0"]);
+    site.site.nodes[0].check_running().unwrap();
+}
+
+#[test]
 fn death_of_the_old_process_is_reported_as_a_loss() {
     let mut site = UpgradableSite::start(1, |_| {});
     let _clients = site.site.connect_clients(CLIENT_COUNT as usize);

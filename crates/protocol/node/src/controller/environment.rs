@@ -124,6 +124,11 @@ impl Mismatch {
         self.is_checked_by_target
     }
 
+    /// Whether a connection of this address family must not be offered to the target.
+    pub(super) fn excludes_family(&self, is_ipv6: bool) -> bool {
+        !self.is_checked_by_target && self.scope != Scope::Family { is_ipv6: !is_ipv6 }
+    }
+
     /// Describes the mismatch, if it affects a connection in `usage`.
     pub(super) fn describe(&self, usage: &Usage) -> Option<String> {
         let count = match &self.scope {

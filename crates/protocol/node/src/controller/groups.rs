@@ -102,7 +102,8 @@ impl GroupSite {
             true => join_target.clone(),
             false => JoinTarget::default(),
         };
-        target.is_incompatible = !local.can_move_to(&link.hello);
+        target.excluded_families =
+            [false, true].map(|is_ipv6| !local.can_move_to(&link.hello, is_ipv6));
         let mut peer = Peer {
             seed_aliases: link.hello.seed_aliases.clone(),
             join_target,

@@ -44,11 +44,11 @@ pub struct Hello {
 }
 
 impl Hello {
-    /// Whether `target` reads the sender's snapshots, and itself refuses the connections that it
-    /// cannot serve.
-    pub(super) fn can_move_to(&self, target: &Self) -> bool {
+    /// Whether `target` reads the sender's snapshots, and itself refuses those connections of
+    /// one address family that it cannot serve.
+    pub(super) fn can_move_to(&self, target: &Self, is_ipv6: bool) -> bool {
         self.capabilities.check_target(&target.capabilities).is_ok()
-            && (list_mismatches(self, target).iter()).all(Mismatch::is_checked_by_target)
+            && !(list_mismatches(self, target).iter()).any(|it| it.excludes_family(is_ipv6))
     }
 }
 

@@ -44,9 +44,11 @@ pub(super) enum StateBase {
 
 impl StateBase {
     /// Saves a state of about `size` bytes. One without pages is saved again during the freeze, so it
-    /// must fit `remaining_save_bytes`.
+    /// must fit `remaining_save_bytes`. Only a `save` shows that a state has shrunk, so a refusal
+    /// discards the size that `metadata` has from the last one.
     fn save(
         size: usize,
+        metadata: &mut Metadata,
         remaining_save_bytes: &mut usize,
         save_pages: impl FnOnce() -> Option<Vec<Bytes>>,
         save: impl FnOnce(&mut Vec<u8>),
@@ -54,8 +56,11 @@ impl StateBase {
         if let Some(pages) = save_pages() {
             return Ok(Self::Pages(PagedBase::new(pages)));
         }
-        *remaining_save_bytes =
-            (remaining_save_bytes.checked_sub(size)).ok_or(Refusal::StallBudget)?;
+        let Some(rest) = remaining_save_bytes.checked_sub(size) else {
+            metadata.saved_state_size = 0;
+            return Err(Refusal::StallBudget);
+        };
+        *remaining_save_bytes = rest;
         let mut bytes = Vec::with_capacity(size.min(MAX_STATE_SIZE));
         save(&mut bytes);
         Ok(Self::Bytes(PatchBase::new(bytes)))
@@ -215,6 +220,7 @@ impl<A: Application> Groups<A> {
                     if application.can_freeze(state) {
                         let base = StateBase::save(
                             size,
+                            handle.metadata,
                             remaining_save_bytes,
                             || application.save_pages(state),
                             |bytes| application.save(state, bytes),
@@ -228,7 +234,9 @@ impl<A: Application> Groups<A> {
             self.call_group(core, now, key, |group, members| {
                 if group.can_freeze() {
                     let (save_pages, save) = (|| group.save_pages(), |it: &mut _| group.save(it));
-                    let base = StateBase::save(size, remaining_save_bytes, save_pages, save);
+                    let metadata = members.get_metadata();
+                    let base =
+                        StateBase::save(size, metadata, remaining_save_bytes, save_pages, save);
                     result = Some(base.inspect(|_| group.activate(members)));
                 }
             });

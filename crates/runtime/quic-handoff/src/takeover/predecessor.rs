@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quic_handoff_admin::{self as admin, Client, NodeState, Request, Response, SiteTls};
 use quic_handoff_admin::{DrainPhase, DrainProgress, MemberStatus, NodeStatus};
 use quic_handoff_config::NodeConfig;
-use quic_handoff_io::{SocketOptions, UdpSocket, bind_listener, is_supervised};
+use quic_handoff_io::{SocketOptions, UdpSocket, XdpSender, bind_listener, is_supervised};
 use quic_handoff_routing::Channel;
 
 use super::{expect_members, expect_status, expect_success};
@@ -90,13 +90,20 @@ impl Predecessor {
         }
     }
 
-    /// Checks that the node of `config` can bind the ports that this process does not release.
+    /// Checks that the node of `config` can bind the ports and queues that this process does not release.
     pub(super) fn check_other_ports(&self, config: &NodeConfig) -> io::Result<()> {
         for worker_index in self.status.worker_count..config.workers {
             for channel in [Channel::Handoff, Channel::Tunnel] {
                 let address = channel.get_address(config.site.address, worker_index as u8);
                 UdpSocket::bind(address, &SocketOptions::default())?;
             }
+        }
+        // The last worker needs the most queues. This process may have that one.
+        if let Some(xdp) = &config.xdp
+            && let Err(error) = XdpSender::try_open(&xdp.interface, config.workers as u32 - 1)
+            && error.kind() != io::ErrorKind::ResourceBusy
+        {
+            return Err(error);
         }
         let Some(address) = config.metrics_address else {
             return Ok(());

@@ -40,9 +40,27 @@ fn node_that_cannot_read_the_state_version_is_no_join_target_whichever_end_has_d
                 config.capabilities.readable_state_versions = 0..=u32::MAX;
             }
         });
-        assert!(get_join_target(&site, newer_index).is_incompatible);
-        assert!(!get_join_target(&site, 1 - newer_index).is_incompatible);
+        let get_families = |index| get_join_target(&site, index).excluded_families;
+        assert_eq!(get_families(newer_index), [true; 2]);
+        assert_eq!(get_families(1 - newer_index), [false; 2]);
     }
+}
+
+#[test]
+fn node_with_another_ipv6_service_address_is_a_join_target_for_ipv4() {
+    let site = &mut start_group_site(|_, _| {});
+    for (index, node) in site.nodes.iter_mut().enumerate() {
+        let addresses = ["192.0.2.1:443".into(), format!("[2001:db8::{index}]:443")];
+        node.controller.set_environment(Environment {
+            reply_mode: ReplyMode::Direct,
+            service_addresses: addresses.iter().map(|it| it.parse().unwrap()).collect(),
+            routers: Vec::new(),
+            protocols: Vec::new(),
+            id_keys: Vec::new(),
+        });
+    }
+    request_dial(site);
+    assert_eq!(get_join_target(site, 1).excluded_families, [false, true]);
 }
 
 #[test]

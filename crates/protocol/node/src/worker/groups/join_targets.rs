@@ -13,8 +13,8 @@ const CHECK_LIFETIME: Duration = Duration::from_secs(4);
 /// What the latest link to a node has shown.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JoinTarget {
-    /// Whether it cannot read this node's snapshots, or cannot serve any of its connections.
-    pub is_incompatible: bool,
+    /// Whether it cannot read or cannot serve this node's IPv4 connections, and its IPv6 connections.
+    pub excluded_families: [bool; 2],
     /// The dependencies of this node's application that it has met.
     pub met_dependencies: Vec<String>,
     /// When it met them.
@@ -30,19 +30,21 @@ pub(crate) struct JoinTargets {
 }
 
 impl JoinTargets {
-    /// Whether a connection of an application with `dependencies` may move to `peer` now.
+    /// Whether an application with `dependencies` may move connections to `peer` now. `ipv6_flags`
+    /// has the address family of each.
     pub(super) fn check_target(
         &mut self,
         now: Instant,
         peer: ServerId,
         dependencies: &[String],
+        mut ipv6_flags: impl Iterator<Item = bool>,
     ) -> bool {
         let target = self.targets.entry(peer).or_default();
         let age = match dependencies.is_empty() {
             true => Duration::ZERO,
             false => now - target.checked_at,
         };
-        let is_usable = !target.is_incompatible
+        let is_usable = ipv6_flags.all(|is_ipv6| !target.excluded_families[usize::from(is_ipv6)])
             && age < CHECK_LIFETIME
             && (dependencies.iter()).all(|name| target.met_dependencies.contains(name));
         if !is_usable || age >= CHECK_LIFETIME / 2 {

@@ -14,6 +14,7 @@ use super::{GroupEntry, Groups};
 use crate::worker::access::Access;
 use crate::worker::core::Core;
 use crate::worker::prefetch::PREFETCH_GROUP_SIZE;
+use crate::worker::table::Metadata;
 
 pub(in crate::worker) struct GroupHandle<'a, State> {
     pub(super) entry: &'a mut GroupEntry<State>,
@@ -78,6 +79,10 @@ impl<State> GroupHandle<'_, State> {
     pub(super) fn add_member(&mut self, key: ConnectionKey) {
         self.entry.members.push(key);
         self.entry.joined_members.insert(key);
+    }
+
+    pub(crate) fn get_metadata(&mut self) -> &mut Metadata {
+        &mut self.entry.metadata
     }
 
     pub(super) fn remove_member(&mut self, key: ConnectionKey) {

@@ -223,7 +223,7 @@ impl<A: Application> Worker<A> {
         let (handoff, host) = &mut self.borrow_handoff(now, output);
         moves.retain(|&(worker, key)| match worker.server_id {
             peer if peer == server_id => host.can_change_worker(key),
-            peer => (host.groups.join_targets).check_target(now, peer, &dependencies),
+            peer => host.check_join_target(peer, &dependencies, &[key]),
         });
         moves.sort_unstable();
         for moves in moves.chunk_by(|left, right| left.0 == right.0) {
@@ -247,16 +247,33 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
     /// See [`Host::can_return`](quic_handoff_ownership::Host::can_return). A member that has joined
     /// here would take its group to a node that the group has not come from.
     pub(super) fn can_return_group(&mut self, key: ConnectionKey, source: ServerId) -> bool {
-        let groups = &mut *self.groups;
+        let groups = &self.groups;
         let entry = groups
             .find_group(key)
             .and_then(|it| groups.entries.get(&it));
-        if entry.is_none_or(|entry| !entry.joined_members.contains(&key)) {
+        let Some(entry) = entry.filter(|entry| entry.joined_members.contains(&key)) else {
             return true;
-        }
-        let dependencies = self.core.list_dependencies();
+        };
+        let (members, dependencies) = (
+            entry.members.clone(),
+            self.core.application.list_dependencies(),
+        );
         (groups.members.get_node(source)).is_some_and(|node| node.state != MemberState::Cordoned)
-            && (groups.join_targets).check_target(self.now, source, &dependencies)
+            && self.check_join_target(source, &dependencies, &members)
+    }
+
+    fn check_join_target(
+        &mut self,
+        peer: ServerId,
+        dependencies: &[String],
+        keys: &[ConnectionKey],
+    ) -> bool {
+        let table = &mut self.core.table;
+        let ipv6_flags = keys.iter().filter_map(|key| {
+            let (_, connection, _) = table.get_running(table.find_by_key(*key)?)?;
+            Some(connection.get_client_response(self.now).is_ipv6)
+        });
+        (self.groups.join_targets).check_target(self.now, peer, dependencies, ipv6_flags)
     }
 }
 

@@ -280,7 +280,10 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
             for (member, connection) in members {
                 timeout = timeout.max(self.commit(member, connection, target));
             }
-            self.flush_messages();
+            // That sends COMMIT. Within one process, `remove` must precede `activate`.
+            if target.server_id != self.core.id.server_id {
+                self.flush_messages();
+            }
         }
         self.core.count_panic(key, |_| drop(frozen.group));
         timeout
