@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use quic_handoff_types::ConnectionId;
+use quic_handoff_types::{ConnectionId, SecretBytes};
 
 use crate::codec::{MAX_VARINT, Reader, Writer};
 use crate::context::ConnectionIdIssuer;
@@ -160,6 +160,19 @@ impl<'a> UnmaskedPacket<'a> {
             0x0c
         };
         self.header[0] & reserved_bits != 0
+    }
+
+    /// The packet's number if `expected` is the next one, and not the largest received plus one.
+    pub(crate) fn expand_number_near(&self, expected: u64) -> u64 {
+        let length = usize::from(self.header[0] & 3) + 1;
+        let truncated = self.number & ((1 << (8 * length)) - 1);
+        expand_packet_number(truncated, length, expected.checked_sub(1))
+    }
+
+    /// Whether `key` authenticates the packet as `number`. It decrypts a copy.
+    pub(crate) fn is_authentic_as(&self, number: u64, key: &PacketKey) -> bool {
+        let mut copy = SecretBytes::from(self.body.to_vec());
+        key.open(number, self.header, &mut copy).is_some()
     }
 
     /// Returns the payload if `key` authenticates the packet.

@@ -209,6 +209,21 @@ fn drain_is_refused_with_the_reason() {
 }
 
 #[test]
+fn refused_connections_get_another_attempt_before_they_would_be_closed() {
+    let mut network = Network::new(2, 1, 1);
+    network.add_connections(0, 50, 1_000);
+    network.get_process(1, 0).worker.refusal = Some(Refusal::Incompatible);
+    network.start_drain(0, &[1]);
+    network.run_for(milliseconds(6_000));
+    network.get_process(1, 0).worker.refusal = None;
+    network.run_for(milliseconds(500));
+    assert_eq!(network.count_running(0), 50);
+    (network.get_process(0, 0).endpoint.capacity_mut()).needs_reserve = true;
+    network.run_for(milliseconds(500));
+    assert_eq!(network.count_running(1), 50);
+}
+
+#[test]
 fn drain_fills_a_target_exactly_and_refuses_the_rest() {
     let mut network = Network::new(2, 4, 1);
     network.add_connections(0, 400, 1_000);

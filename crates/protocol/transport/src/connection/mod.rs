@@ -258,7 +258,7 @@ impl Connection {
             self.streams.repeat_blocked_frames();
         }
         if let Some(keys) = &mut self.keys {
-            keys.handle_timeout(now);
+            keys.handle_timeout(now, &self.recovery, context.config.key_update_interval);
         }
         if self.paths.next_timeout() <= now {
             self.update_paths(now, |paths, recovery| {

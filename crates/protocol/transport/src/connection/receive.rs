@@ -220,7 +220,7 @@ impl Connection {
         };
         let id_fingerprint = compute_id_fingerprint(&packet[..number_offset]);
         let largest_received = self.recovery.largest_received(SPACE);
-        let Some(packet) = UnmaskedPacket::new(
+        let Some(mut packet) = UnmaskedPacket::new(
             packet,
             number_offset,
             keys.read_header_key(),
@@ -228,6 +228,12 @@ impl Connection {
         ) else {
             return Ok(None);
         };
+        if let Some(first_missing) = self.recovery.find_overtaken_number() {
+            match keys.may_get_backlog(context.now) {
+                true => keys.correct_overtaken_number(&mut packet, first_missing, &self.recovery),
+                false => self.recovery.forget_backlog(),
+            }
+        }
         let (number, has_reserved_bits) = (packet.number, packet.has_reserved_bits());
         let key_phase = packet.key_phase();
         let Some(payload) = keys.open(packet, &self.recovery, context.now)? else {

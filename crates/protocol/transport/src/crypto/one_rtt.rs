@@ -23,6 +23,10 @@ const CLOSE_RESERVE: u64 = 1024;
 /// key update can overtake packets that wait at the source, and the PTO does not measure that wait.
 const MOVED_KEY_LIFETIME: Duration = Duration::from_millis(600);
 
+/// For this long after a handoff, that key also waits for packets that are still missing. A starved
+/// source forwards its backlog until its drain ends.
+const MAX_BACKLOG_TIME: Duration = Duration::from_secs(30);
+
 /// The value of `first_received` before any packet of the generation has arrived.
 const NONE_RECEIVED: u64 = u64::MAX;
 
@@ -58,7 +62,9 @@ struct KeySchedule {
     /// A lower bound of the packet numbers sent in this generation.
     first_sent: u64,
     failure_count: u64,
-    is_restored: bool,
+    restored_at: Option<Instant>,
+    /// Whether `previous_read` is kept beyond its lifetime, for the previous owner's backlog.
+    is_discard_deferred: bool,
     /// The largest received packet number when [`OneRttKeys::check_reverted_keys`] last returned `true`.
     reverted_after: Option<u64>,
 }
@@ -117,7 +123,8 @@ impl DerivedKeys {
                 min_packet_number: 0,
                 first_sent: 0,
                 failure_count: 0,
-                is_restored: false,
+                restored_at: None,
+                is_discard_deferred: false,
                 reverted_after: None,
             }),
         }
@@ -191,6 +198,35 @@ impl OneRttKeys {
         self.generation & 1 == 1
     }
 
+    /// Whether the previous owner may still forward packets.
+    pub(crate) fn may_get_backlog(&self, now: Instant) -> bool {
+        (self.schedule.restored_at).is_some_and(|time| now < time + MAX_BACKLOG_TIME)
+    }
+
+    /// Corrects the number of a `packet` that later ones have overtaken by more than its header can
+    /// express. `first_missing` is the first packet that the previous owner may still forward.
+    #[cold]
+    pub(crate) fn correct_overtaken_number(
+        &mut self,
+        packet: &mut UnmaskedPacket<'_>,
+        first_missing: u64,
+        recovery: &Recovery,
+    ) {
+        let number = packet.expand_number_near(first_missing);
+        if number >= packet.number || recovery.is_duplicate(Space::Application, number) {
+            return;
+        }
+        let key = match &self.schedule.previous_read {
+            _ if packet.key_phase() == self.key_phase() => &self.read,
+            Some(previous) => &previous.key,
+            None => return,
+        };
+        match packet.is_authentic_as(number, key) {
+            true => packet.number = number,
+            false => self.add_failures(1),
+        }
+    }
+
     /// Decrypts `packet`, and follows the client's key update if it starts one. Returns `None` if
     /// the packet is not authentic, or must be treated as lost.
     #[inline]
@@ -231,7 +267,7 @@ impl OneRttKeys {
             if has_current_phase && number < self.schedule.min_packet_number {
                 return Ok(None);
             }
-            let min_lifetime = MOVED_KEY_LIFETIME * self.schedule.is_restored.into();
+            let min_lifetime = MOVED_KEY_LIFETIME * self.schedule.restored_at.is_some().into();
             let lifetime = (recovery.pto() * 3).max(min_lifetime);
             self.record_first_received(number, now + lifetime)?;
         }
@@ -308,6 +344,9 @@ impl OneRttKeys {
     /// Starts a key update as soon as one is permitted.
     pub(crate) fn request_update(&mut self) {
         self.is_update_requested = true;
+        if self.schedule.is_discard_deferred {
+            self.discard_previous_key();
+        }
     }
 
     /// Whether [`Self::try_update`] must be called before the next packet is sent.
@@ -356,6 +395,7 @@ impl OneRttKeys {
         schedule.min_packet_number = recovery
             .largest_received(Space::Application)
             .map_or(0, |largest| largest + 1);
+        schedule.is_discard_deferred = false;
         schedule.first_sent = recovery.next_packet_number(Space::Application);
         self.write = KeyDeriver::new(suite, &schedule.write_secret).derive_packet_key();
         self.generation += 1;
@@ -370,11 +410,30 @@ impl OneRttKeys {
         self.discard_at
     }
 
-    pub(crate) fn handle_timeout(&mut self, now: Instant) {
-        if self.discard_at <= now {
-            self.discard_at = Instant::NEVER;
-            self.schedule.previous_read = None;
+    pub(crate) fn handle_timeout(
+        &mut self,
+        now: Instant,
+        recovery: &Recovery,
+        update_interval: u64,
+    ) {
+        if self.discard_at > now {
+            return;
         }
+        let is_backlog_pending = self.may_get_backlog(now)
+            && (recovery.find_overtaken_number()).is_some_and(|it| it < self.first_received);
+        // The next update waits for the discard.
+        if is_backlog_pending && !self.is_update_due(update_interval) {
+            self.discard_at = now + MOVED_KEY_LIFETIME;
+            self.schedule.is_discard_deferred = true;
+        } else {
+            self.discard_previous_key();
+        }
+    }
+
+    fn discard_previous_key(&mut self) {
+        self.discard_at = Instant::NEVER;
+        self.schedule.previous_read = None;
+        self.schedule.is_discard_deferred = false;
     }
 
     /// Postpones the timer, so that packets held during a freeze can still be decrypted.
@@ -406,7 +465,8 @@ impl OneRttKeys {
             min_packet_number,
             first_sent,
             failure_count,
-            is_restored: _,
+            restored_at: _,
+            is_discard_deferred: _,
             reverted_after: _,
         } = &**schedule;
         snapshot::Keys {
@@ -502,7 +562,7 @@ impl OneRttKeys {
         keys.schedule.min_packet_number = *min_packet_number;
         keys.schedule.first_sent = *first_sent;
         keys.schedule.failure_count = *failure_count;
-        keys.schedule.is_restored = true;
+        keys.schedule.restored_at = Some(base);
         Ok(keys)
     }
 }

@@ -22,6 +22,19 @@ impl Recovery {
         self.find_space(space)?.received.end_number().checked_sub(1)
     }
 
+    /// The first 1-RTT packet that may still wait on the previous owner, if later ones have arrived.
+    #[inline]
+    pub fn find_overtaken_number(&self) -> Option<u64> {
+        (self.find_space(Space::Application)?.received).find_overtaken_number()
+    }
+
+    /// Notes that the previous owner will forward no more packets.
+    pub fn forget_backlog(&mut self) {
+        if let Some(state) = self.find_space_mut(Space::Application) {
+            state.received.forget_backlog();
+        }
+    }
+
     /// Whether the packet `number` was, or may have been, received before.
     #[inline]
     pub fn is_duplicate(&self, space: Space, number: u64) -> bool {

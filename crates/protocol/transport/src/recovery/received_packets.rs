@@ -14,6 +14,10 @@ use crate::range_set::RangeSet;
 
 /// Beyond this many ranges, the lowest is dropped and its packet numbers count as duplicates.
 const MAX_RANGE_COUNT: usize = 32;
+/// The most packets in a row that may be missing from a previous owner's backlog: half of the range
+/// of the shortest packet number.
+const MAX_BACKLOG_GAP: u64 = 128;
+const NO_BACKLOG: u64 = u64::MAX;
 /// The default of the ack_delay_exponent transport parameter, which the server does not change.
 const ACK_DELAY_EXPONENT: u32 = 3;
 /// Delayed ACKs are sent this much early, so that timer granularity does not make them late.
@@ -30,6 +34,8 @@ pub(super) struct ReceivedPackets {
     floor: u64,
     /// The peer has received an ACK frame for the ranges that end at or below this number.
     report_floor: u64,
+    /// The previous owner has forwarded no packet from this number on. [`NO_BACKLOG`] if it has none.
+    backlog_start: u64,
     pub largest_received_at: Instant,
     /// The deadline of the delayed ACK, until it expires.
     ack_deadline: Instant,
@@ -59,6 +65,7 @@ impl ReceivedPackets {
             ranges: RangeSet::default(),
             floor: 0,
             report_floor: 0,
+            backlog_start: NO_BACKLOG,
             largest_received_at: Instant::default(),
             ack_deadline: Instant::NEVER,
             ecn_counts: EcnCounts::default(),
@@ -91,6 +98,22 @@ impl ReceivedPackets {
         number < self.floor || self.ranges.contains(number)
     }
 
+    /// The first packet that may still wait on the previous owner, if later ones have arrived. That
+    /// owner forwards its backlog in order, while the client already sends to this one.
+    #[inline]
+    pub fn find_overtaken_number(&self) -> Option<u64> {
+        let start = self.backlog_start.max(self.floor);
+        if start >= self.ranges.last()?.start {
+            return None;
+        }
+        let received = self.ranges.iter().find(|range| range.contains(&start));
+        Some(received.map_or(start, |range| range.end))
+    }
+
+    pub fn forget_backlog(&mut self) {
+        self.backlog_start = NO_BACKLOG;
+    }
+
     #[inline]
     pub fn record_packet(
         &mut self,
@@ -111,6 +134,11 @@ impl ReceivedPackets {
         }
         if number >= previous_end {
             self.largest_received_at = received_at;
+        } else if self
+            .find_overtaken_number()
+            .is_some_and(|first| number < first + MAX_BACKLOG_GAP)
+        {
+            self.backlog_start = self.backlog_start.max(number + 1);
         }
         self.report_floor = self.report_floor.min(number);
         match ecn {
@@ -264,6 +292,7 @@ impl ReceivedPackets {
             ref ranges,
             floor,
             report_floor,
+            backlog_start: _,
             largest_received_at,
             ack_deadline: _,
             ecn_counts,
@@ -329,6 +358,7 @@ impl ReceivedPackets {
             "at most 2^14 ms",
         )?;
         Ok(Self {
+            backlog_start: ranges.last().map_or(0, |range| range.end),
             ranges,
             floor,
             report_floor,

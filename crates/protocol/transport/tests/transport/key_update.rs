@@ -82,6 +82,60 @@ fn previous_key_waits_for_a_packet_that_a_slow_source_forwards() {
     );
 }
 
+/// Seals `count` packets that wait on the source, and then moves the connection.
+fn hand_off_with_backlog(client: &mut ScriptedClient, count: usize) -> Vec<Vec<u8>> {
+    let backlog = (0..count).map(|_| client.seal(ONE_RTT, &encode_frames(&[MESSAGE])));
+    let backlog = backlog.collect();
+    client.hand_off();
+    backlog
+}
+
+/// Sends `datagram`, acknowledges the answer, and returns whether that echoes [`MESSAGE`].
+fn is_echoed(client: &mut ScriptedClient, datagram: Vec<u8>) -> bool {
+    let packets = client.send_datagram(datagram);
+    if !packets.is_empty() {
+        client.acknowledge(&packets);
+    }
+    find_echo_phase(&packets).is_some()
+}
+
+#[test]
+fn backlog_of_a_source_is_read_after_hundreds_of_later_packets() {
+    for generation in [0, 1] {
+        let mut client = ScriptedClient::connect_default();
+        client.number_length = 1;
+        let backlog = hand_off_with_backlog(&mut client, 100);
+        client.generation = generation;
+        for (index, forwarded) in backlog.into_iter().enumerate() {
+            for _ in 0..3 {
+                let direct = client.seal(ONE_RTT, &encode_frames(&[MESSAGE]));
+                assert!(is_echoed(&mut client, direct), "direct packet {index}");
+            }
+            client.wait(Duration::from_millis(50));
+            // Every tenth was lost on its way to the site.
+            if index % 10 != 5 {
+                assert!(is_echoed(&mut client, forwarded.clone()), "packet {index}");
+                assert!(!is_echoed(&mut client, forwarded), "copy of packet {index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn previous_key_waits_30_seconds_at_most_for_the_backlog_of_a_source() {
+    let mut client = ScriptedClient::connect_default();
+    let backlog = hand_off_with_backlog(&mut client, 2);
+    client.generation = 1;
+    for (forwarded, expected) in backlog.into_iter().zip([true, false]) {
+        for _ in 0..16 {
+            let direct = client.seal(ONE_RTT, &encode_frames(&[MESSAGE]));
+            assert!(is_echoed(&mut client, direct));
+            client.wait(Duration::from_secs(1));
+        }
+        assert_eq!(is_echoed(&mut client, forwarded), expected);
+    }
+}
+
 #[test]
 fn server_keeps_the_previous_key_and_starts_no_second_update_until_the_client_follows() {
     let mut client = ScriptedClient::connect_default();

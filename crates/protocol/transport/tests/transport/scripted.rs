@@ -103,6 +103,8 @@ pub struct ScriptedClient {
     pub destination_id: Vec<u8>,
     /// The number of the next packet, in any space.
     pub next_number: u64,
+    /// The bytes of a 1-RTT packet's number that its header has.
+    pub number_length: usize,
     /// Bits that are flipped in the first byte of each packet before it is protected.
     pub flipped_header_bits: u8,
     /// The token of Initial packets.
@@ -132,6 +134,7 @@ impl ScriptedClient {
             elapsed: Duration::ZERO,
             address: "192.0.2.1:40000".parse().unwrap(),
             next_number: 0,
+            number_length: 4,
             flipped_header_bits: 0,
             token: Vec::new(),
             generation: 0,
@@ -259,9 +262,9 @@ impl ScriptedClient {
     /// Encrypts a packet. An Initial packet is padded to 1,200 bytes.
     pub fn seal(&mut self, space: usize, payload: &[u8]) -> Vec<u8> {
         let mut payload = payload.to_vec();
-        let mut header = vec![
-            [0xc3, 0xe3, 0x43 | (self.generation as u8 & 1) << 2][space] ^ self.flipped_header_bits,
-        ];
+        let number_length = [4, 4, self.number_length][space];
+        let type_bits = [0xc0, 0xe0, 0x40 | (self.generation as u8 & 1) << 2][space];
+        let mut header = vec![(type_bits | (number_length as u8 - 1)) ^ self.flipped_header_bits];
         if space == ONE_RTT {
             header.extend(&self.destination_id);
         } else {
@@ -282,7 +285,7 @@ impl ScriptedClient {
         }
         let (number, number_offset) = (self.next_number, header.len());
         self.next_number += 1;
-        header.extend((number as u32).to_be_bytes());
+        header.extend(&(number as u32).to_be_bytes()[4 - number_length..]);
         self.derive_keys_through(self.generation);
         let key = match self.generation.checked_sub(1).filter(|_| space == ONE_RTT) {
             Some(index) => &self.updated_keys[index].local,
@@ -294,7 +297,11 @@ impl ScriptedClient {
         self.keys[space]
             .local
             .header
-            .encrypt_in_place(&payload[..16], first, &mut rest[number_offset - 1..])
+            .encrypt_in_place(
+                &payload[4 - number_length..][..16],
+                first,
+                &mut rest[number_offset - 1..],
+            )
             .unwrap();
         [header, payload].concat()
     }
