@@ -6,8 +6,8 @@ use rand::RngExt;
 
 use super::{Builder, DRAIN_DELAY, TARGET, milliseconds};
 use crate::plan::NodeAction::{
-    Drain, DropPackets, DropTcp, LimitRate, MoveConnections, PowerOff, Starve, UnresolveRouters,
-    Wait,
+    Drain, DropPackets, DropTcp, LimitRate, MoveConnections, PowerOff, Starve, Terminate,
+    UnresolveRouters, Wait,
 };
 use crate::plan::{ClientAction, Directions, DrainOutcome, Peers, RouterAction, SOURCE, Script};
 
@@ -17,6 +17,10 @@ const LONG_IDLE_TIMEOUT: Duration = milliseconds(30_000);
 pub(super) fn drain_and_restart(builder: &mut Builder) {
     builder.add_source_drain(&[]);
     builder.restart_source_after_drain();
+}
+
+pub(super) fn terminate_source(builder: &mut Builder) {
+    builder.add_script(SOURCE, [Wait(DRAIN_DELAY), Terminate]);
 }
 
 /// Sends everything to one target, with keep-alives that leave 800 ms of the idle timeout. Returns

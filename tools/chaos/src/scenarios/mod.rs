@@ -116,6 +116,7 @@ macro_rules! list_scenarios {
 
 pub(crate) static SCENARIOS: &[Scenario] = list_scenarios! {
     "planned", 1, drains::drain_and_restart, "No fault: drain, SIGKILL at safe to stop, restart";
+    "source-terminated", 1, drains::terminate_source, "No fault: SIGTERM, which closes what no peer takes";
     "starved-target", 1, drains::starve_target, "The only target runs a quarter of the time";
     "slow-peer-link", 1, drains::limit_peer_link, "The link to the only target carries 100 Mbit/s";
     "lossy-peer-link", 2, drains::lose_peer_packets, "The link to the only target loses 1% or 10%";
