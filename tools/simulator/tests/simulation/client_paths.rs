@@ -1,6 +1,7 @@
 //! Targets that some or all clients cannot use without the source, in either direction.
 
 use quic_handoff_admin::{DrainPhase, DrainProgress};
+use quic_handoff_load::Workload;
 use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, create_rooms_workload,
@@ -19,6 +20,12 @@ fn create_scenario(seed: u64, ingress: Ingress, node_count: u16) -> Scenario {
     (scenario.worker_count, scenario.router_count) = (2, u8::from(ingress != Ingress::Ecmp));
     scenario.workload.connection.idle_timeout = millis(8_000);
     scenario
+}
+
+fn create_workload(rtt_ms: u32) -> Workload {
+    let echo = "{ rate_hz = 20, request_bytes = 50, response_bytes = 100 }";
+    let text = format!("class = [{{ name = 'echo', rtt_ms = {rtt_ms}, echo = {echo} }}]");
+    Workload::parse(&text).unwrap()
 }
 
 fn block_tunnel(sender: Member, first_worker: u8) -> Action {
@@ -287,19 +294,20 @@ fn blocked_target_is_not_used_if_the_source_cannot_reach_the_tunnel_of_a_relayin
 /// A connection is still on its target for three probe timeouts after its client's close.
 #[test]
 fn clients_that_close_do_not_fail_the_check_of_the_balancer() {
-    let text = r#"
-        [[class]]
-        name = "distant"
-        rtt_ms = 200
-        echo = { rate_hz = 20, request_bytes = 50, response_bytes = 100 }
-    "#;
     let mut scenario = create_scenario(0, Ingress::Ecmp, 2);
-    scenario.workload = quic_handoff_load::Workload::parse(text).unwrap();
+    scenario.workload = create_workload(200);
     (scenario.client_count, scenario.routing_lag) = (12, millis(1_500));
     let close = Action::Close {
         clients: 0..12,
         is_graceful: false,
     };
     scenario.add_action(Trigger::Time(millis(1_600)), close);
+    assert_eq!(run_lossless(&scenario).drains[0].progress.confirmed, 12);
+}
+
+#[test]
+fn distant_clients_do_not_fail_the_check_of_the_balancer() {
+    let mut scenario = create_scenario(0, Ingress::Ecmp, 2);
+    (scenario.workload, scenario.client_count) = (create_workload(900), 12);
     assert_eq!(run_lossless(&scenario).drains[0].progress.confirmed, 12);
 }

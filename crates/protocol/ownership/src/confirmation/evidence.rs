@@ -24,7 +24,7 @@ const MIN_PROVEN_WAIT: Duration = Duration::from_millis(400);
 /// The least wait on any other.
 const MIN_WAIT: Duration = timing::MAX_STALL.checked_div(2).unwrap();
 /// The longest wait for a client, whatever its round-trip time.
-const MAX_WAIT: Duration = Duration::from_secs(3);
+pub(super) const MAX_WAIT: Duration = Duration::from_secs(3);
 /// Among this many clients some are always on a congested path, and must not prolong the drain.
 const WIDE_CONFIRMATION_COUNT: u64 = 256;
 /// Replaces [`MAX_WAIT`] for a target with that many confirmations.

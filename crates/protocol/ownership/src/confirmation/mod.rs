@@ -25,8 +25,8 @@ use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::arrivals::Arrivals;
-use self::evidence::Evidence;
 pub use self::evidence::TargetReport;
+use self::evidence::{Evidence, MAX_WAIT};
 use self::query::{MAX_QUERY_COUNT, Observation, decode_report, is_full_size_required};
 pub(crate) use self::query::{answer_confirmation_query, observe_connection};
 use self::watch::{Reason, State, Watch, change_state};
@@ -55,8 +55,9 @@ const MIN_ATTEMPT_COUNT: u16 = 20;
 /// The confirmed connections that are checked again when a later one fails. If the target has
 /// stopped reaching clients, they fail too.
 const RECHECK_COUNT: usize = 16;
-/// A client that is asked again is silent after this long and [`TEST_TIMEOUT_COUNT`] probe timeouts,
-/// or after twice as long. That ends within the default quiet period of a balancer.
+/// A client that is asked again is silent after this long and [`TEST_TIMEOUT_COUNT`] probe timeouts.
+/// A slower one has no result after twice as long, which is within the default quiet period of a
+/// balancer. While no client has answered, it gets [`MAX_WAIT`] instead, and is then silent.
 const RECONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a silent client that sends again has to acknowledge the target.
 const RESUMED_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -473,11 +474,16 @@ impl Confirmations {
                 }
                 (Observation::Running(response), State::Reconfirming { .. }) => {
                     let has_timeouts = response.elapsed_timeout_count >= TEST_TIMEOUT_COUNT;
-                    let timeout = RECONFIRMATION_TIMEOUT * if has_timeouts { 1 } else { 2 };
+                    let timeout = match (has_timeouts, self.reconfirmation_counts.0) {
+                        (true, _) => RECONFIRMATION_TIMEOUT,
+                        (false, 0) => MAX_WAIT,
+                        (false, _) => 2 * RECONFIRMATION_TIMEOUT,
+                    };
                     if now - moved_at < timeout {
                         (State::Reconfirming { has_started: true }, false)
                     } else {
-                        self.reconfirmation_counts.1 += 1;
+                        let is_silent = has_timeouts || timeout == MAX_WAIT;
+                        self.reconfirmation_counts.1 += u64::from(is_silent);
                         (State::Settled, true)
                     }
                 }
@@ -636,7 +642,11 @@ impl Confirmations {
             // The client was only slow. No RTT sample spans a handoff, so it would be overdue again.
             Observation::Running(response)
                 if match test.requires_full_size {
-                    true => response.is_previous_full_size_confirmed,
+                    // That packet may be one of this worker's own, from before the handoff.
+                    true => {
+                        response.is_previous_full_size_confirmed
+                            && (response.is_previous_owner_confirmed || evidence.is_confirmed)
+                    }
                     false => response.is_previous_owner_confirmed,
                 } =>
             {

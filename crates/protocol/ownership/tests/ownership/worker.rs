@@ -40,6 +40,8 @@ pub struct Worker {
     pub is_link_congested: bool,
     /// How long clients are expected to take to confirm a target, if not zero.
     pub client_delays: BTreeMap<ConnectionKey, Duration>,
+    /// Replaces the confirmation that every client gives at once.
+    pub client_response: Option<ClientResponse>,
     /// The fraction of a core that the worker reports for each connection.
     pub connection_cores: BTreeMap<ConnectionKey, f64>,
     /// The entries that are groups, with their member counts.
@@ -284,9 +286,11 @@ impl Host for Worker {
 
     fn poll_client_response(&mut self, key: ConnectionKey) -> Option<ClientResponse> {
         (self.entries.get(&key)?.role == Role::Running).then(|| ClientResponse {
-            is_confirmed: true,
             expected_delay: self.client_delays.get(&key).copied().unwrap_or_default(),
-            ..ClientResponse::default()
+            ..self.client_response.unwrap_or(ClientResponse {
+                is_confirmed: true,
+                ..ClientResponse::default()
+            })
         })
     }
 

@@ -1,0 +1,13 @@
+# KB215: behind ECMP, clients with a round trip of over 800 ms made a healthy drain fail
+
+**Found by** a model checking clients' histories.
+
+**Symptom.** 60 clients with a round trip of 900 ms moved and confirmed their targets. `drain` then exited with 3.
+
+**Cause.** The check of [KB174](kb174-balancer-reaches-no-target.md) counted a client as silent after 800 ms, whatever its round trip.
+
+**Fix.** A client is silent only after two probe timeouts, or after 3 s in which no other has answered. Otherwise it has no result after 800 ms.
+
+**Test.** `client_paths::distant_clients_do_not_fail_the_check_of_the_balancer`.
+
+**Cost.** The check takes up to 3 s if all its clients are slow.
