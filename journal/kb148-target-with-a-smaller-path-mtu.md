@@ -1,12 +1,17 @@
-# KB148 (open): a target with a smaller path MTU stalls its new clients
+# KB148: a target with a smaller path MTU stalled its new clients
 
 **Found by** a model checking clients' histories.
 
 **Symptom.** The target's packets of over 1,400 bytes were dropped without ICMP. Clients stalled for up to 759 ms, and lost nothing on streams.
 
-**Cause.** The path MTU moves unchanged, the confirmation tests 1,200 bytes, and the MTU falls only after three loss events.
+**Cause.** The path MTU moved unchanged, the confirmation tests 1,200 bytes, and the MTU fell only after three loss events. While every packet was too large,
+no ACK showed a loss, and each new packet postponed the probe timeout.
 
-**Not fixed.** Lowering it at each handoff, or at the first loss after one, would drop the long DATAGRAM frames of healthy clients. Neither was tried.
+**Fix.** After a handoff, only one packet at a time exceeds the largest size that this owner has had acknowledged. If it is lost, the MTU falls to 1,200 and the search starts again.
+A connection that sends a DATAGRAM frame that needs more than 1,200 bytes keeps the old rule, because a false alarm would drop such frames. Its streams can still stall.
 
-**Test.** `known_issue_target_with_a_smaller_path_mtu_stalls_its_clients`: responses of 1,380 bytes at 20 Hz stall for 621 ms in virtual time.
-The size matters: responses of 1,420 or 3,000 bytes stayed within the bound.
+**Failed attempt.** Lowering the MTU at the first loss, without the limit of one packet, only cut the stall from 621 to 417 ms.
+
+**Tests.** `client_paths::target_with_a_smaller_path_mtu_stalls_no_client_beyond_the_bound`, and the transport's `first_large_loss_after_a_handoff_lowers_the_mtu_unless_datagrams_need_it`.
+
+**Cost.** A download uses packets of 1,200 bytes for one round trip after a handoff. That is not measured.

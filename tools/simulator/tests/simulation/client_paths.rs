@@ -1,5 +1,7 @@
 //! Targets that some or all clients cannot use without the source, in either direction.
 
+use std::time::Duration;
+
 use quic_handoff_admin::{DrainPhase, DrainProgress};
 use quic_handoff_load::Workload;
 use quic_handoff_ownership::Step;
@@ -8,8 +10,8 @@ use quic_handoff_simulator::{
 };
 
 use crate::{
-    START, assert_stall_is_bounded, create_drain, create_echo_workload, millis, run_lossless,
-    run_passing,
+    MAX_STALL, START, assert_stall_is_bounded, compute_max_stall, create_drain,
+    create_echo_workload, millis, run_lossless, run_passing,
 };
 
 const ROUTER: Member = Member::Router(0);
@@ -310,4 +312,33 @@ fn distant_clients_do_not_fail_the_check_of_the_balancer() {
     let mut scenario = create_scenario(0, Ingress::Ecmp, 2);
     (scenario.workload, scenario.client_count) = (create_workload(900), 12);
     assert_eq!(run_lossless(&scenario).drains[0].progress.confirmed, 12);
+}
+
+/// The source has a second to raise the path MTU, so that each response fits in one packet.
+fn measure_stall_with_large_responses(has_smaller_mtu: bool) -> Duration {
+    /// The MTU of 1,400 bytes, without the IPv4 and UDP headers.
+    const MAX_PAYLOAD_LENGTH: usize = 1_400 - 28;
+    let text = r#"
+        [[class]]
+        name = "echo"
+        rtt_ms = [40, 40]
+        echo = { rate_hz = 20, request_bytes = [40, 90], response_bytes = [1380, 1380] }
+    "#;
+    let mut scenario = create_drain(0, Workload::parse(text).unwrap(), 20);
+    (scenario.ingress, scenario.min_dropped_length) = (Ingress::Direct, MAX_PAYLOAD_LENGTH + 1);
+    scenario.actions[0].0 = Trigger::Time(millis(1_000));
+    if has_smaller_mtu {
+        scenario.add_action(START, Action::DropReplies(2));
+    }
+    compute_max_stall(&run_passing(&scenario))
+}
+
+#[test]
+fn target_with_a_smaller_path_mtu_stalls_no_client_beyond_the_bound() {
+    assert!(measure_stall_with_large_responses(false) <= MAX_STALL);
+    let stall = measure_stall_with_large_responses(true);
+    assert!(
+        stall <= MAX_STALL,
+        "the target's smaller path MTU stalled a client for {stall:?}"
+    );
 }

@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. Each test asserts the promise, and is expected to fail.
 
 use quic_handoff_load::Outcome::Completed;
-use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
+use quic_handoff_simulator::{Direction, LinkConditions, Member};
 
 use super::overload::{
     DRAIN_TIME, create_site, run_rooms_with_slow_node, run_starved_source, starve_node,
@@ -127,35 +127,5 @@ fn known_issue_replies_that_the_target_overtakes_are_discarded() {
     assert!(
         lost_count == 0,
         "{lost_count} DATAGRAM frames were lost only because of the drain"
-    );
-}
-
-/// The source has a second to raise the path MTU, so that each response fits in one packet.
-fn measure_stall_with_large_responses(has_smaller_mtu: bool) -> Duration {
-    /// The MTU of 1,400 bytes, without the IPv4 and UDP headers.
-    const MAX_PAYLOAD_LENGTH: usize = 1_400 - 28;
-    let text = r#"
-        [[class]]
-        name = "echo"
-        rtt_ms = [40, 40]
-        echo = { rate_hz = 20, request_bytes = [40, 90], response_bytes = [1380, 1380] }
-    "#;
-    let mut scenario = create_drain(0, Workload::parse(text).unwrap(), 20);
-    (scenario.ingress, scenario.min_dropped_length) = (Ingress::Direct, MAX_PAYLOAD_LENGTH + 1);
-    scenario.actions[0].0 = Trigger::Time(millis(1_000));
-    if has_smaller_mtu {
-        scenario.add_action(START, Action::DropReplies(2));
-    }
-    compute_max_stall(&run_passing(&scenario))
-}
-
-#[test]
-#[should_panic(expected = "the target's smaller path MTU stalled a client")]
-fn known_issue_target_with_a_smaller_path_mtu_stalls_its_clients() {
-    assert!(measure_stall_with_large_responses(false) <= MAX_STALL);
-    let stall = measure_stall_with_large_responses(true);
-    assert!(
-        stall <= MAX_STALL,
-        "the target's smaller path MTU stalled a client for {stall:?}"
     );
 }

@@ -183,6 +183,8 @@ impl Connection {
         if length > limit {
             return Err(DatagramError::TooLong { length, limit });
         }
+        let overhead = self.recovery.mtu() - limit;
+        self.recovery.record_datagram_need(length + overhead);
         self.datagrams.send(parts, buffers);
         Ok(())
     }

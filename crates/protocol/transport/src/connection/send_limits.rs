@@ -40,7 +40,7 @@ impl Connection {
     /// What congestion control allows in the next packet, and the packet's largest size.
     #[inline]
     pub(super) fn check_congestion(&mut self, now: Instant) -> (Permission, usize) {
-        let mtu = self.recovery.mtu();
+        let mtu = self.recovery.get_max_packet_size();
         if self.recovery.has_probe(Space::Application) {
             return (Permission::Probe, mtu);
         }

@@ -73,6 +73,9 @@ impl Recovery {
                 .on_packet_acked(packet.size, packet.has_any(MTU_PROBE));
             if space == Space::Application {
                 self.restart.record_acked_packet(packet);
+                if packet.number >= self.rtt_sample_floor {
+                    self.mtu.trust_size(packet.size);
+                }
             }
         };
         state.sent.apply_ack(ack, on_packet, sink)?;
@@ -165,6 +168,9 @@ impl Recovery {
             } else if packet.has_any(IN_FLIGHT) {
                 latest_lost_sent_at = Some(packet.sent_at);
                 largest_lost_size = packet.size.max(largest_lost_size);
+                if space == Space::Application && packet.number >= self.rtt_sample_floor {
+                    self.mtu.on_own_packet_lost(packet.size);
+                }
                 if packet.has_any(ACK_ELICITING) && self.rtt.had_sample_at(packet.sent_at) {
                     let start = *run_start.get_or_insert(packet.sent_at);
                     is_persistent |= packet.sent_at - start > persistent_duration;

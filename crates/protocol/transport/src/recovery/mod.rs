@@ -349,6 +349,8 @@ impl Recovery {
         if info.is_mtu_probe {
             flags |= MTU_PROBE;
             self.mtu.on_probe_sent();
+        } else if info.is_ack_eliciting {
+            (self.mtu).on_packet_sent(self.application.sent.next_number, size);
         }
         let state = self.find_space_mut(space).expect(DISCARDED_SPACE);
         let ack_end = if info.has_ack {
@@ -378,6 +380,23 @@ impl Recovery {
         match self.pto_count >= BLACK_HOLE_PTO_COUNT && self.application.sent.probe_count > 0 {
             true => BASE_MTU.into(),
             false => self.mtu.current().into(),
+        }
+    }
+
+    /// Like [`Self::mtu`], but only one packet at a time tests a size that an earlier owner has found.
+    /// The ACKs of the smaller ones then show its loss.
+    #[inline]
+    pub fn get_max_packet_size(&self) -> usize {
+        let limit = (self.mtu).get_trial_limit(self.application.sent.largest_acked);
+        self.mtu().min(limit.into())
+    }
+
+    /// Notes a DATAGRAM frame that needs a packet of `packet_size`. If that exceeds the base size, an
+    /// earlier owner's MTU is trusted, because a false alarm would drop such frames.
+    #[inline]
+    pub fn record_datagram_need(&mut self, packet_size: usize) {
+        if packet_size > BASE_MTU.into() {
+            self.mtu.trust_size(u16::MAX);
         }
     }
 

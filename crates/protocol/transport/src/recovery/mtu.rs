@@ -29,6 +29,11 @@ pub(super) struct MtuDiscovery {
     suspicious_loss_count: u8,
     /// The smallest of the sizes that those loss events suspect.
     suspicious_size: u16,
+    /// After a handoff, the largest size that is known to reach the client from this owner. One loss
+    /// of a larger packet is a black hole. Otherwise it is `u16::MAX`.
+    trusted_size: u16,
+    /// One more than the number of the latest packet that exceeded it, or 0.
+    trial_end_number: u64,
     is_probe_in_flight: bool,
     next_search_at: Instant,
 }
@@ -44,6 +49,8 @@ impl MtuDiscovery {
             lost_probe_count: 0,
             suspicious_loss_count: 0,
             suspicious_size: u16::MAX,
+            trusted_size: u16::MAX,
+            trial_end_number: 0,
             is_probe_in_flight: false,
             next_search_at: now + SEARCH_INTERVAL,
         }
@@ -96,6 +103,41 @@ impl MtuDiscovery {
         }
     }
 
+    #[inline]
+    pub fn on_packet_sent(&mut self, number: u64, size: u16) {
+        if size > self.trusted_size {
+            self.trial_end_number = number + 1;
+        }
+    }
+
+    /// `trusted_size` while a larger packet awaits its ACK, and otherwise no limit.
+    #[inline]
+    pub fn get_trial_limit(&self, largest_acked: Option<u64>) -> u16 {
+        match largest_acked.map_or(0, |number| number + 1) < self.trial_end_number {
+            true => self.trusted_size,
+            false => u16::MAX,
+        }
+    }
+
+    /// Notes that `size` reaches the client from this owner, or must be assumed to.
+    #[inline]
+    pub fn trust_size(&mut self, size: u16) {
+        self.trusted_size = self.trusted_size.max(size);
+    }
+
+    /// Handles the loss of a packet of `size` that this owner has sent.
+    pub fn on_own_packet_lost(&mut self, size: u16) {
+        if size > self.trusted_size {
+            self.trust_size(u16::MAX);
+            self.fall_back();
+        }
+    }
+
+    fn fall_back(&mut self) {
+        self.clear_suspicion();
+        self.current = BASE_MTU;
+    }
+
     fn clear_suspicion(&mut self) {
         self.suspicious_loss_count = 0;
         self.suspicious_size = u16::MAX;
@@ -123,8 +165,7 @@ impl MtuDiscovery {
         self.suspicious_loss_count += 1;
         self.suspicious_size = self.suspicious_size.min(size);
         if self.suspicious_loss_count == BLACK_HOLE_LOSS_COUNT {
-            self.clear_suspicion();
-            self.current = BASE_MTU;
+            self.fall_back();
         }
     }
 
@@ -143,6 +184,8 @@ impl MtuDiscovery {
             lost_probe_count,
             suspicious_loss_count,
             suspicious_size: _,
+            trusted_size: _,
+            trial_end_number: _,
             is_probe_in_flight: _,
             next_search_at: _,
         } = self;
@@ -195,6 +238,7 @@ impl MtuDiscovery {
             search_limit: initial.search_limit.min(search_limit as u16),
             lost_probe_count: lost_probe_count as u8,
             suspicious_loss_count: suspicious_loss_count as u8,
+            trusted_size: BASE_MTU,
             is_probe_in_flight,
             ..initial
         })

@@ -111,3 +111,38 @@ fn target_whose_path_drops_marked_packets_is_confirmed_by_its_first_probe() {
     });
     assert!(timeout_count < 3, "{timeout_count} probe timeouts");
 }
+
+/// Sends a packet of the path MTU after a handoff, and drops it. Returns the least MTU from then on.
+fn measure_mtu_after_loss(has_long_datagram: bool) -> usize {
+    let mut pair = Pair::connect_default();
+    pair.check_echo(&create_test_data(200_000));
+    pair.run_for(Duration::from_secs(1));
+    pair.hand_off();
+    pair.run_for(Duration::from_secs(1));
+    let id = pair.server.connection().open_stream(false).unwrap();
+    let (server, link) = (&mut pair.server, &mut pair.link);
+    let (connection, buffers) = (
+        server.connection.as_mut().unwrap(),
+        &mut server.node.buffers,
+    );
+    if has_long_datagram {
+        connection.send_datagram(&[&[0; 1300]], buffers).unwrap();
+    }
+    assert_eq!(connection.write(id, &[0; 1500], buffers), Ok(1500));
+    link.mtu = 1300;
+    pair.run_for(Duration::from_millis(1));
+    pair.link.mtu = 1500;
+    let sizes = (0..1_000).map(|_| {
+        pair.run_for(Duration::from_millis(1));
+        pair.server.connection().path_mtu()
+    });
+    let min_size = sizes.min().unwrap();
+    assert_eq!(pair.server.connection().path_mtu(), 1452);
+    min_size
+}
+
+#[test]
+fn first_large_loss_after_a_handoff_lowers_the_mtu_unless_datagrams_need_it() {
+    assert_eq!(measure_mtu_after_loss(false), 1200);
+    assert_eq!(measure_mtu_after_loss(true), 1452);
+}
