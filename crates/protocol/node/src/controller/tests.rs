@@ -4,6 +4,7 @@
 mod groups;
 mod link_keys;
 mod load;
+mod pauses;
 mod shutdown;
 
 use std::net::SocketAddr;
