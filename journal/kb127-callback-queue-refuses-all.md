@@ -6,6 +6,8 @@
 
 **Fix.** Threads start on demand, up to 1,024, and end when idle. Once the oldest request has waited a tenth of the timeout, the newest goes first. All 2,000 were then admitted.
 
+Refusals that were later seen under CPU contention came from the test's own starved callback server. With only the node starved, beside eight busy processes on its core, all 2,000 were admitted.
+
 **Test.** `authorization::slow_callbacks_do_not_delay_the_next_requests` and `backlog_is_served_newest_first_and_expired_jobs_never`.
 
 **Cost.** A callback server can get 1,024 requests at once from each node.
