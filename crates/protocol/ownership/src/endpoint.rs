@@ -446,9 +446,9 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
             .map_or(Route::Direct, |redirect| redirect.route)
     }
 
-    /// Drops a redirect that is stale, as a packet at its hop limit shows.
+    /// Drops a redirect that is stale, as a packet with many hops shows. No lookup then accepts an older one.
     pub fn forget_redirect(&mut self, key: ConnectionKey) {
-        self.shared.redirects.remove(key);
+        self.shared.redirects.forget_owner(key);
     }
 
     /// Holds a packet of `size` bytes and asks the site who owns `key`. The packet returns through

@@ -456,8 +456,9 @@ impl<P> Lookups<P> {
     ) -> Option<()> {
         let (entries, is_registration) = decode_answer(body)?;
         for (key, redirect) in entries {
-            let is_hint_usable =
-                redirect.owner != context.shared.local && self.is_member(redirect.owner.server_id);
+            let is_hint_usable = redirect.owner != context.shared.local
+                && self.is_member(redirect.owner.server_id)
+                && !(context.shared.redirects).is_outdated(context.now, key, redirect.epoch);
             let redirects = &mut context.shared.redirects;
             let lookup = self.pending.get_mut(&key);
             if redirect.owner == origin {

@@ -18,6 +18,8 @@ pub(crate) struct Redirect {
 /// Expiring redirects. For each key, the highest epoch wins.
 pub(crate) struct Redirects {
     entries: FxHashMap<ConnectionKey, (Redirect, Instant)>,
+    /// The epoch of each redirect that was forgotten as stale, and when it would have expired.
+    stale_epochs: FxHashMap<ConnectionKey, (u64, Instant)>,
     /// Nodes that have drained or died. A late release must not add a redirect to one of them.
     departed_nodes: FxHashSet<ServerId>,
     lifetime: Duration,
@@ -28,6 +30,7 @@ impl Redirects {
     pub fn new(lifetime: Duration) -> Self {
         Self {
             entries: FxHashMap::default(),
+            stale_epochs: FxHashMap::default(),
             departed_nodes: FxHashSet::default(),
             lifetime,
             sweep_at: Instant::NEVER,
@@ -53,6 +56,19 @@ impl Redirects {
 
     pub fn remove(&mut self, key: ConnectionKey) {
         self.entries.remove(&key);
+    }
+
+    /// Like [`Self::remove`], but [`Self::is_outdated`] still knows the redirect's epoch.
+    pub fn forget_owner(&mut self, key: ConnectionKey) {
+        if let Some((redirect, expires_at)) = self.entries.remove(&key) {
+            self.stale_epochs.insert(key, (redirect.epoch, expires_at));
+        }
+    }
+
+    /// Whether `epoch` precedes that of a forgotten redirect. Following it would lead back here.
+    pub fn is_outdated(&self, now: Instant, key: ConnectionKey, epoch: u64) -> bool {
+        (self.stale_epochs.get(&key))
+            .is_some_and(|&(stale_epoch, expires_at)| now < expires_at && epoch < stale_epoch)
     }
 
     pub fn allow_owner(&mut self, server_id: ServerId) {
@@ -81,7 +97,10 @@ impl Redirects {
         }
         self.entries.retain(|_, (_, expires_at)| now < *expires_at);
         self.entries.shrink_to_fit();
-        self.sweep_at = if self.entries.is_empty() {
+        self.stale_epochs
+            .retain(|_, (_, expires_at)| now < *expires_at);
+        self.stale_epochs.shrink_to_fit();
+        self.sweep_at = if self.entries.is_empty() && self.stale_epochs.is_empty() {
             Instant::NEVER
         } else {
             now + self.lifetime / 4

@@ -503,10 +503,16 @@ impl Controller {
         self.is_accepting && (self.site.reply_mode == ReplyMode::Direct || self.site.has_router())
     }
 
+    /// Whether the node has finished starting. It then takes new connections, or passes them to the
+    /// other nodes until its silent duplicate is proven dead.
+    pub fn is_in_service(&self) -> bool {
+        self.is_accepting() || self.site.membership.awaits_death_of_duplicate()
+    }
+
     /// Whether a balancer should send client packets here. A draining node without a serving peer
     /// is still their only way to its connections.
     pub fn is_ready_for_balancer(&self) -> bool {
-        self.is_accepting() || self.site.is_only_route(self.workers.have_connections())
+        self.is_in_service() || self.site.is_only_route(self.workers.have_connections())
     }
 
     /// The phase of the current or the latest drain.

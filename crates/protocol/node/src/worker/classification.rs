@@ -59,7 +59,13 @@ pub(super) fn classify_packet(
         };
     };
     let reset_token = id.reset_token.filter(|_| kind == PacketKind::Short);
+    // A client uses its owner's IDs, so an old redirect would send each of its packets through every
+    // later owner. An issuer that is no longer the owner has a redirect of its own.
+    let is_issuer_closer = |owner| {
+        origin == PacketOrigin::Balancer && id.remote_issuer.is_some_and(|issuer| issuer != owner)
+    };
     if let Some((owner, route)) = id.redirect
+        && !is_issuer_closer(owner)
         && (origin.can_forward() || reset_token.is_none())
     {
         return Action::Forward(owner, route);
@@ -121,6 +127,21 @@ mod tests {
             let expected = Action::Forward(WORKER, Route::Relayed(1));
             assert_eq!(classify_packet(origin, Short, id), expected);
         }
+    }
+
+    #[test]
+    fn balancer_packet_goes_to_its_issuer_past_a_redirect_to_another_worker() {
+        let former_owner = WorkerId { index: 0, ..WORKER };
+        let id = Destination::Issued(IssuedId {
+            redirect: Some((former_owner, Route::Direct)),
+            remote_issuer: Some(WORKER),
+            ..UNKNOWN_ID
+        });
+        assert_eq!(classify_packet(Balancer, Short, id), Action::Route(WORKER));
+        assert_eq!(
+            classify_packet(PEER, Short, id),
+            Action::Forward(former_owner, Route::Direct)
+        );
     }
 
     #[test]

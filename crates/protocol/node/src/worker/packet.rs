@@ -8,7 +8,7 @@ use quic_handoff_types::Ecn;
 
 /// A packet that has been forwarded this often may have come back from a restarted target.
 const RETURN_HOP_COUNT: u8 = 2;
-/// A packet that has been forwarded this often has followed stale redirects.
+/// A packet that has been forwarded this often since its last lookup has followed stale redirects.
 const STALE_HOP_COUNT: u8 = 4;
 /// A packet that has been forwarded this often is dropped.
 const MAX_HOP_COUNT: u8 = 16;
@@ -96,7 +96,9 @@ impl PacketOrigin {
 
     /// Whether the packet has just shown that the redirects of its connection are stale.
     pub(crate) fn shows_stale_redirect(self) -> bool {
-        self.hop_count() == STALE_HOP_COUNT
+        self.may_have_returned()
+            && self.can_forward()
+            && self.hop_count().is_multiple_of(STALE_HOP_COUNT)
     }
 
     /// Whether the packet is within the hop limit.

@@ -357,3 +357,24 @@ fn connection_that_fills_the_lookup_buffer_evicts_only_its_own_oldest_packets() 
     assert_eq!(numbers, [0, 7, 8, 9]);
     assert_eq!(process.endpoint.statistics().dropped_packet_count, 6);
 }
+
+#[test]
+fn worker_that_forgets_a_redirect_accepts_no_older_one() {
+    let mut network = Network::new(4, 1, 1);
+    let key = network.add_connections(0, 1, 300)[0];
+    for node in 0..3 {
+        network.drain(node, &[node + 1]);
+    }
+    // Node 0 still points to node 1, which points to node 2.
+    let search = Search {
+        first_workers: [Some(get_worker_id(0, 0)), None],
+        ..Search::default()
+    };
+    let now = network.now;
+    let endpoint = &mut network.get_process(2, 0).endpoint;
+    endpoint.forget_redirect(key);
+    endpoint.hold_for_search(now, key, search, 7, 100);
+    network.run_for(milliseconds(20));
+    let forwarded_packets = &network.get_process(2, 0).worker.forwarded_packets;
+    assert_eq!(*forwarded_packets, [(get_worker_id(3, 0), 7)]);
+}

@@ -92,16 +92,17 @@ impl Membership {
         self.announce_change();
     }
 
-    /// Whether the site serves new clients without the local node. An interim node does not wait,
-    /// because its upgrade would never end.
+    /// Whether the site serves new clients without the local node. Neither process of an upgrade in
+    /// place waits, because that would never end.
     fn can_wait_for_proof(&self) -> bool {
         let is_serving =
             |it: &MemberInfo| it.role != Role::Router && it.state == MemberState::Serving;
-        self.local
+        let is_upgrading = self
+            .local
             .role
             .server_id()
-            .is_some_and(|id| !id.is_interim())
-            && self.members().any(is_serving)
+            .is_some_and(|id| id.is_interim() || self.table.get_upgrade_peer(id).is_some());
+        !is_upgrading && self.members().any(is_serving)
     }
 
     /// Whether the local connection ID keys are compatible with the site's, if that is known. The senior

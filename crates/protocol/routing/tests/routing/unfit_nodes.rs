@@ -70,6 +70,15 @@ fn replacement_serves_once_its_predecessor_is_declared_dead_or_no_other_node_ser
     }
 }
 
+#[test]
+fn replacement_that_upgrades_in_place_does_not_wait_for_a_declaration() {
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    site.stopped.insert(2);
+    site.start_member(DUPLICATE, Role::Node(ServerId(2)));
+    site.start_member(DUPLICATE + 1, Role::Node(ServerId(2).toggle_interim()));
+    site.run_until(6 * SECOND, is_duplicate_serving);
+}
+
 fn set_keys(site: &mut VirtualSite, index: usize, [active, accepted]: [u32; 2]) {
     site.members[index].set_keyring_fingerprints(KeyringFingerprints {
         site_keys: 1,

@@ -195,7 +195,7 @@ impl ControlThread {
                 .map(|status| status.handshake_count as u64)
                 .sum(),
             capacity: local.capacity.into(),
-            is_ready: controller.is_accepting() && controller.is_state_applied(),
+            is_ready: controller.is_in_service() && controller.is_state_applied(),
             node_count: count_members(false) + 1,
             router_count: count_members(true),
             incarnation: local.endpoint.incarnation.0,
