@@ -30,6 +30,7 @@ mod totals;
 mod workers;
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -157,7 +158,7 @@ impl Controller {
 
     /// Sets the addresses among the seeds that stand for this node's own machine, and that no other
     /// member has. The directory of groups waits for no member there.
-    pub fn set_seed_aliases(&mut self, addresses: Vec<std::net::SocketAddr>) {
+    pub fn set_seed_aliases(&mut self, addresses: Vec<SocketAddr>) {
         if let Some(groups) = &mut self.groups {
             groups.seed_aliases = addresses;
         }
@@ -179,6 +180,11 @@ impl Controller {
     /// Handles one datagram from the heartbeat socket.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> Result<(), OpenError> {
         self.site.membership.handle_datagram(now, datagram)
+    }
+
+    /// Notes that [`handle_datagram`](Self::handle_datagram) has returned `error` for a datagram from `source`.
+    pub fn record_rejection(&mut self, source: SocketAddr, error: &OpenError) {
+        self.site.membership.record_rejection(source, error);
     }
 
     /// Records a worker's status. The worker must have read its sockets after `sample_time`.

@@ -25,6 +25,8 @@ pub(super) enum Unfitness {
     IncompatibleKeys,
     /// The same, once every node has answered. It is final.
     RejectedKeys,
+    /// The evidence is not authenticated, so the node does not exit.
+    ForeignSiteKeys,
     PossibleDuplicate(SocketAddr),
 }
 
@@ -73,13 +75,22 @@ impl Membership {
             true => Unfitness::RejectedKeys,
             false => Unfitness::IncompatibleKeys,
         });
-        let unfitness = keys.or(duplicate);
+        // One newcomer with foreign keys must not take an established node out of service.
+        let has_foreign_keys = match self.tick_count <= CHECK_TICKS || self.unfitness.is_some() {
+            true => self.count_excess_foreign_seeds() > 0,
+            false => is_checking && self.local.load == 0 && self.count_excess_foreign_seeds() > 1,
+        };
+        let unfitness =
+            (keys.or(has_foreign_keys.then_some(Unfitness::ForeignSiteKeys))).or(duplicate);
         if std::mem::replace(&mut self.unfitness, unfitness) == unfitness {
             return;
         }
         match unfitness {
             Some(Unfitness::IncompatibleKeys) => tracing::error!(
                 "the connection ID keys of this node and of the site cannot decode each other's IDs, so it takes no traffic"
+            ),
+            Some(Unfitness::ForeignSiteKeys) => tracing::error!(
+                "this node cannot read the heartbeats of the members in site.seeds, so it takes no traffic; copy the site's current keyring here and restart it"
             ),
             Some(Unfitness::RejectedKeys) => self.announce_own_death(now),
             Some(Unfitness::PossibleDuplicate(site_address)) => tracing::warn!(

@@ -9,6 +9,7 @@ mod confirmer;
 mod death;
 mod feed;
 mod fitness;
+mod foreign_keys;
 mod heartbeat;
 mod link_check;
 mod load;
@@ -109,6 +110,7 @@ pub struct Membership {
     unfitness: Option<fitness::Unfitness>,
     /// Whether every node had answered while the local connection ID keys matched another member's.
     has_accepted_keys: bool,
+    rejections: foreign_keys::Rejections,
     has_member_list: bool,
     /// The latest tick at which the local member had no member list.
     last_isolated_tick: u64,
@@ -169,6 +171,7 @@ impl Membership {
             join_status: JoinStatus::Joining,
             unfitness: None,
             has_accepted_keys: false,
+            rejections: Default::default(),
             has_member_list: false,
             last_isolated_tick: 0,
             seeds,
@@ -387,6 +390,7 @@ impl Membership {
         self.check_links();
         self.collect_suspects();
         self.contact_seeds();
+        self.answer_rejections();
         self.advance_join();
     }
 

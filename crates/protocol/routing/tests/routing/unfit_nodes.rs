@@ -5,6 +5,7 @@ use std::time::Duration;
 use quic_handoff_routing::{JoinStatus, MemberState, Role};
 use quic_handoff_types::{KeyringFingerprints, ServerId};
 
+use crate::create_site_keyring;
 use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_verdicts};
 use crate::virtual_site::{VirtualSite, get_address};
 
@@ -192,4 +193,22 @@ fn only_the_minority_exits_when_members_start_together_with_incompatible_keys() 
             );
         }
     }
+}
+
+/// The site has never heard of the node, so no member contacts it unasked.
+#[test]
+fn node_with_a_retired_site_key_takes_no_traffic_until_it_has_the_current_one() {
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    site.run_for(3 * SECOND);
+    site.start_member(4, Role::Node(ServerId(4)));
+    site.members[4].set_keyring(create_site_keyring(1, &[]));
+    site.run_while_asserting(10 * SECOND, |site| {
+        let node = &site.members[4];
+        let is_fit = |index: usize| !site.members[index].local().is_withheld;
+        (node.join_status() == JoinStatus::Joining || !is_fit(4)) && (0..3).all(is_fit)
+    });
+    site.members[4].set_keyring(create_site_keyring(0, &[]));
+    site.run_until(2 * SECOND, |site| {
+        (site.get_entry(ROUTER, 4)).is_some_and(|node| node.state == MemberState::Serving)
+    });
 }

@@ -28,6 +28,8 @@ pub struct VirtualSite {
     pub now: Instant,
     random: Random,
     pub in_flight: VecDeque<(usize, Vec<u8>)>,
+    /// The sender of each datagram of `in_flight`, unless a test has changed that.
+    senders: Vec<usize>,
 }
 
 pub fn get_address(index: usize) -> SocketAddr {
@@ -47,6 +49,7 @@ impl VirtualSite {
             now: Instant::default(),
             random: create_random(1),
             in_flight: VecDeque::new(),
+            senders: Vec::new(),
         };
         for index in 0..node_count + router_count {
             let role = if index < node_count {
@@ -164,14 +167,21 @@ impl VirtualSite {
 
     pub fn run_step(&mut self) {
         self.now += STEP;
+        let has_senders = self.senders.len() == self.in_flight.len();
+        let mut senders = std::mem::take(&mut self.senders).into_iter();
         for (index, mut datagram) in std::mem::take(&mut self.in_flight) {
+            let sender = senders.next().filter(|_| has_senders);
             if let Some(member) = self
                 .members
                 .get_mut(index)
                 .filter(|_| !self.stopped.contains(&index))
             {
                 // Datagrams for an earlier incarnation are rejected.
-                let _ = member.handle_datagram(self.now, &mut datagram);
+                if let Err(error) = member.handle_datagram(self.now, &mut datagram)
+                    && let Some(sender) = sender
+                {
+                    member.record_rejection(get_address(sender), &error);
+                }
             }
         }
         for (index, member) in self.members.iter_mut().enumerate() {
@@ -193,6 +203,7 @@ impl VirtualSite {
                         && !self.random.random_bool(self.loss_rate)
                     {
                         self.in_flight.push_back((receiver, datagram.to_vec()));
+                        self.senders.push(index);
                     }
                 }
             });

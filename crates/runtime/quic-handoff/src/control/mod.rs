@@ -217,6 +217,7 @@ impl ControlThread {
             for datagram in batch.iter_mut() {
                 if let Err(error) = self.controller.handle_datagram(now, datagram.payload) {
                     self.rejected_heartbeat_count += 1;
+                    self.controller.record_rejection(datagram.source, &error);
                     tracing::debug!(source = %datagram.source, %error, "rejected a heartbeat");
                 }
             }
@@ -360,9 +361,7 @@ impl ControlThread {
     /// Updates what the workers, the HTTP endpoints and the supervisor see.
     fn publish_state(&mut self) {
         // A balancer must keep sending to a machine whose other process takes the connections.
-        let is_ready = self.controller.is_ready_for_balancer()
-            || self.controller.is_handing_over()
-            || self.controller.membership().awaits_death_of_duplicate();
+        let is_ready = self.controller.is_ready_for_balancer() || self.controller.is_handing_over();
         self.shared.is_accepting.store(is_ready, Ordering::Relaxed);
         (self.node).reserve_connections(self.controller.poll_upgrade_peer_load());
         let has_left = self.controller.has_left_service_address();

@@ -196,6 +196,7 @@ impl<'a> ControlThread<'a> {
             self.batch.receive(&self.socket)?;
             for datagram in self.batch.iter_mut() {
                 if let Err(error) = self.membership.handle_datagram(now, datagram.payload) {
+                    self.membership.record_rejection(datagram.source, &error);
                     tracing::debug!(source = %datagram.source, %error, "rejected a heartbeat");
                 }
             }
