@@ -8,7 +8,7 @@ use quic_handoff_admin::{IdRotationStatus, MemberStatus};
 use quic_handoff_types::KeyringFingerprints;
 
 use crate::output::{format_list, print_progress};
-use crate::site::{NodeAddress, Site};
+use crate::site::{NodeAddress, Site, select_nodes};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -59,6 +59,16 @@ pub fn check_keyring_is_loaded(
         "the previous step is not loaded on {names}; copy {} there, and reload",
         keyring_path.display()
     );
+    // No file lists the routers, and a paused one returns with the keys that it had.
+    for node in select_nodes(&members) {
+        let mut routers = site.connect(node)?.1.silent_routers;
+        routers.retain(|router| !is_current(router.keyring_fingerprints));
+        ensure!(
+            routers.is_empty(),
+            "the previous step is not loaded on {}, which is silent; start it and reload, or wait until it has been silent for an hour",
+            format_list(routers.iter().map(format_member_name))
+        );
+    }
     Ok(())
 }
 

@@ -168,6 +168,21 @@ fn copy_with_unrelated_keys_is_named_and_nothing_changes() {
 }
 
 #[test]
+fn activate_waits_for_a_paused_router_that_lacks_the_new_key() {
+    let mut site = TestSite::start(2);
+    run_keys(&site, "add site").expect_success();
+    reload_nodes(&site);
+    site.routers[0].pause().unwrap();
+    wait_until("the nodes have dropped the router", || {
+        (0..2).all(|index| site.get_status(index).unwrap().router_count == 0)
+    });
+    run_keys(&site, "activate site --timeout 1s").expect_failure(1, &["router", "is silent"]);
+    site.routers[0].resume().unwrap();
+    reload_router(&mut site);
+    run_keys(&site, "activate site").expect_success();
+}
+
+#[test]
 fn reload_refuses_a_keyring_from_before_a_rotation() {
     let mut site = TestSite::start(2);
     let clients = site.connect_clients(10);

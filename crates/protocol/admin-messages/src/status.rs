@@ -81,6 +81,9 @@ pub struct NodeStatus {
     /// Its process, if its release can be upgraded in place.
     #[serde(default)]
     pub process: Option<ProcessStatus>,
+    /// The routers that have fallen silent within the last hour, as they last described themselves.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent_routers: Vec<MemberStatus>,
 }
 
 /// The process that runs a node.

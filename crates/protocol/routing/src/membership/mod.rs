@@ -233,6 +233,13 @@ impl Membership {
             .map(|peer| &peer.info)
     }
 
+    /// The routers that have fallen silent within the last hour without announcing a stop.
+    pub fn list_silent_routers(&self) -> impl Iterator<Item = &MemberInfo> {
+        let silent = (self.peers.values()).filter(|peer| peer.has_joined() && !peer.is_live());
+        (silent.map(|peer| &peer.info))
+            .filter(|info| info.role == Role::Router && info.state == MemberState::Serving)
+    }
+
     /// Whether [`members`](Self::members) included a router at the latest
     /// [`poll_table`](Self::poll_table).
     pub fn has_router(&self) -> bool {

@@ -208,6 +208,9 @@ impl ControlThread {
             process: Some(self.shared.lock_process().clone()),
             counters: metrics.list_counters(),
             data_path: self.describe_data_path(),
+            silent_routers: (controller.membership().list_silent_routers())
+                .map(describe_member)
+                .collect(),
             application_version: self.shared.application_version.clone(),
             application_metrics: list_application_metrics(&metrics.application),
         }))
