@@ -78,17 +78,22 @@ impl<F> Source<F> {
         let mut keys: Vec<_> = keys.iter().map(find_unit).collect();
         keys.sort_unstable();
         keys.dedup();
-        keys.retain(|key| self.check_new_move(context.now, *key).is_ok());
+        keys.retain(|key| self.check_new_move(context, *key).is_ok());
         self.scheduler
             .plan_directed_batches(context, worker, &keys, needs_confirmation);
     }
 
     /// Checks that a move of the running connection `key` may start. It runs on during its copy, so
     /// a drain or a directed move could otherwise start a second one.
-    fn check_new_move(&self, now: Instant, key: ConnectionKey) -> Result<(), Refusal> {
+    fn check_new_move<H>(
+        &self,
+        context: &Context<'_, H>,
+        key: ConnectionKey,
+    ) -> Result<(), Refusal> {
+        let is_close_near = context.shared.capacity.needs_reserve;
         if self.copies.contains_key(&key) {
             Err(Refusal::Cooldown)
-        } else if self.overruns.is_delayed(now, key) {
+        } else if self.overruns.is_delayed(context.now, key, is_close_near) {
             Err(Refusal::StallBudget)
         } else {
             Ok(())
@@ -348,6 +353,10 @@ impl<F> Source<F> {
         for copy in &self.copies.0 {
             let load = loads.entry(copy.plan.target.worker.server_id).or_default();
             load.add_plan(&copy.plan, copy.count_unread_bytes());
+            // A group can fill the limit of connections in doubt for the whole time of its copy.
+            if copy.plan.extra_member_count > 0 {
+                self.scheduler.record_progress(context.now);
+            }
         }
         for (state, batch) in self.machine.list_batches() {
             // A batch that is in doubt with an earlier process does not limit its successor.
@@ -361,7 +370,8 @@ impl<F> Source<F> {
                 0
             };
             let load = loads.entry(batch.target.worker.server_id).or_default();
-            load.add(batch.purpose, batch.entries.len(), byte_count);
+            let counts = (batch.entries.iter()).map(|it| it.list_connections().count().max(1));
+            load.add(batch.purpose, counts.sum(), byte_count);
         }
         self.scheduler.poll(context, loads);
         self.scheduler.queue.status.is_finished = self.is_idle() && self.scheduler.is_empty();
@@ -471,7 +481,7 @@ impl<F> Source<F> {
         let deadline = context.compute_work_deadline(granted_at);
         while let Some(mut plan) = self.scheduler.take_granted_plan() {
             plan.keys.retain(|&key| {
-                (self.check_new_move(context.now, key))
+                (self.check_new_move(context, key))
                     .map_err(|reason| self.scheduler.queue.delay(context, key, reason))
                     .is_ok()
             });

@@ -17,19 +17,26 @@ const RETRY_DELAYS: [Duration; 3] = [
 /// An overrun is forgotten this long after its delay has ended.
 const RETENTION: Duration = Duration::from_secs(30);
 
-/// For each key, the number of its overruns and the time of its next attempt.
+/// For each key, the number of its overruns and the time of the latest.
 #[derive(Default)]
 pub(super) struct Overruns(FxHashMap<ConnectionKey, (usize, Instant)>);
 
 impl Overruns {
     pub fn record_overrun(&mut self, now: Instant, key: ConnectionKey) {
-        (self.0).retain(|_, (_, retry_at)| now < *retry_at + RETENTION);
-        let (count, retry_at) = self.0.entry(key).or_default();
-        *retry_at = now + RETRY_DELAYS[(*count).min(RETRY_DELAYS.len() - 1)];
-        *count += 1;
+        (self.0).retain(|_, (count, time)| now < *time + get_retry_delay(*count) + RETENTION);
+        let (count, time) = self.0.entry(key).or_default();
+        (*count, *time) = (*count + 1, now);
     }
 
-    pub fn is_delayed(&self, now: Instant, key: ConnectionKey) -> bool {
-        (self.0.get(&key)).is_some_and(|(_, retry_at)| now < *retry_at)
+    /// With `is_close_near`, only the first delay applies, because a longer one would end after the
+    /// drain has closed `key`.
+    pub fn is_delayed(&self, now: Instant, key: ConnectionKey, is_close_near: bool) -> bool {
+        self.0.get(&key).is_some_and(|&(count, time)| {
+            now < time + get_retry_delay(if is_close_near { 1 } else { count })
+        })
     }
+}
+
+fn get_retry_delay(overrun_count: usize) -> Duration {
+    RETRY_DELAYS[overrun_count.min(RETRY_DELAYS.len()) - 1]
 }

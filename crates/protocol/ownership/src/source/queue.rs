@@ -259,6 +259,7 @@ impl DrainQueue {
     /// Takes movable connections that all belong on one of `worker_count` workers: the first at
     /// or after `position` that has any. Returns them with their total size, and advances
     /// `position` to the next worker. Unless `needs_confirmations`, prompt clients stay for the end.
+    /// A group counts as its members, so the last one can exceed `max_count`.
     pub fn take_batch<H: Host>(
         &mut self,
         context: &mut Context<'_, H>,
@@ -277,7 +278,8 @@ impl DrainQueue {
         };
         let worker_index = select_worker(first.1, worker_count);
         *position = get_first_position(worker_index + 1, worker_count) as u32;
-        while keys.len() < max_count
+        let mut connection_count = 0;
+        while connection_count < max_count
             && byte_count < max_bytes
             && let Some(&entry @ (_, key)) = self.ready.range(first..).next()
             && select_worker(key, worker_count) == worker_index
@@ -289,6 +291,7 @@ impl DrainQueue {
                 self.prompt.push(entry);
             } else if let Some(size) = self.check_candidate(context, key, max_size) {
                 keys.push(key);
+                connection_count += count_connections(context.host, key).max(1);
                 byte_count += size;
             }
         }
@@ -385,7 +388,7 @@ impl DrainQueue {
     }
 }
 
-fn count_connections(host: &mut impl Host, key: ConnectionKey) -> usize {
+pub(super) fn count_connections(host: &mut impl Host, key: ConnectionKey) -> usize {
     host.list_members(key).map_or(1, |members| members.len())
 }
 

@@ -7,7 +7,7 @@ use quic_handoff_types::{ConnectionKey, Cost, Instant, ServerId, WorkerId};
 use rand::RngExt;
 
 use super::path::Path;
-use super::queue::DrainQueue;
+use super::queue::{DrainQueue, count_connections};
 use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::link::Peer;
@@ -57,6 +57,8 @@ pub(super) struct Plan {
     /// Whether the source follows the connections until their clients have heard from the target.
     pub needs_confirmation: bool,
     pub keys: Vec<ConnectionKey>,
+    /// The members of the groups in `keys`, without the first of each.
+    pub extra_member_count: usize,
     /// The expected size of the OFFER.
     pub byte_count: usize,
     /// The further bytes that are copied before the freeze.
@@ -70,6 +72,7 @@ pub(super) struct Plan {
 /// What is planned, frozen or in doubt with one target.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
+    /// A group counts as its members, and at least as one.
     connection_count: usize,
     small_bytes: usize,
     large_bytes: usize,
@@ -83,7 +86,8 @@ impl Load {
     pub fn add_plan(&mut self, plan: &Plan, copy_bytes: usize) {
         let is_frozen_next = plan.copy_bytes == 0 || plan.byte_count > plan.copy_bytes;
         let byte_count = if is_frozen_next { plan.byte_count } else { 0 };
-        self.add(plan.purpose, plan.keys.len(), byte_count);
+        let connection_count = plan.keys.len() + plan.extra_member_count;
+        self.add(plan.purpose, connection_count, byte_count);
         self.copy_bytes += copy_bytes;
     }
 
@@ -173,6 +177,11 @@ impl Scheduler {
             .map(|plan| plan.deadline.min(plan.repeat.due_at))
             .chain(check_at)
             .fold(self.queue.next_timeout(), Instant::min)
+    }
+
+    /// Notes that the wait for credit is no sign of a failed target.
+    pub fn record_progress(&mut self, now: Instant) {
+        self.progress_at = now;
     }
 
     /// When the oldest plan with credit got it.
@@ -607,6 +616,9 @@ impl Scheduler {
             purpose,
             is_directed: false,
             needs_confirmation: true,
+            extra_member_count: (keys.iter())
+                .map(|key| count_connections(context.host, *key).saturating_sub(1))
+                .sum(),
             keys,
             byte_count: byte_count - copy_bytes,
             copy_bytes,

@@ -66,3 +66,44 @@ fn save_that_exceeds_the_budget_is_repeated_rarely_and_refused_for_that() {
     assert_eq!(status.refused_counts, [(Refusal::StallBudget, 1)].into());
     assert_eq!(network.get_process(0, 0).worker.freeze_count, 2);
 }
+
+#[test]
+fn connection_whose_save_has_become_fast_moves_before_the_drain_would_close_it() {
+    let mut network = Network::new(2, 1, 1);
+    network.add_connections(0, 1, 1_000);
+    network.get_process(0, 0).worker.save_time = milliseconds(400);
+    // The third overrun starts a delay of 30 s.
+    while network.get_process(0, 0).worker.freeze_count < 3 {
+        network.drain(0, &[1]);
+    }
+    let source = network.get_process(0, 0);
+    source.worker.save_time = Duration::ZERO;
+    source.endpoint.capacity_mut().needs_reserve = true;
+    let (status, elapsed) = network.drain(0, &[1]);
+    assert_eq!(status.moved_count, 1);
+    assert!(elapsed < Duration::from_secs(2), "{elapsed:?}");
+}
+
+#[test]
+fn members_of_groups_count_against_the_limit_of_connections_in_doubt() {
+    const GROUP_COUNT: usize = 1_000;
+    const MEMBER_COUNT: usize = 10;
+    let mut network = Network::new(2, 1, 1);
+    for key in network.add_connections(0, GROUP_COUNT, 1_000) {
+        for node in [0, 1] {
+            let worker = &mut network.get_process(node, 0).worker;
+            worker.member_counts.insert(key, MEMBER_COUNT as u64);
+        }
+    }
+    network.start_drain(0, &[1]);
+    let count_frozen = |_| {
+        network.run_for(milliseconds(1) / 10);
+        MEMBER_COUNT * (GROUP_COUNT - network.count_running(0) - network.count_running(1))
+    };
+    let max_frozen_count = (0..5_000).map(count_frozen).max().unwrap();
+    assert!(
+        (64..128 + MEMBER_COUNT).contains(&max_frozen_count),
+        "{max_frozen_count}"
+    );
+    assert_eq!(network.count_running(1), GROUP_COUNT);
+}
