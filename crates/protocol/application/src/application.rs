@@ -130,6 +130,9 @@ pub trait Application: 'static {
 
     /// Checks that this worker can serve connections that need `dependency`, or says why not. It
     /// may start to connect, because a failed check is repeated for a moment.
+    ///
+    /// A drain that would otherwise close connections offers them despite a failed check.
+    /// [`restore`](Self::restore) should refuse those that cannot work without `dependency`.
     fn check_dependency(&mut self, _dependency: &str) -> Result<(), String> {
         Ok(())
     }

@@ -23,6 +23,7 @@ mod overload;
 mod precopy;
 mod protocol_stall;
 mod regressions;
+mod room_recalls;
 mod rooms;
 mod routers;
 mod seeds;

@@ -43,6 +43,9 @@ const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The extra time that a drain gets to become safe to stop, after it closed connections or the
 /// application last took their input.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// This long before its deadline, a shutdown leaves the directory's roster whatever else it waits
+/// for. A process that exits on the roster blocks joins until its death is proven.
+const DEPARTURE_PERIOD: Duration = Duration::from_secs(1);
 /// Stands for the idle timeout of connections that have all ended before any could move.
 const ASSUMED_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -403,15 +406,10 @@ impl Drain {
             if self.has_client_at_risk(now, site, workers) || self.is_needed_as_relay(site) {
                 return site.membership.set_bypassed(false);
             }
-            // A drained node can take a group back only if no other node is silent.
-            if !site.capabilities.uses_groups
-                || workers.are_settled()
-                || self.health.are_used_targets_confirmed(workers)
-            {
-                seal_issued_ids(&mut site.membership, workers);
-                site.set_state(MemberState::Drained);
-                self.stage = Stage::Emptied;
-            }
+            seal_issued_ids(&mut site.membership, workers);
+            site.set_state(MemberState::Drained);
+            site.keeps_enrollment = site.capabilities.uses_groups && !self.is_closing;
+            self.stage = Stage::Emptied;
         } else if !self.is_full()
             && is_round_finished
             && !workers.expect_returns()
@@ -499,8 +497,15 @@ impl Drain {
             true => Ok(true),
             false => self.balancer_check.poll_result(now, workers),
         };
+        let is_safe = are_conditions_met && result == Ok(true);
+        if site.keeps_enrollment && result.is_ok() {
+            // The conditions include the departure from the roster only once that has started.
+            let is_exit_near = self.is_forced && now + DEPARTURE_PERIOD >= self.deadline;
+            site.keeps_enrollment = !is_safe && !is_exit_near;
+            return;
+        }
         match result {
-            Ok(true) if are_conditions_met => {
+            Ok(_) if is_safe && workers.has_applied_group_site() => {
                 self.finish(now, DrainPhase::SafeToStop, Vec::new(), workers)
             }
             Ok(_) => {}

@@ -110,8 +110,8 @@ impl Environment {
 }
 
 impl Mismatch {
-    /// A dependency that the target's application cannot meet. Its `restore` refuses those
-    /// connections.
+    /// A dependency that the target's application cannot meet. Only the application knows which
+    /// connections need it, and its `restore` may refuse those. The alternative is to close them all.
     pub(super) fn new_for_application(reason: &str) -> Self {
         Self {
             scope: Scope::All,

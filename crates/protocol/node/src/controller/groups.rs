@@ -65,6 +65,8 @@ pub(super) struct GroupSite {
     check_at: Instant,
     roster_check_at: Instant,
     published: Option<Site>,
+    /// [`SiteView::keeps_enrollment`] at the latest check.
+    keeps_enrollment: bool,
 }
 
 impl GroupSite {
@@ -80,6 +82,7 @@ impl GroupSite {
             check_at: Instant::default(),
             roster_check_at: Instant::default(),
             published: None,
+            keeps_enrollment: false,
         })
     }
 
@@ -169,12 +172,12 @@ impl GroupSite {
         workers: &Workers,
         has_new_table: bool,
     ) -> Vec<Command> {
-        if now < self.check_at && !has_new_table
+        if now < self.check_at && !has_new_table && self.keeps_enrollment == view.keeps_enrollment
             || view.membership.join_status() != JoinStatus::Joined
         {
             return Vec::new();
         }
-        self.check_at = now + CHECK_INTERVAL;
+        (self.check_at, self.keeps_enrollment) = (now + CHECK_INTERVAL, view.keeps_enrollment);
         self.dial_peers(now, view);
         self.dial_requested_peers(now, view, workers);
         if now >= self.roster_check_at {
@@ -251,7 +254,8 @@ impl GroupSite {
                         member.state,
                         MemberState::Draining | MemberState::Drained
                     ),
-                    is_drained: member.state == MemberState::Drained,
+                    is_drained: member.state == MemberState::Drained
+                        && !(is_local && view.keeps_enrollment),
                 });
             }
         }

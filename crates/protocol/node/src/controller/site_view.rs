@@ -33,6 +33,9 @@ pub(super) struct SiteView {
     has_had_peer: bool,
     /// Whether another process has announced that it starts an interim node.
     pub(super) is_upgrade_reserved: bool,
+    /// Whether the node stays on the directory's roster although it is drained. Its drain may still
+    /// recall a group, and no process can enroll again while another node is silent.
+    pub(super) keeps_enrollment: bool,
     pub(super) server_id: ServerId,
 }
 
@@ -85,6 +88,7 @@ impl SiteView {
             environment: None,
             has_had_peer: false,
             is_upgrade_reserved: false,
+            keeps_enrollment: false,
             demand: Demand::default(),
             routing_lag: RoutingLag::default(),
             policy,

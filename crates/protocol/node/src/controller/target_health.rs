@@ -209,15 +209,6 @@ impl TargetHealth {
         has_readmitted
     }
 
-    /// Whether a client has confirmed every target that has got a connection, and reports on it.
-    pub(super) fn are_used_targets_confirmed(&self, workers: &Workers) -> bool {
-        let reports = (workers.statuses()).flat_map(|it| &it.confirmations.processes);
-        let mut used = reports.filter(|(_, report)| report.unreported_count == 0);
-        used.all(|(&id, _)| {
-            (self.records.get(&Incarnation(id))).is_none_or(|it| it.is_trusted || it.is_replaced)
-        })
-    }
-
     pub(super) fn may_target_return(&self) -> bool {
         (self.records.values())
             .any(|it| matches!(it.presence, Presence::Live | Presence::AbsentSince(_)))

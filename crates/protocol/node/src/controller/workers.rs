@@ -37,6 +37,8 @@ struct Record {
     return_command_count: u64,
     /// The same for the latest [`Command::SetCensusSubjects`].
     census_command_count: u64,
+    /// The same for the latest [`Command::SetGroupSite`].
+    group_site_command_count: u64,
     is_status_requested: bool,
 }
 
@@ -57,6 +59,7 @@ impl Workers {
         record.command_count += 1;
         match command {
             Command::StartDrain { .. } => record.drain_command_count = record.command_count,
+            Command::SetGroupSite(_) => record.group_site_command_count = record.command_count,
             Command::SetCensusSubjects(_) => record.census_command_count = record.command_count,
             _ => {}
         }
@@ -169,6 +172,13 @@ impl Workers {
     /// slow worker's may never reflect every command.
     pub(super) fn have_census_subjects(&self) -> bool {
         (self.records.iter()).all(|it| it.status.command_count >= it.census_command_count)
+    }
+
+    /// Whether the status of worker 0, which runs the roster, reflects the latest
+    /// [`Command::SetGroupSite`].
+    pub(super) fn has_applied_group_site(&self) -> bool {
+        (self.records.first())
+            .is_none_or(|it| it.status.command_count >= it.group_site_command_count)
     }
 
     pub(super) fn sum_drains(&self) -> DrainTotals {
