@@ -99,3 +99,27 @@ fn smaller_side_of_a_partition_declares_no_death_in_a_site_without_routers() {
         assert_eq!(result, Ok(vec![get_incarnation(&site, 0)]));
     }
 }
+
+#[test]
+fn last_node_accepts_the_declarations_of_all_others_unless_one_has_answered_since() {
+    for has_answered in [false, true] {
+        let mut site = VirtualSite::start(3, 0, Duration::ZERO);
+        let dead = [1, 2].map(|index| get_incarnation(&site, index));
+        site.stopped.extend([1, 2]);
+        site.run_for(2 * SECOND);
+        assert!(site.members[0].declare_dead(site.now, ServerId(1)).is_err());
+        if has_answered {
+            site.stopped.clear();
+            site.run_for(2 * SECOND);
+            site.stopped.extend([1, 2]);
+        }
+        site.run_for(2 * SECOND);
+        let result = site.members[0].declare_dead(site.now, ServerId(2));
+        assert_eq!(result.is_err(), has_answered, "{result:?}");
+        site.run_for(SECOND);
+        assert_eq!(
+            dead.map(|it| site.members[0].deaths().has_verdict(it)),
+            [!has_answered; 2]
+        );
+    }
+}

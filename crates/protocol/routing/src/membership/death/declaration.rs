@@ -43,28 +43,63 @@ impl Membership {
                 "node {server_id} is not dead: it answers heartbeats, or did within the last second"
             ));
         }
-        if !processes.is_empty() && self.is_isolated(&processes) {
+        let incarnations: Vec<_> = processes.iter().map(Process::incarnation).collect();
+        if processes.is_empty() {
+            return Ok(incarnations);
+        }
+        if self.is_cut_off_from_routers() {
             return Err(format!(
-                "the node that was asked hears no router and at most half of the other members, so its own link may be cut while node {server_id} is alive; try again when more members run"
+                "the node that was asked hears no router and no other node, so its own link may be cut while node {server_id} is alive"
             ));
         }
-        for &process in &processes {
-            let is_dead = true;
-            self.merge_process(now, Process { is_dead, ..process });
+        self.deaths.pending_declarations.extend(&incarnations);
+        if let Some(silent_ids) = self.find_silent_majority() {
+            return Err(format!(
+                "the node that was asked hears no router and only a minority of the nodes, so it may be cut off while node {server_id} is alive; if these are off too, declare each of them, and this declaration then takes effect with theirs: {}",
+                silent_ids
+                    .iter()
+                    .map(ServerId::to_string)
+                    .collect::<Vec<_>>()
+                    .join(", ")
+            ));
         }
-        Ok(processes.iter().map(Process::incarnation).collect())
+        for incarnation in std::mem::take(&mut self.deaths.pending_declarations) {
+            if let Some(&process) = self.deaths.roster.get(incarnation) {
+                let is_dead = true;
+                self.merge_process(now, Process { is_dead, ..process });
+            }
+        }
+        Ok(incarnations)
     }
 
-    /// Whether the local node may be on the smaller side of a partition, because it hears no router, and
-    /// no more members than are silent besides `subjects`.
-    fn is_isolated(&self, subjects: &[Process]) -> bool {
-        let silent_nodes =
-            (self.deaths.roster.iter()).filter(|it| self.is_silent(it) && !subjects.contains(it));
-        let members = self.peers.values().map(|peer| &peer.info);
-        let routers =
-            members.filter(|it| it.role == Role::Router && it.state == MemberState::Serving);
-        self.members().all(|it| it.role != Role::Router)
-            && silent_nodes.count() + routers.count() > self.members().count()
+    fn is_cut_off_from_routers(&self) -> bool {
+        let mut members = self.peers.values().map(|peer| &peer.info);
+        self.members().next().is_none()
+            && members.any(|it| it.role == Role::Router && it.state == MemberState::Serving)
+    }
+
+    /// The silent nodes that no operator has declared dead, if they outnumber the other live members,
+    /// and none of those is a router. The local node may then be on the smaller side of a partition.
+    fn find_silent_majority(&self) -> Option<Vec<ServerId>> {
+        let silent = self.deaths.roster.iter().filter(|it| {
+            self.is_silent(it) && !self.deaths.pending_declarations.contains(&it.incarnation())
+        });
+        let mut server_ids: Vec<_> = silent.map(|process| process.server_id).collect();
+        server_ids.sort_unstable();
+        let has_router = self.members().any(|it| it.role == Role::Router);
+        (!has_router && server_ids.len() > self.members().count()).then_some(server_ids)
+    }
+
+    /// Forgets the pending declaration of each process that is no longer silent.
+    pub(super) fn cancel_disproven_declarations(&mut self) {
+        let mut pending = std::mem::take(&mut self.deaths.pending_declarations);
+        pending.retain(|&it| {
+            self.deaths
+                .roster
+                .get(it)
+                .is_some_and(|it| self.is_silent(it))
+        });
+        self.deaths.pending_declarations = pending;
     }
 
     /// Tells every peer that the local process is about to exit with its connections.

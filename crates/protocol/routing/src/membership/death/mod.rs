@@ -57,6 +57,8 @@ pub(super) struct Deaths {
     notified_predecessors: Vec<Incarnation>,
     /// The site addresses at which a peer may be the successor of an active process.
     pub contested_addresses: BTreeSet<SocketAddr>,
+    /// The silent processes whose declaration waits for those of other silent nodes.
+    pending_declarations: BTreeSet<Incarnation>,
     has_silent_interim_node: bool,
     /// Whether unresolved IDs were reported since the latest tick.
     has_reported_ids: bool,
@@ -216,6 +218,7 @@ impl Membership {
             std::mem::replace(&mut self.deaths.last_tick, self.tick_count) != self.tick_count;
         if is_tick {
             self.deaths.advance_tick(now);
+            self.cancel_disproven_declarations();
             self.record_unanswering_processes(now);
             self.report_silent_interim_nodes(now);
             self.spread_silent_processes(now);
