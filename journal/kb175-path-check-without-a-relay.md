@@ -14,6 +14,8 @@ So the blocked target gets no connection, and a site with only the first rule st
 **Rejected.** Failing a check without relays refuses every drain of a site with only the first rule.
 
 **Still open.** A relay of an earlier release ignores such probes, and a router whose link to the source is wholly cut gets none.
+In the second case, with a second router and a third node, 23 of 60 simulated clients timed out after a drain to the blocked target, and 9 without a drain
+(`known_issue_paths_of_a_router_that_is_cut_off_from_the_source_are_not_tested`). The target would have to send those probes, which was not tried.
 
 **Tests.** `client_paths::blocked_target_is_not_used_if_the_source_cannot_reach_the_routers_tunnel`, and `..._the_tunnel_of_a_relaying_node`.
 

@@ -241,11 +241,11 @@ fn node_is_not_safe_to_stop_if_the_balancer_reaches_no_other() {
     assert!(outcome.count_lost_connections() < 60);
 }
 
-/// The router would hash the source's IDs to the blocked node too.
-#[test]
-fn offline_clients_keep_the_source_while_a_serving_node_gets_no_packets() {
+/// The router would hash the source's IDs to the blocked node too. Returns the number of lost clients.
+fn drain_offline_clients_beside_blocked_node(targets: Vec<u16>) -> usize {
     let mut scenario = create_scenario(0, Ingress::Direct, 3);
     scenario.client_count = 16;
+    scenario.actions[0].1 = Action::Drain { node: 1, targets };
     let cut = Action::CutClients {
         clients: 0..16,
         direction: Direction::Both,
@@ -253,7 +253,17 @@ fn offline_clients_keep_the_source_while_a_serving_node_gets_no_packets() {
         rebinds: true,
     };
     (scenario.add_action(START, cut)).add_action(START, block_tunnel(ROUTER, 0));
-    assert_eq!(run_passing(&scenario).count_lost_connections(), 0);
+    run_passing(&scenario).count_lost_connections()
+}
+
+#[test]
+fn offline_clients_keep_the_source_while_a_serving_node_gets_no_packets() {
+    assert_eq!(drain_offline_clients_beside_blocked_node(Vec::new()), 0);
+}
+
+#[test]
+fn offline_clients_keep_the_source_if_the_blocked_node_is_no_target() {
+    assert_eq!(drain_offline_clients_beside_blocked_node(vec![3]), 0);
 }
 
 fn block_relay_from_source(relay: Member) -> Action {
@@ -340,5 +350,31 @@ fn target_with_a_smaller_path_mtu_stalls_no_client_beyond_the_bound() {
     assert!(
         stall <= MAX_STALL,
         "the target's smaller path MTU stalled a client for {stall:?}"
+    );
+}
+
+/// That router hashes the source's IDs to the other nodes, so some clients are lost without a drain too.
+#[test]
+#[should_panic(expected = "the drain moved working clients to the blocked target")]
+fn known_issue_paths_of_a_router_that_is_cut_off_from_the_source_are_not_tested() {
+    let mut scenario = create_scenario(0, Ingress::Direct, 3);
+    (scenario.router_count, scenario.workload) = (2, create_workload(20));
+    let cut = Action::ImpairLink {
+        members: [Member::Node(1), ROUTER],
+        direction: Direction::Both,
+        conditions: LinkConditions::CUT,
+        duration: millis(14_000),
+    };
+    scenario.actions = vec![(START, cut), (START, block_tunnel(ROUTER, 0))];
+    let control_count = quic_handoff_simulator::run_scenario(&scenario).count_lost_connections();
+    let drain = Action::Drain {
+        node: 1,
+        targets: vec![2],
+    };
+    scenario.add_action(Trigger::Time(millis(2_000)), drain);
+    let lost_count = quic_handoff_simulator::run_scenario(&scenario).count_lost_connections();
+    assert!(
+        lost_count <= control_count,
+        "the drain moved working clients to the blocked target: {lost_count} lost, not {control_count}"
     );
 }

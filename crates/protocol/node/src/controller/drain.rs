@@ -247,7 +247,9 @@ impl Drain {
             }
         }
         if matches!(self.stage, Stage::Emptied)
-            && (workers.expect_returns() || self.is_needed_as_relay(site))
+            && (workers.expect_returns()
+                || self.is_needed_as_relay(site)
+                || self.has_unreached_hash_target(site))
         {
             site.set_state(MemberState::Draining);
             self.stage = Stage::Moving { round_start: now };
@@ -310,8 +312,12 @@ impl Drain {
                 (workers.get_last_commit()).max(self.stop_conditions.get_acknowledgement_time());
         }
         let are_reached = (self.health).poll_paths(now, min_start_time.unwrap_or_default(), site);
+        let are_hash_targets_checked = !self.depends_on_hash_targets(site)
+            || (site.paths).poll_hash_targets(now, site.server_id, site.membership.table());
         if self.health.has_absent_target() {
             Some("a target has stopped answering")
+        } else if !are_hash_targets_checked {
+            Some("client packets may not reach every serving node")
         } else {
             (!are_reached).then_some("client packets may not reach a target")
         }
@@ -488,12 +494,7 @@ impl Drain {
         workers: &mut Workers,
     ) {
         // A shutdown cannot be refused, and an upgrade in place keeps the machine's service address.
-        let is_upgrade = self
-            .options
-            .targets
-            .iter()
-            .any(|&id| site.is_upgrade_peer(id));
-        let result = match self.is_forced || self.is_closing || is_upgrade {
+        let result = match self.is_forced || self.is_closing || self.is_upgrade(site) {
             true => Ok(true),
             false => self.balancer_check.poll_result(now, workers),
         };
@@ -527,6 +528,23 @@ impl Drain {
                     .paths
                     .find_unreached_hash_target(&site.membership)
                     .is_some())
+    }
+
+    fn is_upgrade(&self, site: &SiteView) -> bool {
+        (self.options.targets.iter()).any(|&id| site.is_upgrade_peer(id))
+    }
+
+    /// Whether silent clients will return with this node's IDs after it has stopped.
+    fn depends_on_hash_targets(&self, site: &SiteView) -> bool {
+        self.is_full()
+            && !self.is_closing
+            && !self.is_upgrade(site)
+            && self.health.has_silent_client()
+    }
+
+    fn has_unreached_hash_target(&self, site: &SiteView) -> bool {
+        self.depends_on_hash_targets(site)
+            && (site.paths.find_unreached_hash_target(&site.membership)).is_some()
     }
 
     /// Members pass no client packets through a drained node.

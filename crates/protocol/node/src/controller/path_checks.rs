@@ -1,10 +1,12 @@
 //! Which nodes get client packets without this one, as the first worker's probes show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
-use quic_handoff_routing::{Channel, Endpoint, MemberState, MemberTable, Membership, NodeEntry};
+use quic_handoff_routing::{
+    Channel, Endpoint, Incarnation, MemberState, MemberTable, Membership, NodeEntry,
+};
 use quic_handoff_types::{Instant, ServerId};
 
 use super::workers::Workers;
@@ -16,10 +18,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
 /// Behind a balancer every node passes client packets on. This many of them are relays of a check.
 const MAX_RELAY_NODE_COUNT: usize = 8;
+/// The most nodes that [`PathChecks::poll_hash_targets`] checks at once.
+const MAX_HASH_TARGET_CHECK_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct PathChecks {
     records: BTreeMap<ServerId, Record>,
+    /// The processes that have had a verdict during this drain.
+    checked_processes: BTreeSet<Incarnation>,
     check_count: u32,
     /// Whether a node counts as reached if only some of its workers are, or through some relays.
     pub(super) allows_partial: bool,
@@ -94,6 +100,25 @@ impl PathChecks {
         records.map(|(&server_id, _)| server_id).collect()
     }
 
+    /// Checks each serving node once, since the IDs of the node `local_id` are hashed to all of them
+    /// after its drain. Returns whether each has had a verdict.
+    pub(super) fn poll_hash_targets(
+        &mut self,
+        now: Instant,
+        local_id: ServerId,
+        table: &MemberTable,
+    ) -> bool {
+        let unchecked: Vec<_> = (table.nodes().iter())
+            .filter(|node| node.server_id != local_id && node.state == MemberState::Serving)
+            .filter(|node| !self.checked_processes.contains(&node.endpoint.incarnation))
+            .take(MAX_HASH_TARGET_CHECK_COUNT)
+            .collect();
+        for node in &unchecked {
+            self.request_check(now, node, Instant::default());
+        }
+        unchecked.is_empty()
+    }
+
     /// A serving node to which a relay hashes old connection IDs, although its packets do not arrive.
     /// A relay that misses the node's heartbeats too does not use it.
     pub(super) fn find_unreached_hash_target(&self, membership: &Membership) -> Option<ServerId> {
@@ -152,6 +177,7 @@ impl PathChecks {
     /// Makes the next drain check its targets again.
     pub(super) fn forget_results(&mut self) {
         self.records.clear();
+        self.checked_processes.clear();
         self.allows_partial = false;
     }
 
@@ -171,7 +197,10 @@ impl PathChecks {
             {
                 match result.is_pending() {
                     true => record.pending = Some((id, start, result == PathResult::Late)),
-                    false => record.verdict = Some((start, result)),
+                    false => {
+                        record.verdict = Some((start, result));
+                        self.checked_processes.insert(record.endpoint.incarnation);
+                    }
                 }
             }
         }

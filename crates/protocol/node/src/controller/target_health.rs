@@ -252,11 +252,12 @@ impl TargetHealth {
 
     /// Whether a client may still use this node's IDs, because it has not confirmed its target.
     pub(super) fn has_unconfirmed_client(&self, workers: &Workers) -> bool {
-        !workers.are_settled()
-            || self
-                .records
-                .values()
-                .any(|it| it.report.unconfirmed_count > 0)
+        !workers.are_settled() || self.has_silent_client()
+    }
+
+    /// Whether a connection was left on a target without a confirmation.
+    pub(super) fn has_silent_client(&self) -> bool {
+        (self.records.values()).any(|it| it.report.unconfirmed_count > 0)
     }
 
     /// Describes each target that has not failed, but has missed some client more than once.
