@@ -52,8 +52,8 @@ pub struct Drain {
     pub is_safe_to_stop: bool,
     /// Whether the run left the peers too little capacity, or cancelled the drain.
     pub may_be_refused: bool,
-    /// Whether a target with enough capacity is known to have had no fault. Other members' faults then
-    /// permit a delay, but no refusal.
+    /// Whether a target with enough capacity is known to have had no fault. A fault then permits a delay,
+    /// but a refusal only if it hit the source or a target that had sent READY.
     #[serde(default)]
     pub has_healthy_target: bool,
     /// When the node was undrained or started again.

@@ -7,7 +7,7 @@ use quic_handoff_checker::Fault;
 
 use crate::Member;
 use crate::node::get_capacity;
-use crate::simulation_state::SimulationState;
+use crate::simulation_state::{SEED_NODES, SimulationState};
 
 /// After a node has started or been undrained, its peers know that within this time.
 const ANNOUNCEMENT_US: u64 = 100_000;
@@ -65,6 +65,19 @@ impl SimulationState<'_> {
         (targets.into_iter()).any(|target| self.is_healthy(target, start_us, end_us))
     }
 
+    /// Whether node `server_id` started during a fault of a seed that still affects `time_us`. It may
+    /// then know no peer.
+    fn may_be_joining(&self, server_id: u16, time_us: u64) -> bool {
+        let mut starts = self.recorder.start_times.iter();
+        let latest = starts.rfind(|it| it.0 == server_id && it.1.as_micros() <= time_us);
+        let start_us = latest.map_or(0, |it| it.1.as_micros());
+        self.recorder.faults.iter().any(|fault| {
+            SEED_NODES.iter().any(|&seed| fault.involves_node(seed))
+                && fault.start_us <= start_us
+                && fault.affects_period(time_us, time_us)
+        })
+    }
+
     /// Records for each drain whether it had a target. The run must have ended.
     pub(crate) fn classify_drains(&mut self) {
         for index in 0..self.recorder.drains.len() {
@@ -73,8 +86,8 @@ impl SimulationState<'_> {
             let requested = &self.recorder.drain_targets[index];
             let mut targets = self.list_available_targets(drain.server_id, start_us, end_us);
             targets.retain(|target| requested.is_empty() || requested.contains(target));
-            let has_healthy_target =
-                (targets.iter()).any(|&target| self.is_healthy(target, start_us, end_us));
+            let has_healthy_target = !self.may_be_joining(drain.server_id, start_us)
+                && (targets.iter()).any(|&target| self.is_healthy(target, start_us, end_us));
             let drain = &mut self.recorder.drains[index];
             drain.may_be_refused |= targets.is_empty();
             drain.has_healthy_target = has_healthy_target;

@@ -41,6 +41,8 @@ pub(crate) struct Recorder {
     pub drain_targets: Vec<Vec<u16>>,
     pub drain_outcomes: Vec<DrainOutcome>,
     pub absences: Vec<Absence>,
+    /// When each node started.
+    pub start_times: Vec<(u16, Instant)>,
     /// The index in `faults` of each fault of a router, and that router.
     router_faults: Vec<(usize, u8)>,
     /// When each router first got a packet of each client.
@@ -70,6 +72,7 @@ impl Default for Recorder {
             drain_targets: Vec::new(),
             drain_outcomes: Vec::new(),
             absences: Vec::new(),
+            start_times: Vec::new(),
             router_faults: Vec::new(),
             router_clients: FxHashMap::default(),
             activations: Vec::new(),

@@ -249,6 +249,7 @@ impl Simulation<'_> {
         match member {
             Member::Node(server_id) => {
                 simulation.recorder.record_rejoin(simulation.now, server_id);
+                (simulation.recorder.start_times).push((server_id, simulation.now));
                 self.nodes
                     .insert(server_id, NodeProcess::start(simulation, server_id));
             }

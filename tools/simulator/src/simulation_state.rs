@@ -18,6 +18,8 @@ use crate::node::MemoryStore;
 use crate::recorder::Recorder;
 use crate::{Action, Member, Scenario, Trigger};
 
+pub(crate) const SEED_NODES: [u16; 2] = [1, 2];
+
 pub(crate) struct SimulationState<'a> {
     pub scenario: &'a Scenario,
     pub now: Instant,
@@ -118,7 +120,7 @@ impl<'a> SimulationState<'a> {
         }
     }
 
-    /// The membership settings of a new process. Nodes 1 and 2 are the seeds.
+    /// The membership settings of a new process.
     pub(crate) fn create_membership_config(
         &mut self,
         member: Member,
@@ -135,7 +137,7 @@ impl<'a> SimulationState<'a> {
         };
         MembershipConfig {
             local: MemberInfo::new(role, endpoint),
-            seeds: [1, 2]
+            seeds: SEED_NODES
                 .map(|server_id| get_site_address(Member::Node(server_id)))
                 .into(),
             keyring: CREDENTIALS.site_keyring.clone(),

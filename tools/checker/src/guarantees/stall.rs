@@ -170,14 +170,15 @@ fn measure_restart_burst(trace: &Trace) -> u64 {
 }
 
 /// A fault extends the bound by the time for which it affects the drain. The drain may also fail if its
-/// own node has a fault, or if no target is known to have had none.
+/// own node or a target that had sent READY has a fault, or if no target is known to have had none.
 pub(super) fn check_drain_times(run: &Run, report: &mut Report) {
     for drain in run.drains.iter().filter(|drain| !drain.may_be_refused) {
         let duration_us = drain.end_us.saturating_sub(drain.start_us);
         let faults =
             (run.faults.iter()).filter(|fault| fault.affects_period(drain.start_us, drain.end_us));
         let may_fail = faults.clone().any(|fault| {
-            !drain.has_healthy_target || fault.get_faulty_node() == Some(drain.server_id)
+            let is_involved = |server_id| server_id == drain.server_id || !fault.is_before_ready;
+            !drain.has_healthy_target || fault.get_faulty_node().is_some_and(is_involved)
         });
         if may_fail && !drain.is_safe_to_stop {
             continue;

@@ -57,6 +57,15 @@ fn fault_permits_a_failed_drain_only_at_its_source_or_without_a_healthy_target()
 }
 
 #[test]
+fn fault_of_a_target_after_ready_permits_a_failed_drain() {
+    assert_violates(&[], "bounded stall", |histories| {
+        add_fault(histories, FaultKind::Outage(2), HANDOFF_US, false);
+        let drain = &mut histories.run.drains[0];
+        (drain.is_safe_to_stop, drain.has_healthy_target) = (false, true);
+    });
+}
+
+#[test]
 fn refusable_drain_permits_no_refused_handshake_before_it() {
     assert_violates(&[P4, Evidence], "no fault explains", |histories| {
         fail_handshake(histories, Outcome::ClosedByServer);
