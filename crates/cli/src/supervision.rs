@@ -11,14 +11,13 @@
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, Stdio};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quic_handoff_io::{WatchedProcess, get_successor, is_supervised, notify_supervisor};
 use rustix::process::{Pid, Signal, kill_process};
-use signal_hook::consts::SIGTERM;
+use signal_hook::consts::{SIGHUP, SIGTERM};
+use signal_hook::iterator::Signals;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The old process may have named the new one as the main process, and be exiting. systemd gets this
@@ -78,28 +77,27 @@ pub fn watch_unadopted_successor() -> Result<()> {
 }
 
 pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {
-    let is_stopping = Arc::<AtomicBool>::default();
-    signal_hook::flag::register(SIGTERM, is_stopping.clone())?;
+    let mut signals = Signals::new([SIGTERM, SIGHUP])?;
     let old = WatchedProcess::open(arguments.old_pid)?;
     let new = WatchedProcess::open(arguments.new_pid)?;
     notify_supervisor(&format!("MAINPID={}", std::process::id()));
     let mut has_stopped = false;
     // A supervisor or an operator may signal only the main process. A second SIGTERM changes nothing.
-    let mut forward_sigterm = |processes: &[&WatchedProcess]| {
-        if is_stopping.swap(false, Ordering::Relaxed) {
-            has_stopped = true;
+    let mut forward_signals = |processes: &[&WatchedProcess]| {
+        for signal in signals.pending().filter_map(Signal::from_named_raw) {
+            has_stopped |= signal == Signal::TERM;
             let running = processes
                 .iter()
                 .filter(|it| !it.wait_for_exit(Duration::ZERO));
             for pid in running.filter_map(|it| Pid::from_raw(it.pid as i32)) {
                 // It may have exited meanwhile.
-                let _ = kill_process(pid, Signal::TERM);
+                let _ = kill_process(pid, signal);
             }
         }
         has_stopped
     };
     let survivor = loop {
-        forward_sigterm(&[&old, &new]);
+        forward_signals(&[&old, &new]);
         if old.wait_for_exit(Duration::ZERO) {
             break new;
         }
@@ -109,7 +107,7 @@ pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {
         }
     };
     // systemd accepts no new main process while it stops a unit, and kills what outlives this one.
-    if forward_sigterm(&[&survivor]) {
+    if forward_signals(&[&survivor]) {
         while !survivor.wait_for_exit(POLL_INTERVAL) {}
         return Ok(ExitCode::SUCCESS);
     }

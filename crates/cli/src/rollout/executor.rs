@@ -140,6 +140,19 @@ impl<'a> Executor<'a> {
         ))
     }
 
+    /// A node that fell silent without a drain may be paused or cut off, and hold connections.
+    fn check_node_is_down(&self, node: NodeAddress) -> Result<()> {
+        let peers = self.site.list_nodes()?.into_iter();
+        let mut statuses = peers.filter_map(|peer| Some(self.site.connect(peer).ok()?.1));
+        ensure!(
+            self.arguments.in_place
+                || !statuses.any(|it| it.silent_nodes.contains(&node.server_id)),
+            "it is silent, and has neither drained nor been proven dead; if it is down, run `declare-dead --node {}`",
+            node.server_id
+        );
+        Ok(())
+    }
+
     fn patch_node(
         &self,
         node: NodeAddress,
@@ -159,7 +172,10 @@ impl<'a> Executor<'a> {
             }
             // An earlier command left the node down. If its peers still hear it, it may hold
             // connections, and only this client is cut off.
-            Err(_) if stage == Stage::Started && !self.site.list_nodes()?.contains(&node) => None,
+            Err(_) if stage == Stage::Started && !self.site.list_nodes()?.contains(&node) => {
+                self.check_node_is_down(node)?;
+                None
+            }
             Err(error) => return Err(error),
         };
         let replaced_incarnation = old_incarnation;

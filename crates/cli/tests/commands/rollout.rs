@@ -166,6 +166,26 @@ fn node_that_joins_as_the_rollout_starts_is_reported_as_absent() {
 }
 
 #[test]
+fn resumed_rollout_does_not_restart_a_paused_node_that_serves_again() {
+    let mut site = TestSite::start(3);
+    site.run_rollout("false", "").expect_failure(1, &["node 1"]);
+    site.undrain(0).unwrap();
+    wait_until("node 2 knows that node 1 serves", || {
+        site.run_on_node(1, "drain --dry-run --target 1").exit_code == Some(0)
+    });
+    site.nodes[0].pause().unwrap();
+    wait_until("peers have dropped node 1", || {
+        (1..3).all(|index| site.get_status(index).unwrap().node_count == 2)
+    });
+    // With admin.toml, every request would first wait for node 1.
+    let words = "rollout --resume --state-file STATE --restart-timeout 1s --exec true";
+    let state_name = format!("rollout-{}.json", site.layout.nodes[0].site.name);
+    let state_path = site.directory().join(state_name);
+    site.run_on_node(1, &words.replace("STATE", state_path.to_str().unwrap()))
+        .expect_failure(1, &["declare-dead --node 1"]);
+}
+
+#[test]
 fn resumed_rollout_stops_at_a_patched_node_that_has_died() {
     let mut site = TestSite::start(4);
     site.run_rollout("test $QUIC_HANDOFF_SERVER_ID = 1", "")

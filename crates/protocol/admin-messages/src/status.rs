@@ -84,6 +84,9 @@ pub struct NodeStatus {
     /// The routers that have fallen silent within the last hour, as they last described themselves.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub silent_routers: Vec<MemberStatus>,
+    /// The nodes that are silent, and neither drained nor proven dead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent_nodes: Vec<ServerId>,
 }
 
 /// The process that runs a node.

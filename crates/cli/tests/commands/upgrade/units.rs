@@ -188,6 +188,25 @@ fn sigterm_to_the_main_process_of_a_reload_stops_both_processes() {
 }
 
 #[test]
+fn sighup_to_the_main_process_of_a_reload_reaches_the_node() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    let supervisor = Supervisor::start("node", &mut site.site.nodes[0]);
+    site.site.wait_until_serving().unwrap();
+    stop_router(&mut site.site, 0);
+    let reload = site.start_upgrade(supervisor.create_reload_command(&site.copy_program()));
+    reload.wait_for_log(INTERIM_START);
+    wait_until("the watcher is the main process", || {
+        supervisor.get_main_pid() != supervisor.first_pid
+    });
+    send_signal(supervisor.get_main_pid(), Signal::HUP);
+    wait_until("the old process has reloaded", || {
+        has_logged(&site.site.nodes[0], "reloaded")
+    });
+    site.site.routers[0].start().unwrap();
+    reload.wait_for_outcome().expect_success();
+}
+
+#[test]
 fn upgrade_from_a_shell_does_not_take_a_member_out_of_its_unit() {
     let mut site = UpgradableSite::start(1, |_| {});
     let supervisors = [

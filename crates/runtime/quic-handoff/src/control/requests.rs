@@ -208,6 +208,7 @@ impl ControlThread {
             process: Some(self.shared.lock_process().clone()),
             counters: metrics.list_counters(),
             data_path: self.describe_data_path(),
+            silent_nodes: controller.membership().list_silent_nodes(),
             silent_routers: (controller.membership().list_silent_routers())
                 .map(describe_member)
                 .collect(),
