@@ -35,7 +35,7 @@ fn create_ecmp_drain(conditions: LinkConditions) -> Scenario {
         members: [Member::Node(3), Member::Node(2)],
         direction: Direction::Both,
         conditions,
-        duration: millis(400),
+        duration: millis(900),
     };
     scenario.add_action(Trigger::Time(millis(200)), impairment);
     scenario

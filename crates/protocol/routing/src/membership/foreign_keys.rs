@@ -2,16 +2,18 @@
 //!
 //! Neither side can read the other's heartbeats, so that node would form a site of its own. A member
 //! therefore answers an unreadable datagram with a discovery message, which the sender cannot read either.
+//! A node that is withheld for this reason stops both, so that it withholds no later newcomer in turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use super::fitness::Unfitness;
 use super::{Membership, Peer};
 use crate::OpenError;
 
 /// The senders are not authenticated, so this bounds the reflected traffic.
 const MAX_ANSWERS_PER_TICK: usize = 8;
-/// How long a seed counts as foreign after its latest unreadable datagram.
+/// How long a seed counts as foreign after its latest unreadable datagram, unless the node is withheld by then.
 const FOREIGN_SEED_TICKS: u64 = 30;
 /// Until it hears a restarted member, a seed addresses the earlier process. That is unreadable too.
 const CONTACT_TICKS: u64 = 3;
@@ -32,7 +34,7 @@ impl Membership {
         {
             return;
         }
-        if self.seeds.contains(&source) {
+        if self.tick_count >= CONTACT_TICKS && self.seeds.contains(&source) {
             self.rejections.seed_ticks.insert(source, self.tick_count);
         }
         if self.rejections.senders.len() < MAX_ANSWERS_PER_TICK {
@@ -40,9 +42,18 @@ impl Membership {
         }
     }
 
+    /// Makes a withheld node try its new keyring on the seeds once.
+    pub(super) fn retry_foreign_seeds(&mut self) {
+        if self.has_foreign_keys() {
+            for &seed in &self.seeds {
+                self.requests.entry(seed).or_default().includes_discovery = true;
+            }
+        }
+    }
+
     pub(super) fn answer_rejections(&mut self) {
         for address in std::mem::take(&mut self.rejections.senders) {
-            if !self.is_heard_at(address) {
+            if !self.is_heard_at(address) && !self.has_foreign_keys() {
                 self.requests.entry(address).or_default().includes_discovery = true;
             }
         }
@@ -51,11 +62,15 @@ impl Membership {
     /// By how many the seeds that send only unreadable datagrams outnumber the members that are heard.
     pub(super) fn count_excess_foreign_seeds(&self) -> usize {
         let foreign = self.rejections.seed_ticks.iter().filter(|&(&seed, &tick)| {
-            (CONTACT_TICKS..tick + FOREIGN_SEED_TICKS).contains(&self.tick_count)
+            (self.has_foreign_keys() || self.tick_count < tick + FOREIGN_SEED_TICKS)
                 && !self.is_heard_at(seed)
         });
         let heard = self.peers.values().filter(|peer| peer.is_heard());
         foreign.count().saturating_sub(heard.count())
+    }
+
+    pub(super) fn has_foreign_keys(&self) -> bool {
+        self.unfitness == Some(Unfitness::ForeignSiteKeys)
     }
 
     fn is_heard_at(&self, address: SocketAddr) -> bool {

@@ -308,6 +308,7 @@ impl Membership {
         self.sender.set_keyring(keyring.clone());
         self.receiver.set_keyring(keyring.clone());
         self.discovery_receiver.set_keyring(keyring);
+        self.retry_foreign_seeds();
     }
 
     /// Whether every router that the local member hears routes by its current state, routing lag
@@ -509,7 +510,9 @@ impl Membership {
                 "no member in site.seeds answers; check that one is running, that its UDP port is open, and that it has the same keyring"
             );
         }
-        if self.join_status == JoinStatus::Joined && !self.tick_count.is_multiple_of(3) {
+        if self.has_foreign_keys()
+            || self.join_status == JoinStatus::Joined && !self.tick_count.is_multiple_of(3)
+        {
             return;
         }
         for &seed in &self.seeds {

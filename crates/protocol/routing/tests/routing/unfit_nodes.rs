@@ -212,3 +212,17 @@ fn node_with_a_retired_site_key_takes_no_traffic_until_it_has_the_current_one() 
         (site.get_entry(ROUTER, 4)).is_some_and(|node| node.state == MemberState::Serving)
     });
 }
+
+#[test]
+fn withheld_node_with_a_retired_site_key_lets_its_only_peer_restart() {
+    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+    site.seed_count = 2;
+    site.run_for(3 * SECOND);
+    restart_node(&mut site, 1);
+    site.members[1].set_keyring(create_site_keyring(1, &[]));
+    site.run_for(SECOND);
+    restart_node(&mut site, 0);
+    site.run_while_asserting(10 * SECOND, |site| {
+        !site.members[0].local().is_withheld && site.members[1].local().is_withheld
+    });
+}

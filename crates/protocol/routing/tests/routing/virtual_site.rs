@@ -25,6 +25,8 @@ pub struct VirtualSite {
     /// Longer datagrams are lost.
     pub max_datagram_length: usize,
     pub routing_lag: Duration,
+    /// The members with a lower index are the seeds of those that start later.
+    pub seed_count: usize,
     pub now: Instant,
     random: Random,
     pub in_flight: VecDeque<(usize, Vec<u8>)>,
@@ -46,6 +48,7 @@ impl VirtualSite {
             loss_rate: 0.0,
             max_datagram_length: usize::MAX,
             routing_lag,
+            seed_count: 1,
             now: Instant::default(),
             random: create_random(1),
             in_flight: VecDeque::new(),
@@ -91,7 +94,7 @@ impl VirtualSite {
                     worker_count: 1,
                 },
             ),
-            seeds: vec![get_address(0)],
+            seeds: (0..self.seed_count).map(get_address).collect(),
             keyring: create_site_keyring(0, &[]),
             site_mtu: 1500,
             routing_lag: if role == Role::Router {
