@@ -54,6 +54,7 @@ fn lossy_link_behind_ecmp_loses_no_datagram_during_a_drain() {
 fn cut_link_behind_ecmp_stalls_no_client_during_a_drain() {
     let scenario = create_ecmp_drain(LinkConditions::CUT);
     assert_stall_is_bounded(&scenario, &run_lossless(&scenario));
+    assert_eq!(count_lost_datagrams(&scenario), 0);
 }
 
 #[test]
