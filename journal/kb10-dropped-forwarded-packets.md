@@ -1,12 +1,27 @@
-# KB10 (open): some packets that reach an earlier owner are dropped
+# KB10: packets that reached an earlier owner were dropped
 
 **Found by** the design, as documented limits.
 
-**Symptom.** Clients retransmit the stream data of these packets. Their DATAGRAM frames are lost.
+**Symptom.** Clients retransmitted the stream data of these packets. Their DATAGRAM frames were lost: 7 and 85 in two of three runs in which a
+router was paused for 8.5 s during a drain.
 
-**Cause.** Forwarding and holding are bounded. Packets are dropped after one hop behind ECMP, after 1 s of retransmission, from a router that
-wakes after 5 s, and past the holding bounds. A lookup that fails, because the owner is silent for over 0.6 s, keeps only its newest packet.
+**Cause and fix.**
 
-**Not fixed.** No fix was tried.
+| Drop | Now |
+|---|---|
+| A failed lookup kept only its newest packet, and a lookup held 256 for 2 s | All are held for twice the idle timeout, in 32 MiB. A late answer, a registration or a returning node delivers them |
+| A forwarded packet was given up after 1 s or 8 retransmissions | It is kept as long, in another 32 MiB. If its destination leaves the site, it is looked up |
+| The hop behind ECMP was never acknowledged | It is while any node is draining or drained |
+| A router that woke after 5 s sent to a stopped node | For 2 s after a pause it keeps copies, and sends those of a node that misses a heartbeat to another |
+| In a large site the rate limit of broadcasts outlasts a lookup, and a new directory worker waited up to 10 s for a registration | Owners register again 150 ms after the serving nodes change |
 
-**Test.** `lookup::known_issue_failed_lookup_keeps_only_its_newest_packet` shows the last case. The other cases have no test that is expected to fail.
+**Still open.** A drained node is safe to stop once its lookups have failed, or after 5 s without an acknowledgment, and its held packets end with it.
+Waiting longer would let a crashed node's clients block drains. Kernel forwarding keeps no copies.
+
+**Tests.** The simulator's `lagging_packets`, `lookup::failed_lookup_keeps_all_its_packets` and the three after it, and
+`restart_of_a_directory_node_brings_the_next_registration_forward`. Three lookup tests and one of `unacknowledged` asserted the drops, and now
+assert delivery or the new bounds. `known_issue_packets_for_a_silent_owner_keep_no_node_from_stopping` shows what remains.
+
+**Cost.** Up to 64 MiB for a node's worker instead of 20, and 16 MiB for a router's. Behind ECMP, each passed-on packet is copied and acknowledged
+while a node is draining or drained; that is not measured. A drain whose forwarded packets get no acknowledgment takes up to 4 s longer.
+`dropped_packets_total{reason="lookup"}` counts a crashed node's packets only when they expire.

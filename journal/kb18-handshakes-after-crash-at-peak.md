@@ -1,4 +1,4 @@
-# KB18 and KB139: handshakes wait or time out after a crash at peak (open)
+# KB18: handshakes wait or time out after a crash at peak (open)
 
 **Found by** a model checking the system on overloaded machines.
 
@@ -7,6 +7,5 @@
 **Cause.** By reading: a worker that is behind passes a queued Initial packet to another node once. If that one is behind too, the packet expires without an answer.
 
 **Not tried.** Admitting those clients would stall the established ones. A refusal would end the wait, but also fail clients that a retransmission serves after a short burst.
-The 38 silent clients without a reset were not reproduced.
 
 **Test.** `known_issue_handshakes_time_out_after_a_crash_at_peak`, which is expected to fail.

@@ -1,22 +1,17 @@
-# KB180: a node with a retired connection ID key serves after an outage (open)
+# KB180: a node with a retired connection ID key served after an outage
 
 **Found by** a model reviewing the fixes of upgrades.
 
-**Symptom.** A node that was withheld for its keys became ready after a 2 s outage, and 62 to 80 of 300 new clients failed. A restart of its only peer
-made that peer the withheld one.
+**Symptom.** About a quarter of new clients failed if the node's network was down for its first seconds, or if the site was idle and under 10 s old.
 
-**Cause.** With no voter, `has_incompatible_keys` reports compatible keys. After `CHECK_TICKS`, a node that is not withheld is never checked again.
+**Cause.** With no voter the keys counted as compatible, and after 2 s the node was never checked again. A first fix only made a withheld node exit.
 
-**Partial fix.** Since `2ce39f4` the node exits once the other nodes have answered, so it no longer waits in the withheld state.
+**Fix.** The check stays open until there is a verdict. Without a senior member, all members vote, the node included. A node that already has connections takes no more,
+and exits when they have ended.
 
-**Still open.** The node serves with its retired key in two cases:
+**Still open.** A tie decides nothing, so two new idle nodes without a router both serve. Nothing shows which has the site's keys.
 
-- Its network is down for its first seconds. After an outage of 3 s, 22 of 100 new clients failed.
-- The site is idle, and its members started less than 10 s before the node, so none votes. 12 of 50 new clients failed.
+**Tests.** `unfit_nodes::retired_key_is_rejected_after_an_outage_at_startup`, `retired_key_is_rejected_in_a_new_idle_site` and the two after them.
+`known_issue_tie_of_two_new_nodes_with_incompatible_keys_withholds_neither` shows what remains.
 
-A later check was not tried: by then the node can have connections, which an exit would lose.
-
-**Tests.** `unfit_nodes::known_issue_retired_key_is_accepted_after_an_outage_at_startup` and
-`unfit_nodes::known_issue_retired_key_is_accepted_in_a_new_idle_site`, both expected to fail.
-
-**Cost.** That of KB78.
+**Cost.** If most members of a new site have the wrong keys, the others exit.

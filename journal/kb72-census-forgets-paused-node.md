@@ -9,11 +9,15 @@ node 2 got valid resets.
 silent ones.
 
 **Fix.** Every heartbeat has a digest of the sender's roster. A member with silent or suspect processes sends them to each monitored peer
-whose digest differs, until it agrees, and to each joining member with the member list. The census's own rules are unchanged. It still
-assumes that some member outlives the others by the 0.4 s in which a paused node becomes suspect.
+whose digest differs, until it agrees, and to each joining member with the member list. That left the 0.4 s in which a paused node becomes
+suspect. So a member list now marks the nodes that may hold a connection, and a member reports them to a census even before it has heard them.
 
-**Tests.** `restarts::paused_node_blocks_the_verdict_after_every_other_member_has_crashed_in_turn`. In `census_model`, knowledge of a node
-now spreads by an explicit step.
+**Still open.** The last member that has heard the paused node crashes between its first heartbeat to a new member and its member list, which is
+one round trip without loss.
 
-**Cost.** 10 bytes in a node's heartbeat. A silent node that is not drained now blocks censuses through any number of restarts, until it is
+**Tests.** `restarts::paused_node_blocks_the_verdict_after_every_other_member_has_crashed_in_turn` and
+`paused_node_blocks_the_verdict_if_every_other_member_crashes_before_it_is_suspect`. In `census_model`, knowledge of a node spreads by the steps
+`Tell` and `List`. `known_issue_census_forgets_a_paused_node_whose_last_peer_crashes_before_it_sends_its_member_list` shows what remains.
+
+**Cost.** 10 bytes in a node's heartbeat, and up to 9 for each node of a member list. A silent node that is not drained now blocks censuses through any number of restarts, until it is
 declared dead. Members of f22cd66 accept the message, but do not send it.

@@ -6,13 +6,14 @@
 
 **Cause.** The server ID was checked only while joining, and a silent holder counted as gone.
 
-**Fix.** A joining node learns of silent processes. If one has its ID, it takes no traffic for 5 s, or until that process is declared dead.
-Whenever two joined processes with one ID hear each other, the younger announces its own death and exits, so its clients are reset. After a
-pause of over 5 s, the duplicate's own connections are therefore lost. Waiting for ever would keep the replacement of a dead machine out of
-service until an operator acts.
+**Fix.** A joining node learns of silent processes. If an older one has its ID, it takes no connections until that process is declared dead.
+Whenever two joined processes with one ID hear each other, the younger announces its own death and exits. A first fix waited only 5 s, and
+after a pause of 8 s lost 71 of 500 new connections.
 
-**Tests.** `unfit_nodes::duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns`.
-`known_issue_duplicate_takes_traffic_during_a_pause_of_over_5_seconds` shows what remains.
+**Still open.** After 5 s the node serves if no other node does, because the site would otherwise refuse every client.
 
-**Cost.** A node that returns from a crash at another address is ready 5 s later. Announcements have a new flag; earlier releases see such a
-node as cordoned.
+**Tests.** `unfit_nodes::duplicate_takes_no_traffic_during_a_pause_of_over_5_seconds` and its neighbours.
+`known_issue_duplicate_takes_traffic_if_no_other_node_serves` shows what remains.
+
+**Cost.** A node that returns from a crash at another address takes no connections until `declare-dead`. It reports itself ready after 5 s, so that
+its supervisor keeps it, and passes packets on. Announcements have a new flag; earlier releases see such a node as cordoned.

@@ -49,7 +49,7 @@ pub struct NodeStatus {
     #[serde(default)]
     pub load: Option<NodeLoad>,
     /// Whether it is serving, and every live router sends it new connections. In `relay` mode there
-    /// must be at least one router.
+    /// must be at least one router. Also true for a replacement that waits for `declare-dead`.
     pub is_ready: bool,
     /// The live nodes that it knows, itself included.
     pub node_count: usize,

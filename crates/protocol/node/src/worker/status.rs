@@ -85,7 +85,7 @@ pub struct Counters {
     pub forwarded_packets: u64,
     /// Further copies of those, sent because a later one was acknowledged first.
     pub forward_retransmissions: u64,
-    /// Forwarded datagrams that were never acknowledged.
+    /// Forwarded datagrams that were not acknowledged within their lifetime or the buffer's limit.
     pub forward_timeouts: u64,
     /// Datagrams dropped because a buffer was full, the hop limit was reached, or there was no
     /// route.

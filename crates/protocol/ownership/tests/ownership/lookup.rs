@@ -378,3 +378,17 @@ fn worker_that_forgets_a_redirect_accepts_no_older_one() {
     let forwarded_packets = &network.get_process(2, 0).worker.forwarded_packets;
     assert_eq!(*forwarded_packets, [(get_worker_id(3, 0), 7)]);
 }
+
+/// Waiting would let the clients of a crashed node keep every drained node from stopping.
+#[test]
+#[should_panic(expected = "a worker that holds a packet is safe to stop")]
+fn known_issue_packets_for_a_silent_owner_keep_no_node_from_stopping() {
+    let mut network = Network::new(2, 1, 1);
+    let key = network.add_connections(1, 1, 300)[0];
+    network.apply_fault(Fault::Pause(1, milliseconds(3_000)));
+    let now = network.now;
+    (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, 7, 100);
+    network.run_for(milliseconds(1_000));
+    let is_idle = network.get_process(0, 0).endpoint.is_idle();
+    assert!(!is_idle, "a worker that holds a packet is safe to stop");
+}

@@ -123,3 +123,16 @@ fn last_node_accepts_the_declarations_of_all_others_unless_one_has_answered_sinc
         );
     }
 }
+
+/// The same view results if the other node is dead, and its clients must then be reset.
+#[test]
+#[should_panic(expected = "one of two nodes declared the other dead across a cut link")]
+fn known_issue_half_of_a_site_without_routers_takes_the_operators_word() {
+    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+    site.cut_link(0, 1);
+    site.run_for(3 * SECOND);
+    assert!(
+        site.members[0].declare_dead(site.now, ServerId(1)).is_err(),
+        "one of two nodes declared the other dead across a cut link"
+    );
+}

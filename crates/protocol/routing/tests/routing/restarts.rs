@@ -96,3 +96,23 @@ fn process_that_was_replaced_from_another_address_can_be_declared_dead() {
         assert!(!site.members[4].is_declared_dead());
     }
 }
+
+/// The new router has the first heartbeat of node 0, but not yet its member list.
+#[test]
+#[should_panic(expected = "the census ended without the paused node")]
+fn known_issue_census_forgets_a_paused_node_whose_last_peer_crashes_before_it_sends_its_member_list()
+ {
+    for interval_ms in 1..10 {
+        let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+        site.stopped.insert(1);
+        site.start_member(2, Role::Router);
+        site.run_for(Duration::from_millis(interval_ms));
+        let dead = restart_node(&mut site, 0);
+        site.run_for(3 * SECOND);
+        assert_eq!(
+            count_verdicts(&site, dead).0,
+            0,
+            "the census ended without the paused node"
+        );
+    }
+}

@@ -226,3 +226,32 @@ fn withheld_node_with_a_retired_site_key_lets_its_only_peer_restart() {
         !site.members[0].local().is_withheld && site.members[1].local().is_withheld
     });
 }
+
+/// Otherwise the replacement of a site's only node would refuse every client.
+#[test]
+#[should_panic(expected = "the duplicate of the only node takes traffic")]
+fn known_issue_duplicate_takes_traffic_if_no_other_node_serves() {
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    (0..2).for_each(|index| site.members[index].set_state(MemberState::Cordoned));
+    site.stopped.insert(2);
+    site.start_member(DUPLICATE, Role::Node(ServerId(2)));
+    site.run_for(7 * SECOND);
+    assert!(
+        !is_duplicate_serving(&site),
+        "the duplicate of the only node takes traffic"
+    );
+}
+
+/// Nothing shows which of the two has the site's keys.
+#[test]
+#[should_panic(expected = "two nodes with incompatible keys both serve")]
+fn known_issue_tie_of_two_new_nodes_with_incompatible_keys_withholds_neither() {
+    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+    restart_node(&mut site, 1);
+    (0..2).for_each(|index| set_keys(&mut site, index, [index as u32 + 1, 0]));
+    site.run_for(20 * SECOND);
+    assert!(
+        site.members.iter().any(|it| it.local().is_withheld),
+        "two nodes with incompatible keys both serve"
+    );
+}

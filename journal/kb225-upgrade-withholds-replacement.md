@@ -1,0 +1,13 @@
+# KB225: `upgrade` took a serving replacement node out of service
+
+**Found by** a model reviewing the fix of KB76.
+
+**Symptom.** `upgrade` exited with 1 after 35 s, and the node took no connections until `declare-dead`.
+
+**Cause.** The new process waited for the death of the silent process that its predecessor had replaced.
+
+**Fix.** Neither process of an upgrade in place waits for more than 5 s.
+
+**Test.** `unfit_nodes::replacement_that_upgrades_in_place_does_not_wait_for_a_declaration`.
+
+**Cost.** An upgrade in place also puts a waiting replacement into service.
