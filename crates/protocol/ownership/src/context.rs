@@ -25,6 +25,8 @@ pub(crate) struct Shared {
     pub capacity: Capacity,
     /// A drain that ended sooner would only wait for routers.
     pub drain_duration: Duration,
+    /// Neither that nor [`Config::drain_duration`] delays a handoff beyond this time.
+    pub pace_deadline: Instant,
     pub listings: Listings,
 }
 

@@ -66,6 +66,7 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
                     config.worker_count,
                 ),
                 drain_duration: Duration::ZERO,
+                pace_deadline: Instant::NEVER,
                 capacity: Capacity::new(LoadBoard::default(), local.index, config.worker_count),
                 config,
             },
@@ -158,6 +159,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
     /// Spreads the next drain over `duration`, unless [`Config::drain_duration`] is longer.
     pub fn set_drain_duration(&mut self, duration: Duration) {
         self.shared.drain_duration = duration;
+    }
+
+    /// Shortens the time over which a drain is spread, so that it ends by `deadline`. Spare capacity
+    /// still limits its pace.
+    pub fn set_pace_deadline(&mut self, deadline: Instant) {
+        self.shared.pace_deadline = deadline;
     }
 
     /// Sets [`Config::limit_divisor`].

@@ -1,6 +1,6 @@
 //! Rooms that leave a target again, because some members acknowledge none of its packets.
 
-use quic_handoff_simulator::{Ingress, Member, create_rooms_workload};
+use quic_handoff_simulator::{Direction, Ingress, Member, create_rooms_workload};
 
 use super::*;
 
@@ -59,4 +59,60 @@ fn confirmed_rooms_come_back_beside_a_silent_node_if_the_last_path_check_fails()
     };
     scenario.add_action(Trigger::Emptied(1), block.delay_by(millis(300)));
     assert_rooms_come_back(&scenario);
+}
+
+/// Node 1 of 9 has one room, and drains after 1 s.
+fn create_single_room(seed: u64, member_count: u32) -> Scenario {
+    let mut scenario = create_scenario(seed, 9);
+    scenario.client_count = member_count as usize;
+    scenario.workload.connection.idle_timeout = millis(30_000);
+    let rooms = scenario.workload.rooms.as_mut().unwrap();
+    (rooms.members.min, rooms.members.max) = (member_count, member_count);
+    (rooms.speakers, rooms.chat_rate_hz) = (member_count.min(12), 0.2);
+    rooms.voice.as_mut().unwrap().rate_hz = 5.0;
+    scenario.actions[0].0 = Trigger::Time(millis(1_000));
+    scenario
+}
+
+fn cut_downlink(scenario: &mut Scenario, client: usize, start_ms: u64) {
+    let cut = Action::CutClients {
+        clients: client..client + 1,
+        direction: Direction::Inbound,
+        duration: millis(4_000),
+        rebinds: false,
+    };
+    scenario.add_action(Trigger::Time(millis(start_ms)), cut);
+}
+
+#[test]
+fn members_with_downlink_outages_keep_their_room_on_one_target() {
+    for (seed, member_count) in [(0, 12), (1, 12), (0, 60), (1, 60)] {
+        let mut scenario = create_single_room(seed, member_count);
+        for client in 0..8 {
+            cut_downlink(&mut scenario, client, 990 + 1_000 * client as u64);
+        }
+        let outcome = run_lossless(&scenario);
+        let mut owners = outcome.clients[11].owners.clone();
+        owners.retain(|&owner| owner != 1);
+        owners.dedup();
+        assert_eq!(owners.len(), 1, "seed {seed}: {owners:?}");
+    }
+}
+
+#[test]
+fn member_that_only_the_target_cannot_reach_moves_its_room_on_after_the_source_has_crashed() {
+    let mut scenario = create_single_room(0, 12);
+    scenario.workload.connection.idle_timeout = millis(9_000);
+    scenario.actions[0].1 = Action::Drain {
+        node: 1,
+        targets: vec![2],
+    };
+    scenario.max_unreached_count = 1;
+    scenario
+        .add_action(START, Action::DropReplies(2))
+        .add_action(Trigger::Emptied(1), Action::kill(1).delay_by(millis(100)))
+        .add_action(Trigger::Time(millis(11_000)), Action::Undrain(2));
+    let outcome = run_passing(&scenario);
+    assert_eq!(outcome.count_lost_connections(), 0);
+    assert_eq!(outcome.clients[0].owners, [1, 2, 3]);
 }

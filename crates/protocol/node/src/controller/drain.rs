@@ -54,6 +54,8 @@ pub(super) struct Drain {
     stage: Stage,
     start_time: Instant,
     deadline: Instant,
+    /// The latest [`Command::SetPaceDeadline`].
+    pace_deadline: Option<Instant>,
     /// Set for a shutdown, which nothing refuses.
     is_forced: bool,
     /// The state to return to after a refusal.
@@ -114,6 +116,7 @@ impl Drain {
             stage: Stage::Connecting,
             start_time: now,
             deadline: now + Duration::from_millis(options.timeout_ms),
+            pace_deadline: None,
             is_forced: false,
             initial_state: site.state(),
             targets: Vec::new(),
@@ -651,10 +654,25 @@ impl Drain {
             .collect()
     }
 
+    /// When a drain that is only slowed by its configuration must have moved everything. The rest of
+    /// its time is for confirmations, recalls and the routing lag.
+    fn compute_pace_deadline(&self) -> Instant {
+        self.deadline - PARTIAL_PATH_PERIOD.min((self.deadline - self.start_time) / 2)
+    }
+
+    /// A shutdown can change the deadline of a drain in progress.
+    fn update_pace_deadline(&mut self, workers: &mut Workers) {
+        let deadline = self.compute_pace_deadline();
+        if self.pace_deadline.replace(deadline) != Some(deadline) {
+            workers.broadcast(&Command::SetPaceDeadline(deadline));
+        }
+    }
+
     fn is_behind_pace(&self, now: Instant, site: &SiteView, workers: &Workers) -> bool {
         let moved_count = self.count_departures(workers) as f64;
         let fraction = moved_count / (moved_count + self.count_unmoved(workers) as f64).max(1.0);
-        let duration = SLOWEST_PACE_DURATION.max(site.policy.min_duration);
+        let duration = SLOWEST_PACE_DURATION
+            .max((site.policy.min_duration).min(self.compute_pace_deadline() - self.start_time));
         now - self.start_time > MAX_PACE_LAG + duration.mul_f64(fraction)
     }
 
@@ -688,6 +706,7 @@ impl Drain {
             return;
         }
         self.next_selection = now + SELECTION_INTERVAL;
+        self.update_pace_deadline(workers);
         if self.is_behind_pace(now, site, workers)
             || self.health.describe_partial_failures().next().is_some()
         {
@@ -730,6 +749,7 @@ impl Drain {
     /// A limit is shared out in proportion to the workers' connections. Groups can exceed those
     /// shares, so after an empty round each worker in turn gets the whole limit.
     fn start_workers(&mut self, now: Instant, workers: &mut Workers) {
+        self.update_pace_deadline(workers);
         let mut unassigned_limit = self.count_unmoved(workers);
         let mut connection_counts: Vec<_> = workers.statuses().map(count_connections).collect();
         if let Some(worker_index) = self.empty_round_count.checked_sub(1) {

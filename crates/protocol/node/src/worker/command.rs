@@ -90,6 +90,7 @@ impl<A: Application> Worker<A> {
             }
             Command::CheckPaths(check) => self.core.forwarder.prober.start_check(now, check),
             Command::SetDrainDuration(duration) => self.handoff.set_drain_duration(duration),
+            Command::SetPaceDeadline(deadline) => self.handoff.set_pace_deadline(deadline),
             Command::SetNeedsReserve(is_needed) => {
                 self.handoff.capacity_mut().needs_reserve = is_needed
             }

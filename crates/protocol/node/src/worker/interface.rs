@@ -163,6 +163,8 @@ pub enum Command {
     CheckPaths(super::PathCheck),
     /// Sets the least time over which the next drain spreads thousands of handoffs.
     SetDrainDuration(Duration),
+    /// Sets the time beyond which neither that nor `handoff.drain_duration` delays a handoff.
+    SetPaceDeadline(Instant),
     /// Sets whether the drain asks its targets for the capacity that they keep in reserve.
     SetNeedsReserve(bool),
     /// Starts to move connections.

@@ -16,6 +16,10 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_FAILED_CHECK_COUNT: u8 = 3;
 /// The same if the worker reaches other clients, so that this one is probably only slow.
 const MIN_ISOLATED_CHECK_COUNT: u8 = 8;
+/// Such a client moves its whole group, in which another member may be in an outage on the next node.
+/// So a member also gets its idle timeout divided by this, up to [`MAX_MEMBER_WAIT`].
+const MEMBER_WAIT_DIVISOR: u32 = 4;
+const MAX_MEMBER_WAIT: Duration = Duration::from_millis(7_500);
 /// Earlier checks do not count. The source waits for up to 4 probe timeouts.
 const MIN_TIMEOUT_COUNT: u8 = 5;
 /// The connections that show whether the worker reaches any client.
@@ -39,6 +43,16 @@ struct Arrival {
     check_at: Instant,
     check_count: u8,
     failed_check_count: u8,
+}
+
+impl Arrival {
+    /// Whether the client has failed for long enough on a worker that reaches other clients.
+    fn has_isolated_wait_ended(&self, host: &mut impl Host, idle_timeout: Duration) -> bool {
+        let member_wait = (idle_timeout / MEMBER_WAIT_DIVISOR).min(MAX_MEMBER_WAIT);
+        self.failed_check_count >= MIN_ISOLATED_CHECK_COUNT
+            && (CHECK_INTERVAL * self.failed_check_count.into() >= member_wait
+                || host.find_group(self.key).is_none())
+    }
 }
 
 impl Arrivals {
@@ -87,7 +101,9 @@ impl Arrivals {
                     *is_reached.get_or_insert_with(|| has_confirmed_client(host, response.is_ipv6));
                 if failed_before && is_reached {
                     continue;
-                } else if !is_reached || arrival.failed_check_count >= MIN_ISOLATED_CHECK_COUNT {
+                } else if !is_reached
+                    || arrival.has_isolated_wait_ended(host, response.idle_timeout)
+                {
                     self.stranded_keys.insert(arrival.key);
                 }
             }
@@ -107,7 +123,13 @@ fn compute_check_time(now: Instant) -> Instant {
 fn has_confirmed_client(host: &mut impl Host, is_ipv6: bool) -> bool {
     let mut keys = Vec::new();
     host.list_connections(&mut keys);
-    (keys.into_iter().take(SAMPLE_COUNT))
+    // A group's own response is that of one member, whose address family may differ.
+    let list_connections = |key| match host.list_members(key) {
+        Some(members) => Vec::from_iter(members.into_iter().map(|(member, _)| member)),
+        None => vec![key],
+    };
+    let keys = Vec::from_iter((keys.into_iter().flat_map(list_connections)).take(SAMPLE_COUNT));
+    (keys.into_iter())
         .filter_map(|key| host.poll_client_response(key))
         .any(|response| response.is_confirmed && response.is_ipv6 == is_ipv6)
 }

@@ -66,6 +66,8 @@ const RESUMED_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
 const MIN_JOIN_WAIT: Duration = Duration::from_millis(700);
 /// How long a connection avoids a target after its second failure there. It doubles four times.
 const MIN_BACKOFF: Duration = Duration::from_millis(250);
+/// For this long a returned group that could move waits for its previous target.
+const RETRY_TARGET_TIMEOUT: Duration = Duration::from_millis(500);
 /// A returned client is silent after this many probe timeouts, and [`MIN_TEST_DURATION`].
 const TEST_TIMEOUT_COUNT: u8 = 2;
 const MIN_TEST_DURATION: Duration = Duration::from_millis(100);
@@ -134,6 +136,9 @@ pub(crate) struct Confirmations {
     /// Members that had confirmed a target when their group came back. They are not tested on it
     /// again, or each move of a large group would find further members in an outage.
     confirmed_members: FxHashSet<(ConnectionKey, ServerId)>,
+    /// For each group that came back for an overdue member, the target that its other members have
+    /// confirmed, and since when the group could move again. Any other target would test them all.
+    retry_targets: FxHashMap<ConnectionKey, (ServerId, Option<Instant>)>,
     failure_counts: FxHashMap<(ConnectionKey, ServerId), u32>,
     /// When a connection may try a target again on which it has failed repeatedly.
     backoff_ends: FxHashMap<(ConnectionKey, ServerId), Instant>,
@@ -167,6 +172,7 @@ impl Confirmations {
         self.settled = FxHashMap::default();
         self.silent_keys = FxHashMap::default();
         self.confirmed_members = FxHashSet::default();
+        self.retry_targets = FxHashMap::default();
         self.failure_counts = FxHashMap::default();
         self.backoff_ends = FxHashMap::default();
     }
@@ -304,6 +310,7 @@ impl Confirmations {
         self.watch_settled(now, target, usize::MAX, State::Recalled(Reason::Rejection));
         (self.evidence.entry(target).or_default()).close_window(now);
         self.confirmed_members.retain(|(_, id)| *id != target);
+        self.retry_targets.retain(|_, (id, _)| *id != target);
         self.backoff_ends.clear();
     }
 
@@ -377,10 +384,14 @@ impl Confirmations {
     pub fn record_return(&mut self, now: Instant, target: ServerId, entry: &OfferEntry) -> bool {
         let report = &mut self.evidence.entry(target).or_default().report;
         report.group_count = (report.group_count).saturating_sub(entry.members.is_some().into());
-        let mut is_under_test = false;
+        let (mut is_under_test, mut was_overdue) = (false, false);
         for (key, _) in entry.list_connections() {
             self.record_connection_return(now, key);
             is_under_test |= self.is_under_test(key);
+            was_overdue |= self.tests.get(&key).is_some_and(|test| test.is_evidence);
+        }
+        if was_overdue && entry.members.is_some() && self.is_drain_active {
+            self.retry_targets.insert(entry.key, (target, None));
         }
         is_under_test && !self.reached_targets.contains(&target)
     }
@@ -427,6 +438,12 @@ impl Confirmations {
     /// Whether `key` has come back, and must stay until its client answers or proves silent.
     pub fn is_under_test(&self, key: ConnectionKey) -> bool {
         self.tests.contains_key(&key)
+    }
+
+    /// The only target for the group `key`, which could move now.
+    pub fn poll_retry_target(&mut self, now: Instant, key: ConnectionKey) -> Option<ServerId> {
+        let (target, start_time) = self.retry_targets.get_mut(&key)?;
+        (now < *start_time.get_or_insert(now) + RETRY_TARGET_TIMEOUT).then_some(*target)
     }
 
     pub fn must_avoid(&self, key: ConnectionKey, target: ServerId) -> bool {
@@ -661,6 +678,9 @@ impl Confirmations {
                 needs_recheck =
                     evidence.record_failure(now, test.moved_at, response.is_ipv6, *count > 0);
                 if let Some(exponent) = count.checked_sub(1) {
+                    if let Some(group) = context.host.find_group(key) {
+                        self.retry_targets.remove(&group);
+                    }
                     (self.backoff_ends).insert(
                         (key, test.target),
                         now + MIN_BACKOFF * (1 << exponent.min(4)),

@@ -94,6 +94,11 @@ impl DrainQueue {
         self.ready.len() + self.prompt.len()
     }
 
+    /// The time between two handoffs at which those that remain take `duration`.
+    pub fn compute_max_interval(&self, duration: Duration) -> Duration {
+        duration / self.admitted.len().max(1) as u32
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.has_ready()
             && self.unsorted.is_empty()

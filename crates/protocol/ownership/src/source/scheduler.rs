@@ -325,7 +325,9 @@ impl Scheduler {
         }
         self.probe_targets(context, &mut loads);
         let interval = context.shared.capacity.compute_handoff_interval(now);
-        self.pacing_interval = interval.max(self.queue.pacing_interval.min(MAX_PACING_INTERVAL));
+        let max_interval = (self.queue).compute_max_interval(context.shared.pace_deadline - now);
+        let configured_interval = self.queue.pacing_interval.min(MAX_PACING_INTERVAL);
+        self.pacing_interval = interval.max(configured_interval.min(max_interval));
         self.next_batch_at = self.next_batch_at.max(now - MAX_PACING_DEBT);
         if context.host.is_link_congested() {
             let retry_at = self.latest_batch_at.min(now + CONGESTION_PAUSE);
@@ -416,12 +418,14 @@ impl Scheduler {
     }
 
     /// Draws a responsive target with room in its window, weighted by its free connections and by
-    /// the spare CPU time of those workers that have at least `min_cpu`.
+    /// the spare CPU time of those workers that have at least `min_cpu`. It considers only
+    /// `retry_target`, if that is given and is still a target.
     fn choose_target<H>(
         &self,
         context: &mut Context<'_, H>,
         loads: &Loads,
         (purpose, min_cpu): (Purpose, u64),
+        retry_target: Option<ServerId>,
     ) -> Option<Choice> {
         let config = &context.shared.config;
         let limit_divisor = usize::from(config.get_limit_divisor());
@@ -457,6 +461,9 @@ impl Scheduler {
             (path.is_responsive && context.now >= path.paused_until && has_capacity)
                 .then_some(choice)
         };
+        if let Some(server_id) = retry_target.filter(|id| self.targets.contains(id)) {
+            return to_choice(&server_id);
+        }
         let choices: Vec<_> = self.targets.iter().filter_map(to_choice).collect();
         let total_weight: f64 = choices.iter().map(|choice| choice.weight).sum();
         let mut point = context.shared.random.random::<f64>() * total_weight;
@@ -487,7 +494,7 @@ impl Scheduler {
     ) -> Option<()> {
         let hottest_cost = self.queue.get_hottest_cost();
         let min_cpu = hottest_cost.unwrap_or(0);
-        let choice = self.choose_target(context, loads, (Purpose::Small, min_cpu))?;
+        let choice = self.choose_target(context, loads, (Purpose::Small, min_cpu), None)?;
         let config = &context.shared.config;
         let mut limits = (
             choice.max_count.min(config.max_batch_count),
@@ -505,7 +512,7 @@ impl Scheduler {
             *position = self.queue.find_canary(context.host, *position)?;
             limits.0 = 1;
         }
-        let (keys, byte_count) = if hottest_cost.is_some() && !needs_canary {
+        let (mut keys, byte_count) = if hottest_cost.is_some() && !needs_canary {
             self.queue.take_hottest(context).unwrap_or_default()
         } else {
             let needs_confirmations = choice.allowance < self.queue.count_ready();
@@ -517,6 +524,15 @@ impl Scheduler {
                 needs_confirmations,
             )
         };
+        keys.retain(|&key| {
+            match (context.shared.confirmations).poll_retry_target(context.now, key) {
+                Some(server_id) if server_id != choice.server_id => {
+                    self.plan_small_retry(context, loads, key, server_id);
+                    false
+                }
+                _ => true,
+            }
+        });
         if let Some(&key) = keys.first() {
             self.next_batch_at += self.pacing_interval * keys.len() as u32;
             self.latest_batch_at =
@@ -533,6 +549,33 @@ impl Scheduler {
         Some(())
     }
 
+    /// Plans the returned group `key` alone for `retry_target`, or delays it.
+    fn plan_small_retry<H: Host>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        loads: &mut Loads,
+        key: ConnectionKey,
+        retry_target: ServerId,
+    ) {
+        let max_size = context.shared.config.max_batch_bytes;
+        let Some(size) = self.queue.check_candidate(context, key, max_size) else {
+            return;
+        };
+        let min_cpu = compute_batch_cost(context, &[key], size).cpu;
+        match self.choose_target(
+            context,
+            loads,
+            (Purpose::Small, min_cpu),
+            Some(retry_target),
+        ) {
+            Some(choice) => {
+                let worker = choice.get_worker(self.draw_worker(context, choice, min_cpu), key);
+                self.add_plan(context, loads, worker, Purpose::Small, (vec![key], size));
+            }
+            None => self.queue.delay(context, key, Refusal::Cooldown),
+        }
+    }
+
     /// Plans the smallest large snapshot, measures the link for it, or delays it. Returns `None`
     /// if it has to wait for the transfers in flight.
     fn plan_large_batch<H: Host>(
@@ -542,7 +585,8 @@ impl Scheduler {
     ) -> Option<()> {
         let &(size, key) = self.queue.large.first()?;
         let min_cpu = compute_batch_cost(context, &[key], size).cpu;
-        let choice = self.choose_target(context, loads, (Purpose::Large, min_cpu))?;
+        let retry_target = (context.shared.confirmations).poll_retry_target(context.now, key);
+        let choice = self.choose_target(context, loads, (Purpose::Large, min_cpu), retry_target)?;
         let worker = choice.get_worker(self.draw_worker(context, choice, min_cpu), key);
         let (now, config) = (context.now, &context.shared.config);
         let path = self.paths.get(&choice.server_id)?;

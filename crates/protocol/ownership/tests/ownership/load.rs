@@ -300,6 +300,20 @@ fn only_the_next_drain_is_spread_over_the_routing_lag() {
 }
 
 #[test]
+fn drain_with_a_long_duration_ends_by_its_pace_deadline() {
+    let mut network = Network::new(2, 1, 1);
+    network.add_connections(0, 3_000, 500);
+    (network.get_process(0, 0).endpoint).set_drain_duration(milliseconds(10_000));
+    network.start_drain(0, &[1]);
+    network.run_for(milliseconds(500));
+    let deadline = network.now + milliseconds(1_000);
+    (network.get_process(0, 0).endpoint).set_pace_deadline(deadline);
+    let (status, elapsed) = network.finish_drain(0);
+    assert_eq!(status.moved_count, 3_000);
+    assert!((900..1_100).contains(&elapsed.as_millis()), "{elapsed:?}");
+}
+
+#[test]
 fn drain_on_a_congested_link_has_the_slowest_pace() {
     let mut network = Network::new(2, 1, 1);
     network.get_process(0, 0).worker.is_link_congested = true;

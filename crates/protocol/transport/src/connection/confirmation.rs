@@ -22,6 +22,7 @@ impl Connection {
                 .then(|| hash_prefix(self.client_address())),
             was_silent: response.was_silent || self.is_closed(),
             is_ipv6: self.client_address().ip().to_canonical().is_ipv6(),
+            idle_timeout: self.idle.timeout(),
             ..response
         }
     }

@@ -210,6 +210,26 @@ fn transfer_is_spread_over_most_of_the_routing_lag() {
     );
 }
 
+#[test]
+fn pace_of_a_drain_ends_before_its_deadline_also_after_a_shutdown_has_advanced_that() {
+    let mut site = Site::start(&[600, 0], |_, _| {});
+    site.nodes[0].is_stalled = true;
+    let start_time = site.now;
+    let options = DrainOptions {
+        timeout_ms: 60_000,
+        ..DrainOptions::default()
+    };
+    site.start_drain(0, options);
+    site.run_for(Duration::from_secs(1));
+    (site.nodes[0].controller).start_shutdown(site.now, Duration::from_secs(3));
+    site.run_for(Duration::from_secs(1));
+    let deadlines = site.nodes[0].commands.iter().filter_map(|it| match it {
+        Command::SetPaceDeadline(time) => Some((*time - start_time).as_millis()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(deadlines), [55_000, 2_000]);
+}
+
 /// One connection moves in each millisecond.
 fn assert_routing_lag_overlaps_transfer(mut site: Site) {
     site.nodes[0].refuses_handoffs = true;
