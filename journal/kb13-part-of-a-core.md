@@ -9,6 +9,9 @@
 **Fix.** Unmeasured arrivals may add a tenth of a core, or as much as the worker already carries. It also [remembers its share](kb143-sigterm-oscillates.md). In 3 of 3 real runs
 no client then stalled over 300 ms, and none moved back. Before, 2 of 5 had stalls.
 
+**Failed attempt.** A first step that shrinks with the square of the share, and a least share of 2% instead of 10%. With 15% of a core the largest simulated stall fell from 317 to 243 ms,
+but with 4% it stayed over 1 s, and a SIGTERM that had fitted closed a connection.
+
 **Not built.** A busy loop that measures the share would show it before the drain, but costs every idle node CPU time.
 
 **Tests.** `idle_target_takes_a_tenth_of_a_core_before_its_first_measurement`.

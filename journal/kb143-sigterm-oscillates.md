@@ -10,6 +10,7 @@
 
 **Tests.** `sigterm_fills_a_peer_that_was_overloaded_earlier_in_the_drain` and `share_of_a_saturated_worker_outlasts_its_load_and_then_recovers`.
 
-**Still open.** Connections can still return before those 5 s: 9 to 15 returns of 18 connections, against up to 32.
+**Still open.** Connections can still return before those 5 s: 9 to 15 returns of 18 connections, against up to 32. `known_issue_sigterm_moves_connections_back_from_a_peer_that_they_fit` shows it.
+The recall is also what ends the overload of that peer's own clients, so it was kept.
 
 **Cost.** After a saturating contention ends, an idle worker understates its capacity for up to 23 s, so a drain to it can be refused meanwhile.

@@ -10,4 +10,6 @@
 
 **Still open.** Joins fail, with `JoinFailed`, while a worker is seconds behind: `known_issue_joins_fail_on_a_worker_that_is_seconds_behind`.
 
+At 5 ms for each datagram, two of four seeds also lose a connection. Neither was moving: one pass of the simulated worker's loop took longer than the idle timeout of 5 s.
+
 **Cost.** Joins add load to a worker that is behind. That is not measured.

@@ -4,7 +4,8 @@ use quic_handoff_load::Outcome::Completed;
 use quic_handoff_simulator::{Direction, LinkConditions, Member};
 
 use super::overload::{
-    DRAIN_TIME, create_site, run_rooms_with_slow_node, run_starved_source, starve_node,
+    DRAIN_TIME, count_handshake_timeouts_after_crash, create_site, run_rooms_with_slow_node,
+    run_starved_source, starve_node,
 };
 use super::*;
 
@@ -46,6 +47,36 @@ fn known_issue_drain_of_a_starved_source_exceeds_10_seconds() {
         elapsed_ms <= 10_000.0,
         "the drain to idle peers took {elapsed_ms} ms"
     );
+}
+
+/// The peer's share of a core just fits the clients, and the first arrivals overload it.
+#[test]
+#[should_panic(expected = "connections moved back and forth during SIGTERM")]
+fn known_issue_sigterm_moves_connections_back_from_a_peer_that_they_fit() {
+    for seed in 0..8 {
+        let mut scenario = create_site(seed, 2, 18);
+        scenario
+            .add_action(START, starve_node(2, 30))
+            .add_action(DRAIN_TIME, Action::Terminate(1));
+        let returned_count = run_scenario(&scenario).drains[0].progress.returned;
+        assert!(
+            returned_count == 0,
+            "seed {seed}: {returned_count} connections moved back and forth during SIGTERM"
+        );
+    }
+}
+
+/// The new clients themselves overload the survivors, which then neither start nor refuse the rest.
+#[test]
+#[should_panic(expected = "handshakes timed out while the overload began")]
+fn known_issue_handshakes_time_out_while_an_overload_begins() {
+    for seed in 0..8 {
+        let timeout_count = count_handshake_timeouts_after_crash(seed, 150);
+        assert!(
+            timeout_count == 0,
+            "seed {seed}: {timeout_count} handshakes timed out while the overload began"
+        );
+    }
 }
 
 /// The only target is idle, and gets `percent` of its core. The clients need 65% of one.

@@ -113,11 +113,9 @@ fn drain_of_a_source_with_a_third_of_the_needed_cpu_time_ends_within_10_seconds(
     assert_eq!(outcome.count_lost_connections(), 0);
 }
 
-/// The two survivors have CPU time for about two thirds of the clients.
-#[test]
-fn handshakes_after_a_crash_at_peak_are_completed_or_refused() {
-    const CLIENT_COUNT: usize = 210;
-    let mut scenario = create_site(0, 3, CLIENT_COUNT);
+/// One of three nodes with `client_count` clients crashes, and 140 further clients connect.
+pub(crate) fn count_handshake_timeouts_after_crash(seed: u64, client_count: usize) -> usize {
+    let mut scenario = create_site(seed, 3, client_count);
     scenario.is_concentrated = false;
     let crash = Action::Kill {
         member: Member::Node(1),
@@ -125,15 +123,18 @@ fn handshakes_after_a_crash_at_peak_are_completed_or_refused() {
     };
     scenario.add_action(DRAIN_TIME, crash);
     for delay in [millis(1_000), millis(3_000)] {
-        scenario.add_action(
-            DRAIN_TIME,
-            Action::Connect(CLIENT_COUNT / 3).delay_by(delay),
-        );
+        scenario.add_action(DRAIN_TIME, Action::Connect(70).delay_by(delay));
     }
     let outcome = run_scenario(&scenario);
     let timeout = quic_handoff_load::Outcome::ConnectFailed("timed out".into());
     let clients = outcome.clients.iter();
-    let timeout_count = clients.filter(|client| client.outcome == timeout).count();
+    clients.filter(|client| client.outcome == timeout).count()
+}
+
+/// The two survivors have CPU time for about two thirds of the clients.
+#[test]
+fn handshakes_after_a_crash_at_peak_are_completed_or_refused() {
+    let timeout_count = count_handshake_timeouts_after_crash(0, 210);
     assert!(
         timeout_count == 0,
         "{timeout_count} handshakes were neither completed nor refused"
