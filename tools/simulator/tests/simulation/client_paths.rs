@@ -324,6 +324,23 @@ fn distant_clients_do_not_fail_the_check_of_the_balancer() {
     assert_eq!(run_lossless(&scenario).drains[0].progress.confirmed, 12);
 }
 
+/// The clients that reach node 3 answer long before the others have missed two probe timeouts.
+#[test]
+fn distant_clients_that_the_balancer_cuts_off_fail_its_check() {
+    let mut scenario = create_scenario(0, Ingress::Ecmp, 3);
+    (scenario.workload, scenario.routing_lag) = (create_workload(400), millis(3_000));
+    let block = Action::BlockServiceAddress(2).delay_by(millis(1_500));
+    scenario.add_action(Trigger::Emptied(1), block);
+    // The balancer goes on sending some clients to node 2, so they are lost in either case.
+    let outcome = quic_handoff_simulator::run_scenario(&scenario);
+    let progress = &outcome.drains[0].progress;
+    assert_eq!(progress.phase, DrainPhase::Refused, "{progress:?}");
+    assert!(
+        progress.reasons[0].contains("service address"),
+        "{progress:?}"
+    );
+}
+
 /// The source has a second to raise the path MTU, so that each response fits in one packet.
 fn measure_stall_with_large_responses(has_smaller_mtu: bool) -> Duration {
     /// The MTU of 1,400 bytes, without the IPv4 and UDP headers.

@@ -55,9 +55,8 @@ const MIN_ATTEMPT_COUNT: u16 = 20;
 /// The confirmed connections that are checked again when a later one fails. If the target has
 /// stopped reaching clients, they fail too.
 const RECHECK_COUNT: usize = 16;
-/// A client that is asked again is silent after this long and [`TEST_TIMEOUT_COUNT`] probe timeouts.
-/// A slower one has no result after twice as long, which is within the default quiet period of a
-/// balancer. While no client has answered, it gets [`MAX_WAIT`] instead, and is then silent.
+/// A client that is asked again is silent after this long and [`TEST_TIMEOUT_COUNT`] probe timeouts,
+/// or after [`MAX_WAIT`].
 const RECONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a silent client that sends again has to acknowledge the target.
 const RESUMED_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -491,16 +490,14 @@ impl Confirmations {
                 }
                 (Observation::Running(response), State::Reconfirming { .. }) => {
                     let has_timeouts = response.elapsed_timeout_count >= TEST_TIMEOUT_COUNT;
-                    let timeout = match (has_timeouts, self.reconfirmation_counts.0) {
-                        (true, _) => RECONFIRMATION_TIMEOUT,
-                        (false, 0) => MAX_WAIT,
-                        (false, _) => 2 * RECONFIRMATION_TIMEOUT,
+                    let timeout = match has_timeouts {
+                        true => RECONFIRMATION_TIMEOUT,
+                        false => MAX_WAIT,
                     };
                     if now - moved_at < timeout {
                         (State::Reconfirming { has_started: true }, false)
                     } else {
-                        let is_silent = has_timeouts || timeout == MAX_WAIT;
-                        self.reconfirmation_counts.1 += u64::from(is_silent);
+                        self.reconfirmation_counts.1 += 1;
                         (State::Settled, true)
                     }
                 }

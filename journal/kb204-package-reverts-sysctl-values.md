@@ -1,0 +1,13 @@
+# KB204: installing the package reverted sysctl values that were set at run time
+
+**Found by** a model testing deployment, by reading.
+
+**Symptom.** Each `dpkg -i`, also that of an upgrade under load, would reset every value that a file in `sysctl.d` names.
+
+**Cause.** `postinst` restarted `systemd-sysctl`, which applies all of those files.
+
+**Fix.** It applies only `net.core.rmem_max` and `wmem_max`, at the first installation, and if they are below the package's value.
+
+**Test.** None in CI, which does not boot systemd. The script was traced in a container, for a first installation and an upgrade.
+
+**Cost.** None.
