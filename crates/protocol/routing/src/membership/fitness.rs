@@ -16,6 +16,8 @@ const CHECK_TICKS: u64 = 20;
 /// Of members that start together, none alone shows which keys are the site's. One is *senior* if it is
 /// older and has connections, or has run for this much longer.
 const MIN_SENIORITY: Duration = Duration::from_secs(10);
+/// Nodes that start within this time start together, and none of them exits for the others' keys.
+const MAX_START_SKEW: Duration = Duration::from_millis(1_500);
 /// How long a node waits for a silent process with its server ID even if no other node serves.
 const DUPLICATE_WAIT_TICKS: u64 = 50;
 
@@ -118,7 +120,7 @@ impl Membership {
 
     /// Whether the local connection ID keys are compatible with the site's, if that is known. The senior
     /// nodes that take traffic decide by majority, and until one has answered, the senior routers do.
-    /// Without those, all members do.
+    /// Without those, all members do if an earlier node has other keys.
     fn judge_keys(&self, now: Instant) -> Option<bool> {
         let local = (now - self.start_time, self.local.load);
         let peers = self.peers.values();
@@ -146,13 +148,15 @@ impl Membership {
             return Some(sum >= 0);
         }
         votes.iter().find(|vote| vote.0.role != Role::Router)?;
-        if votes.iter().all(|vote| vote.1) {
+        let is_opposing = |&(it, is_compatible): &(&MemberInfo, bool)| {
+            !is_compatible && it.role != Role::Router && it.uptime > local.0 + MAX_START_SKEW
+        };
+        if !votes.iter().any(is_opposing) {
             return Some(true);
         }
-        // The local node counts too, and no junior takes it out of service. A tie decides nothing.
-        let has_opposing_node = (votes.iter()).any(|vote| !vote.1 && vote.0.role != Role::Router);
+        // The local node counts too, and a tie decides nothing.
         let sum = 1 + sum_votes(&|it| !is_senior(local, (it.uptime, it.load)))?;
-        (sum < 0 && has_opposing_node).then_some(false)
+        (sum != 0).then_some(sum > 0)
     }
 
     fn awaits_node(&self) -> bool {
