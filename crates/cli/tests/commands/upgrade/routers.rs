@@ -1,9 +1,12 @@
 //! A router's upgrade against wrong files, signals and other processes.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
+use std::sync::Arc;
+use std::time::Duration;
 
+use quic_handoff_cluster::SiteLayout;
 use quic_handoff_config::RouterConfig;
 use rustix::process::Signal;
 
@@ -113,4 +116,42 @@ fn process_with_the_predictable_socket_name_does_not_block_an_upgrade() {
     wait_until("the old router has exited", || {
         !site.site.routers[0].is_running()
     });
+}
+
+/// Passes datagrams from `port` of 127.0.0.2 to that of 127.0.0.1, until the result is dropped.
+fn forward_port(port: u16) -> Arc<UdpSocket> {
+    let socket = Arc::new(UdpSocket::bind(("127.0.0.2", port)).unwrap());
+    (socket.set_read_timeout(Some(Duration::from_millis(100)))).unwrap();
+    let weak_socket = Arc::downgrade(&socket);
+    std::thread::spawn(move || {
+        let mut buffer = vec![0; 65_536];
+        while let Some(socket) = weak_socket.upgrade() {
+            if let Ok(length) = socket.recv(&mut buffer) {
+                _ = socket.send_to(&buffer[..length], ("127.0.0.1", port));
+            }
+        }
+    });
+    socket
+}
+
+/// The router is behind a NAT that passes its upgrade ports, and the site ports of one worker.
+#[test]
+#[should_panic(expected = "the upgrade has added a worker whose ports no node reaches")]
+fn known_issue_upgrade_adds_a_router_worker_that_nodes_do_not_reach() {
+    let mut forwarded_sockets = Vec::new();
+    let edit_layout = |layout: &mut SiteLayout| {
+        let router = &mut layout.routers[0];
+        let (port, upgrade_port) = (router.site.address.port(), router.site.get_upgrade_port());
+        router.workers = 1;
+        router.site.advertised_address = Some(([127, 0, 0, 2], port).into());
+        let ports = (port..port + 3).chain(upgrade_port..upgrade_port + 5);
+        forwarded_sockets.extend(ports.map(forward_port));
+    };
+    let site = UpgradableSite::start_with(1, |options| options.router_workers = 2, edit_layout);
+    site.edit_router_config(|config| config.workers = 2);
+    let status = start_router_upgrade(&site).child.wait().unwrap();
+    assert!(
+        !status.success(),
+        "the upgrade has added a worker whose ports no node reaches"
+    );
 }

@@ -25,12 +25,22 @@ pub struct RunningUpgrade {
 
 impl UpgradableSite {
     pub fn start(node_count: usize, edit_options: impl FnOnce(&mut ClusterOptions)) -> Self {
+        Self::start_with(node_count, edit_options, |_| {})
+    }
+
+    /// `edit_layout` sees each member's `site.upgrade_port`.
+    pub fn start_with(
+        node_count: usize,
+        edit_options: impl FnOnce(&mut ClusterOptions),
+        edit_layout: impl FnOnce(&mut SiteLayout),
+    ) -> Self {
         let mut ports = PortRange::reserve(64).unwrap();
         let edit_layout = |layout: &mut SiteLayout| {
             let nodes = layout.nodes.iter_mut().map(|node| &mut node.site);
             for site in nodes.chain(layout.routers.iter_mut().map(|router| &mut router.site)) {
                 site.upgrade_port = Some(ports.take_address(16).port());
             }
+            edit_layout(layout);
         };
         Self {
             site: TestSite::start_with(node_count, edit_options, edit_layout),
