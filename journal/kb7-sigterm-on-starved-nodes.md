@@ -12,7 +12,7 @@
 | The answers to its path probes waited behind its client packets | They go to the handoff socket. This change alone moved nothing, and has no test of its own |
 | It recalled connections from a target that was busy with their backlog | An overloaded source recalls none for an overload. This follows from reading, and has no test of its own |
 | Placement stopped at 85%, also when the alternative was a close | In the last 5 s a REQUEST asks for the reserve, up to 95% |
-| Clients acknowledge a target through the source's backlog, so they seemed silent, came back, and closed the target's window | From 1 s behind, no client is overdue and the window does not apply, unless a client has failed on that target in the first second |
+| Clients acknowledge a target through the source's backlog, so they seemed silent, came back, and closed the target's window | From 1 s behind, no client is overdue and the window does not apply, once [a client has confirmed that target](kb235-starved-source-and-failed-target.md) or in the last 5 s |
 | A worker took no command and reported no status for a whole receive batch of up to 2 MB, which took seconds | A batch yields after 20 ms. Only the real runs below cover this |
 | A connection that had waited for 5 s got no attempt until the next round, which waits for all confirmations | It is tried again in the last 5 s |
 | Each connection with 1% of a core had its own batch | From 300 ms behind, that takes 10% |
@@ -31,4 +31,4 @@ A real source with 1,000 connections and 80 busy loops on its core closed 228 an
 The deadline is not extended while connections move: `drain.timeout` is the operator's limit, and a supervisor such as the kubelet does not wait longer on request. It would not help this case, in which nothing moves.
 
 **Cost.** One flag in REQUEST, which earlier releases ignore. A shutdown can leave a peer at 95%, where simulated replies took up to 103 ms. A source that is far behind gives
-up to three quarters of its time to handoffs. If a target fails only after that source has stopped waiting for confirmations, all of its clients try it, and not 16.
+up to three quarters of its time to handoffs. If a target fails after its first confirmation, or is first tried in the last 5 s, all of its clients try it, and not 16.

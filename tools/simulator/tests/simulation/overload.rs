@@ -113,6 +113,18 @@ fn drain_of_a_source_with_a_third_of_the_needed_cpu_time_ends_within_10_seconds(
     assert_eq!(outcome.count_lost_connections(), 0);
 }
 
+/// The source is seconds behind, so it reads neither a confirmation nor a failure in time.
+#[test]
+fn starved_source_sends_only_its_first_16_connections_to_a_target_without_replies() {
+    let mut scenario = create_site(0, 2, 50);
+    scenario
+        .add_action(START, Action::DropReplies(2))
+        .add_action(DRAIN_TIME, starve_node(1, 20))
+        .add_action(DRAIN_TIME, Action::drain(1).delay_by(millis(2_000)));
+    let progress = &run_scenario(&scenario).drains[0].progress;
+    assert_eq!((progress.moved, progress.returned), (0, 16), "{progress:?}");
+}
+
 /// One of three nodes with `client_count` clients crashes, and 140 further clients connect.
 pub(crate) fn count_handshake_timeouts_after_crash(seed: u64, client_count: usize) -> usize {
     let mut scenario = create_site(seed, 3, client_count);

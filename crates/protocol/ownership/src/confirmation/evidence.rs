@@ -106,8 +106,6 @@ pub(super) struct Evidence {
     pub suspect_count: usize,
     /// When the target last returned a connection.
     pub returned_at: Instant,
-    /// When the first connection moved there.
-    pub first_moved_at: Option<Instant>,
     /// Whether acknowledgments may wait among the worker's unread packets. No client is then
     /// overdue, and the window does not apply.
     pub has_unread_answers: bool,
@@ -142,12 +140,12 @@ impl Evidence {
         window.saturating_sub(self.pending_count)
     }
 
-    /// Notes that the worker's client packets wait for up to `input_delay`. A saturated worker with a
-    /// short queue reports a long delay too, so the first clients get time to show a failure.
-    pub fn record_input_delay(&mut self, now: Instant, input_delay: Duration) {
+    /// Notes that the worker's client packets wait for up to `input_delay`. Such a worker could not take
+    /// many connections back in time, so an unconfirmed target qualifies only with `is_close_imminent`.
+    pub fn record_input_delay(&mut self, input_delay: Duration, is_close_imminent: bool) {
         self.has_unread_answers = input_delay >= MAX_INPUT_DELAY
             && self.report.failed_count + self.report.closed_count == 0
-            && (self.first_moved_at).is_some_and(|time| now - time >= MAX_INPUT_DELAY);
+            && (self.is_confirmed || is_close_imminent);
     }
 
     pub fn is_widely_confirmed(&self) -> bool {

@@ -263,7 +263,6 @@ impl Confirmations {
             return;
         }
         evidence.pending_count += keys.len();
-        evidence.first_moved_at.get_or_insert(now);
         let query_at = compute_query_time(now, select_interval(evidence));
         for keys in keys.chunks(MAX_QUERY_COUNT) {
             let watch = Watch::new(now, target, keys, State::Pending);
@@ -598,7 +597,7 @@ impl Confirmations {
         self.backoff_ends.retain(|_, end| *end > now);
         let input_delay = context.shared.capacity.get_input_delay(now);
         for evidence in self.evidence.values_mut() {
-            evidence.record_input_delay(now, input_delay);
+            evidence.record_input_delay(input_delay, context.shared.capacity.needs_reserve);
         }
         let has_ended = |_: &_, watch: &mut Watch| {
             // A target returns thousands of connections one batch after another.
@@ -689,6 +688,12 @@ impl Confirmations {
                 if (response.elapsed_timeout_count < TEST_TIMEOUT_COUNT
                     || duration < MIN_TEST_DURATION)
                     && duration < evidence.get_max_wait() =>
+            {
+                return false;
+            }
+            // Its answer may be among the packets that this worker has not read.
+            Observation::Running(_)
+                if context.shared.capacity.is_far_behind(now) && !evidence.has_unread_answers =>
             {
                 return false;
             }
