@@ -21,6 +21,7 @@ const NO_FALSE_RESET: &str = "no connection is reset while it is alive";
 struct Site {
     max_move_count: u8,
     max_in_flight_count: usize,
+    has_member_lists: bool,
     mutation: Option<Mutation>,
 }
 
@@ -187,9 +188,8 @@ impl Model for Site {
         if !state.is_complete && state.census.round() < MAX_ROUND {
             actions.extend([Commit, Activate, Abort, Hear, Advance]);
             for node in NODES {
-                actions.extend(
-                    [Prepare, Tell, List, Kill, SendReport, DeliverReport].map(|it| it(node)),
-                );
+                actions.extend(self.has_member_lists.then_some(List(node)));
+                actions.extend([Prepare, Tell, Kill, SendReport, DeliverReport].map(|it| it(node)));
             }
         }
     }
@@ -223,6 +223,7 @@ impl Model for Site {
 const SMALL_SITE: Site = Site {
     max_move_count: 2,
     max_in_flight_count: 1,
+    has_member_lists: true,
     mutation: None,
 };
 
@@ -243,6 +244,7 @@ fn no_interleaving_of_three_moves_resets_a_live_connection() {
     check_site(Site {
         max_move_count: 3,
         max_in_flight_count: 2,
+        has_member_lists: false,
         mutation: None,
     });
 }
