@@ -142,7 +142,7 @@ pub struct Capacity {
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
-    /// The latest samples in a row at which the worker was overloaded.
+    /// The latest samples in a row at which the worker was overloaded, and could start no handshake.
     overloaded_sample_count: u32,
 }
 
@@ -180,6 +180,9 @@ impl Capacity {
     #[inline]
     pub fn record_iteration(&mut self, now: Instant) {
         self.has_caught_up |= !self.is_behind(now);
+        if !self.must_defer_handshakes(now) {
+            self.overloaded_sample_count = 0;
+        }
     }
 
     /// Whether the worker is too far behind its client packets to start a handshake.
@@ -426,4 +429,31 @@ impl Capacity {
 /// The high power fills the emptiest workers first, so that all end about equally loaded.
 pub fn compute_placement_weight(spare_fraction: f64, speed: f64) -> f64 {
     spare_fraction.powi(4) * speed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_is_sustained_only_while_no_handshake_can_start() {
+        for (input_delay_ms, expected) in [(30, false), (100, true)] {
+            let (mut capacity, mut now) = (
+                Capacity::new(LoadBoard::default(), 0, 1),
+                Instant::default(),
+            );
+            for _ in 0..2 * SUSTAINED_OVERLOAD_SAMPLE_COUNT {
+                capacity.input_watermark = Some(now);
+                now += Duration::from_millis(input_delay_ms);
+                capacity.record_iteration(now);
+                capacity.record_sample(LoadSample {
+                    duration: SAMPLE_INTERVAL,
+                    cpu_time: SAMPLE_INTERVAL,
+                    ..LoadSample::default()
+                });
+            }
+            assert!(capacity.is_overloaded());
+            assert_eq!(capacity.is_overload_sustained(), expected);
+        }
+    }
 }
