@@ -155,8 +155,13 @@ fn node_that_joins_as_the_rollout_starts_is_reported_as_absent() {
     let words = "rollout --json --config admin.toml --skip 1 --no-restart --exec true";
     let directory = site.directory().to_owned();
     let rollout = std::thread::spawn(move || run_in_directory(&directory, words));
-    drop(listener.accept().unwrap());
-    let second_connection = listener.accept().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    wait_until("the command has tried node 1", || listener.accept().is_ok());
+    let mut second_connection = None;
+    wait_until("the command has tried node 1 again", || {
+        second_connection = listener.accept().ok();
+        second_connection.is_some()
+    });
     site.nodes[3].start().unwrap();
     wait_for_nodes(&site, 3);
     drop((listener, second_connection));

@@ -50,7 +50,10 @@ impl Controls {
             self.handoff_call_count.fetch_add(1, Ordering::Relaxed);
         }
         let armed = (self.panicking_method.lock().unwrap()).take_if(|armed| *armed == method);
-        assert!(armed.is_none(), "the test asked for a panic in {method}");
+        if armed.is_some() {
+            // Unlike `panic!`, it skips the panic hook, whose backtrace can block the worker for seconds.
+            std::panic::resume_unwind(Box::new(format!("the test asked for a panic in {method}")));
+        }
     }
 }
 

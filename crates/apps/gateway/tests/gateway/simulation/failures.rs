@@ -41,18 +41,28 @@ fn dead_node_is_a_reset_at_the_backend_after_the_resume_timeout() {
     );
 }
 
-#[test]
-fn connection_lost_in_a_handoff_is_a_reset_at_the_backend() {
+/// The backend's reset sockets, `duration` after a handoff whose target never attaches.
+fn count_resets_after_a_lost_handoff(duration: Duration) -> usize {
     let mut simulation = Simulation::start_traffic(0);
     let state = simulation.clients[0].state.take().unwrap();
     simulation.nodes[0]
         .gateway
         .remove(ConnectionKey::from_bits(0), state, Removal::Moved);
     simulation.run_until_idle();
-    simulation
-        .connector
-        .handle_timeout(Instant::default() + DEFAULT_IDLE_TIMEOUT);
-    assert_eq!(simulation.count_reset_sockets(), 1);
+    (simulation.connector).handle_timeout(Instant::default() + duration);
+    simulation.count_reset_sockets()
+}
+
+#[test]
+fn connection_lost_in_a_handoff_is_a_reset_at_the_backend() {
+    assert_eq!(count_resets_after_a_lost_handoff(DEFAULT_IDLE_TIMEOUT), 1);
+}
+
+#[test]
+#[should_panic(expected = "the backend has no reset after resume_timeout")]
+fn known_issue_backend_of_a_dead_target_is_not_reset_within_resume_timeout() {
+    let count = count_resets_after_a_lost_handoff(RESUME_TIMEOUT);
+    assert_eq!(count, 1, "the backend has no reset after resume_timeout");
 }
 
 #[test]

@@ -37,3 +37,17 @@ fn connections_that_move_after_the_deadline_do_not_count_as_closed() {
     let progress = site.wait_for_drain(0);
     assert_eq!((progress.moved, progress.closed), (30, 70));
 }
+
+#[test]
+#[should_panic(expected = "connections have moved to a node that lacks their dependency")]
+fn known_issue_drain_that_closes_uses_a_node_that_fails_check_dependency() {
+    let mut site = Site::create(&[10, 0], |_, _| {});
+    site.nodes[0].status.dependencies = vec!["database".into()];
+    site.nodes[1].dependency_errors = vec!["no database".into()];
+    site.run_for(Duration::from_secs(2));
+    let progress = site.run_drain(create_timeout_options(TimeoutAction::Close));
+    assert_eq!(
+        progress.moved, 0,
+        "connections have moved to a node that lacks their dependency"
+    );
+}
