@@ -225,7 +225,7 @@ impl Generator {
                 member: Member::Node(node),
                 restart_after: None,
             } = action
-                && self.scenario.seed.is_multiple_of(2)
+                && (self.scenario.seed.is_multiple_of(2) || self.has_races_with_copy())
             {
                 let declaration = Action::DeclareDead(node).delay_by(Duration::from_millis(1200));
                 self.scenario.add_action(trigger, declaration);
@@ -410,10 +410,20 @@ impl Generator {
         }
     }
 
+    fn has_copy_fault(&self) -> bool {
+        self.scenario.seed % 18 == 17
+    }
+
+    /// Whether the clients' and the operator's actions also wait for a step of the copy. No past bug
+    /// has such a seed.
+    fn has_races_with_copy(&self) -> bool {
+        self.has_copy_fault() && (10_000..16_000).contains(&self.scenario.seed)
+    }
+
     /// Adds a download that is copied before its freeze, and a fault at a step of that copy. The
     /// download changes the whole scenario, so only seeds that no past bug has get one.
     fn draw_copy_fault(&mut self) {
-        if self.scenario.seed % 18 != 17 {
+        if !self.has_copy_fault() {
             return;
         }
         let text = "class = [{ name = 'large', rtt_ms = 40, downlink_mbit_s = 8, \
@@ -427,12 +437,16 @@ impl Generator {
         classes.push(download);
         self.draw_fault();
         let (step, peer) = (self.choose(&Step::PRECOPY), self.draw_peer());
-        if let Some((trigger, _)) = self.scenario.actions.last_mut() {
-            *trigger = Trigger::Step {
-                node: if step.is_on_source() { 1 } else { peer },
-                step,
-                skip_count: 0,
-            };
+        let last_index = self.scenario.actions.len() - 1;
+        let moves_all_steps = self.has_races_with_copy();
+        for (index, (trigger, _)) in self.scenario.actions.iter_mut().enumerate() {
+            if index == last_index || moves_all_steps && matches!(trigger, Trigger::Step { .. }) {
+                *trigger = Trigger::Step {
+                    node: if step.is_on_source() { 1 } else { peer },
+                    step,
+                    skip_count: 0,
+                };
+            }
         }
     }
 
