@@ -1,4 +1,4 @@
-# KB236: a few uploads make a site refuse new clients (partly fixed)
+# KB236: a few uploads make a site refuse new clients (open)
 
 **Found by** a model reviewing the fix of [KB18](kb18-handshakes-after-crash-at-peak.md), which made it worse.
 
@@ -6,10 +6,11 @@
 
 **Cause.** Any overload of 2 s caused refusals, also on a worker that was often close enough to its client packets to start a handshake.
 
-**Fix.** A worker refuses only after 2 s in which it could have started none.
+**Attempt, which was kept.** A worker refuses only after 2 s in which it could have started none.
 
 **Test.** `overload_is_sustained_only_while_no_handshake_can_start`.
 
-**Still open.** Uploads count in full as load, unlike downloads. If they keep every worker over 50 ms behind, new clients are refused, where they timed out before. No test shows that.
+**Still open.** The real case is refused in 4 of 4 runs, while `201427c` served it in 4 of 7 and timed out in the others. No test shows that. Uploads count in full as load, unlike downloads.
+By reading, a receive batch that yields after 20 ms also counts as a backlog, so a starved worker may now seem 50 ms behind more often.
 
 **Cost.** Not measured. More handshakes wait, and may time out, while an overload fluctuates.

@@ -21,7 +21,7 @@
 
 **Result.** The real source above moves all 50 in 1.7 to 2.0 s, in 3 of 3 runs.
 
-A real source with 1,000 connections and 80 busy loops on its core closed 228 and lost 2 more. It now moves all, and is safe to stop after 18.6 s (one run each).
+A real source with 1,000 connections and 80 busy loops on its core closed 228 and lost 2 more. It now moves all, and is safe to stop after 26.4 s (one run each).
 
 **Tests.** `sigterm_of_a_source_with_a_tenth_of_the_needed_cpu_time_closes_no_connection` and `refused_connections_get_another_attempt_before_they_would_be_closed`.
 `chaos --peak --scenario source-terminated` is the trial at peak load, and passed its one run. The simulator's `sigterm_of_a_starved_source_moves_every_connection_to_idle_peers` and `sigterm_uses_the_reserve_of_its_peer_before_it_closes_connections`, and
