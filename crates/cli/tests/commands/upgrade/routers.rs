@@ -149,9 +149,9 @@ fn known_issue_upgrade_adds_a_router_worker_that_nodes_do_not_reach() {
     };
     let site = UpgradableSite::start_with(1, |options| options.router_workers = 2, edit_layout);
     site.edit_router_config(|config| config.workers = 2);
-    let status = start_router_upgrade(&site).child.wait().unwrap();
+    let outcome = start_router_upgrade(&site).wait_for_outcome();
     assert!(
-        !status.success(),
+        outcome.exit_code != Some(0),
         "the upgrade has added a worker whose ports no node reaches"
     );
 }
