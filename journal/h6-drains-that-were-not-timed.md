@@ -6,7 +6,7 @@
 |---|---|---|
 | Any drain that overlapped any fault | A fault extends the bound by the time that it affects | `fault_extends_the_bound_of_a_drain_only_by_its_own_time` |
 | Its failure, whichever member had the fault | In a simulation, only if the source had one, a target after its READY, or every target | `fault_permits_a_failed_drain_only_at_its_source_or_without_a_healthy_target` |
-| Every drain in half of all seeds | Only a cancelled one, or one for which the scenario leaves no target | The seeds |
+| Every drain in half of all seeds | Only a cancelled one, or one in those seeds or under a fault for which the scenario leaves no target | The seeds |
 | Every upgrade in place | Each step of one without a fault is timed | The `node-upgrade` trial |
 | Every refused handshake, if any drain was refusable or any node was out | Only while such a node is draining or drained | `refusable_drain_permits_no_refused_handshake_before_it`, `crash_of_another_node_permits_no_refused_handshake_without_a_drain` |
 

@@ -14,4 +14,7 @@ The loss rate and the rule for counting are unchanged, so no real loss is hidden
 
 **Tests.** `overtaken_reply_is_expected_until_it_arrives_or_times_out` and `deferred_losses_hit_later_packets`. The saturated runs that showed it were not repeated.
 
+**Cost.** The workload changes: after a reordering, a client has no random downlink loss for up to 2 s, and then a burst. Losses that are still deferred
+when the client finishes are never applied.
+
 **Limit.** An overtaken reply that an outage, a rebinding or a rate limit drops still counts as a real loss.

@@ -3,7 +3,7 @@
 //! It uses only the scenario and the injected faults. What a node reports about itself or its peers
 //! excuses neither a refused drain nor the close that follows a SIGTERM.
 
-use quic_handoff_checker::Fault;
+use quic_handoff_checker::{Fault, FaultKind};
 
 use crate::Member;
 use crate::node::get_capacity;
@@ -88,8 +88,14 @@ impl SimulationState<'_> {
             targets.retain(|target| requested.is_empty() || requested.contains(target));
             let has_healthy_target = !self.may_be_joining(drain.server_id, start_us)
                 && (targets.iter()).any(|&target| self.is_healthy(target, start_us, end_us));
+            let has_fault = self.recorder.faults.iter().any(|fault| {
+                fault.kind != FaultKind::UnresolvedNeighbor
+                    && fault.affects_period(start_us, end_us)
+            });
+            let may_lack_target =
+                self.scenario.allows_refusal || self.scenario.may_lack_target || has_fault;
             let drain = &mut self.recorder.drains[index];
-            drain.may_be_refused |= targets.is_empty();
+            drain.may_be_refused |= targets.is_empty() && may_lack_target;
             drain.has_healthy_target = has_healthy_target;
         }
     }

@@ -157,6 +157,7 @@ impl Generator {
         };
         self.scenario.add_action(start, drain);
         let plan = self.random.random_range(0..10);
+        self.scenario.may_lack_target = plan >= 5;
         match plan {
             // A second drain or a SIGTERM: at the same instant, or at a step of the first drain.
             5 | 6 => {
@@ -408,6 +409,7 @@ impl Generator {
                 _ = scenario.add_action(Trigger::Time(Duration::ZERO), Action::DropReplies(node))
             }
         }
+        scenario.may_lack_target = true;
     }
 
     fn has_copy_fault(&self) -> bool {

@@ -56,6 +56,8 @@ pub struct Scenario {
     pub client_link: LinkConditions,
     /// Whether a drain may be refused although there is no fault.
     pub allows_refusal: bool,
+    /// Whether it may be refused then only if the scenario leaves it no target.
+    pub may_lack_target: bool,
     /// Whether the log lists every packet between a client and a node.
     pub logs_packets: bool,
     /// Each action runs once, when its trigger first fires.
@@ -88,6 +90,7 @@ impl Scenario {
             is_concentrated: true,
             client_link: LinkConditions::default(),
             allows_refusal: false,
+            may_lack_target: false,
             logs_packets: false,
             actions: Vec::new(),
         }

@@ -101,10 +101,11 @@ fn unresolved_neighbor_delays_only_its_own_connections() {
             .unwrap();
         let mut admin = site.connect_admin(0).unwrap();
         admin.start_drain(&DrainOptions::default()).unwrap();
-        wait_until("the clients that are online have moved", || {
-            let progress = admin.wait_for_drain(Duration::from_millis(10)).unwrap();
-            progress.moved >= 2 * CLIENTS_PER_FAMILY as u64
-        });
+        let progress = admin.wait_for_drain(Duration::from_millis(1500)).unwrap();
+        assert!(
+            progress.moved >= 2 * CLIENTS_PER_FAMILY as u64,
+            "{progress:?}"
+        );
         set_request_count(3);
         let progress = admin.wait_for_drain(Duration::from_secs(10)).unwrap();
         assert_eq!(progress.phase, DrainPhase::SafeToStop, "{progress:?}");

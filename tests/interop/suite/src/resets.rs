@@ -31,6 +31,12 @@ pub fn crash_owner(scenario: &mut Scenario, handoff_count: usize) -> Result<()> 
     scenario.hand_off(handoff_count)?;
     scenario.driver.check_traffic()?;
     scenario.cluster.restart_node(scenario.get_owner_index())?;
+    let deadline = Instant::now() + RESET_TIMEOUT;
+    let mut has_ended = false;
+    while !has_ended && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(10));
+        has_ended = scenario.driver.check_traffic().is_err();
+    }
     crate::process::wait_until("a node has counted a stateless reset", || {
         let mut reset_count = 0;
         for index in 0..scenario.cluster.nodes.len() {
@@ -38,12 +44,6 @@ pub fn crash_owner(scenario: &mut Scenario, handoff_count: usize) -> Result<()> 
         }
         Ok(reset_count > 0)
     })?;
-    let deadline = Instant::now() + RESET_TIMEOUT;
-    let mut has_ended = false;
-    while !has_ended && Instant::now() < deadline {
-        std::thread::sleep(Duration::from_millis(10));
-        has_ended = scenario.driver.check_traffic().is_err();
-    }
     ensure!(has_ended, ResetIgnored);
     Ok(())
 }

@@ -174,8 +174,10 @@ fn measure_restart_burst(trace: &Trace) -> u64 {
 pub(super) fn check_drain_times(run: &Run, report: &mut Report) {
     for drain in run.drains.iter().filter(|drain| !drain.may_be_refused) {
         let duration_us = drain.end_us.saturating_sub(drain.start_us);
-        let faults =
-            (run.faults.iter()).filter(|fault| fault.affects_period(drain.start_us, drain.end_us));
+        let faults = (run.faults.iter()).filter(|fault| {
+            fault.kind != FaultKind::UnresolvedNeighbor
+                && fault.affects_period(drain.start_us, drain.end_us)
+        });
         let may_fail = faults.clone().any(|fault| {
             let is_involved = |server_id| server_id == drain.server_id || !fault.is_before_ready;
             !drain.has_healthy_target || fault.get_faulty_node().is_some_and(is_involved)

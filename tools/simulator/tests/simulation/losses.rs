@@ -201,6 +201,7 @@ fn drain_is_refused_at_once_if_a_room_fits_no_single_target() {
         let mut scenario = create_room_drain(6);
         scenario.routing_lag = millis(100);
         (scenario.peer_capacity, scenario.source_capacity) = (capacity, Some(100));
+        scenario.allows_refusal = true;
         let progress = run_passing(&scenario).drains.remove(0).progress;
         assert_eq!(
             (progress.phase, progress.aborted),
