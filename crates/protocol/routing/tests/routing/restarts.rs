@@ -116,3 +116,16 @@ fn known_issue_census_forgets_a_paused_node_whose_last_peer_crashes_before_it_se
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "no node remembers the silent router")]
+fn known_issue_rolling_restart_forgets_a_silent_router() {
+    let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+    let is_remembered = |site: &VirtualSite| {
+        (site.members[..2].iter()).any(|node| node.list_silent_routers().next().is_some())
+    };
+    site.stopped.insert(2);
+    site.run_until(3 * SECOND, is_remembered);
+    restart_in_turn(&mut site, &[0, 1]);
+    assert!(is_remembered(&site), "no node remembers the silent router");
+}
