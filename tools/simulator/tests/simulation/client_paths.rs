@@ -395,3 +395,21 @@ fn known_issue_paths_of_a_router_that_is_cut_off_from_the_source_are_not_tested(
         "the drain moved working clients to the blocked target: {lost_count} lost, not {control_count}"
     );
 }
+
+#[test]
+#[should_panic(expected = "a drain that has lost clients is safe to stop")]
+fn known_issue_clients_that_the_balancer_cuts_off_before_they_confirm_pass_its_check() {
+    let hides_losses = |seed| {
+        let mut scenario = create_scenario(seed, Ingress::Ecmp, 3);
+        (scenario.workload, scenario.routing_lag) = (create_workload(200), millis(50));
+        // The clients' packets reach node 1 until the balancer leaves it.
+        scenario.add_action(crate::START, Action::BlockServiceAddress(2));
+        let outcome = quic_handoff_simulator::run_scenario(&scenario);
+        outcome.drains[0].progress.phase == DrainPhase::SafeToStop
+            && outcome.count_lost_connections() > 0
+    };
+    assert!(
+        !(0..4).any(hides_losses),
+        "a drain that has lost clients is safe to stop"
+    );
+}
