@@ -224,6 +224,10 @@ impl<A: Application> Application for WebTransport<A> {
         (state.inner.as_ref()).map_or(0, |inner| self.0.count_pending_input(inner))
     }
 
+    fn is_input_backpressured(&self, state: &Self::State) -> bool {
+        (state.inner.as_ref()).is_some_and(|inner| self.0.is_input_backpressured(inner))
+    }
+
     fn unread_input_timeout(&self) -> std::time::Duration {
         self.0.unread_input_timeout()
     }

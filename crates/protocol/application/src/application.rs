@@ -84,6 +84,13 @@ pub trait Application: 'static {
         0
     }
 
+    /// Whether the pending input of a [closed](Connection::is_closed) connection waits for a live
+    /// receiver that applies backpressure. A stopping node then keeps that input for
+    /// [`unread_input_timeout`](Self::unread_input_timeout) without progress, instead of 4 s.
+    fn is_input_backpressured(&self, _state: &Self::State) -> bool {
+        false
+    }
+
     /// How long a [closed](Connection::is_closed) connection stays while its unread and pending
     /// input does not change. The node then discards that input, and logs and counts it.
     fn unread_input_timeout(&self) -> Duration {

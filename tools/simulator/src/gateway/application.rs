@@ -98,6 +98,10 @@ impl Application for NodeApplication {
         dispatch!(self, application, state => application.count_pending_input(state))
     }
 
+    fn is_input_backpressured(&self, state: &State) -> bool {
+        dispatch!(self, application, state => application.is_input_backpressured(state))
+    }
+
     fn unread_input_timeout(&self) -> Duration {
         match self {
             Self::Probe(probe) => probe.unread_input_timeout(),

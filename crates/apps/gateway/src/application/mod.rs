@@ -242,6 +242,10 @@ impl<N: Network> Application for Gateway<N> {
         self.relay.borrow().count_pending_input(state)
     }
 
+    fn is_input_backpressured(&self, state: &GatewayState) -> bool {
+        state.session.is_input_backpressured()
+    }
+
     /// The waits for the callback and for a link have their own timers.
     fn unread_input_timeout(&self) -> Duration {
         DELIVERY_TIMEOUT.max(self.relay.borrow().get_link_timeout())

@@ -34,6 +34,8 @@ pub enum Mode {
     Joining,
     /// It never reads.
     Idle,
+    /// It reports backpressure, and reads [`READ_SIZE`] bytes of each stream at this interval.
+    Backpressured(Duration),
 }
 
 /// What the applications of both nodes have seen.
@@ -58,6 +60,14 @@ pub struct Reader {
 }
 
 impl Reader {
+    fn schedule_read(&self, connection: &mut dyn Connection) {
+        let interval = match self.mode {
+            Mode::Backpressured(interval) => interval,
+            _ => READ_INTERVAL,
+        };
+        connection.set_timer(Some(connection.age() + interval));
+    }
+
     fn read_stream(&self, connection: &mut dyn Connection, stream: StreamId, mut limit: usize) {
         let log = &mut *self.log.borrow_mut();
         while limit > 0 {
@@ -108,7 +118,7 @@ impl Application for Reader {
     fn accept(&mut self, connection: &mut dyn Connection) -> Vec<u8> {
         self.log.borrow_mut().keys.push(connection.key());
         match self.mode {
-            Mode::Slow => connection.set_timer(Some(connection.age() + READ_INTERVAL)),
+            Mode::Slow | Mode::Backpressured(_) => self.schedule_read(connection),
             Mode::Held => {
                 connection.hold_input();
                 connection.set_timer(Some(connection.age() + Duration::from_secs(2)));
@@ -142,7 +152,7 @@ impl Application for Reader {
                 for &id in &*streams {
                     self.read_stream(connection, StreamId(id.into()), READ_SIZE);
                 }
-                connection.set_timer(Some(connection.age() + READ_INTERVAL));
+                self.schedule_read(connection);
             }
             Event::Datagram(command) => self.run_command(connection, command),
             _ => {}
@@ -155,6 +165,10 @@ impl Application for Reader {
 
     fn restore(&self, _: u32, bytes: &[u8]) -> Result<Vec<u8>, RestoreError> {
         Ok(bytes.to_vec())
+    }
+
+    fn is_input_backpressured(&self, _: &Vec<u8>) -> bool {
+        matches!(self.mode, Mode::Backpressured(_))
     }
 
     fn remove(&mut self, _: ConnectionKey, _: Vec<u8>, removal: Removal) {

@@ -203,6 +203,25 @@ fn stopping_node_keeps_input_for_as_long_as_the_application_takes_it() {
     }
 }
 
+/// The reader's `unread_input_timeout` is 20 s.
+#[test]
+fn stopping_node_keeps_backpressured_input_until_the_unread_input_timeout() {
+    for protocol in [Protocol::Native, Protocol::Http3] {
+        for (interval_s, expected_size) in [(15, 20_000), (25, 0)] {
+            let mode = Mode::Backpressured(Duration::from_secs(interval_s));
+            let (mut client, log) = protocol.connect(mode, Handoffs::Never);
+            protocol.open_session(&mut client);
+            let stream = protocol.open_stream(&mut client);
+            client.write(stream, &vec![1; 20_000]);
+            client.close_connections(0);
+            client.run_for(Duration::from_secs(50));
+            let log = log.borrow();
+            assert_eq!(log.bytes.get(&stream).map_or(0, Vec::len), expected_size);
+            assert_eq!(log.closes.len(), 1);
+        }
+    }
+}
+
 #[test]
 fn close_by_the_application_gives_up_unread_input() {
     for protocol in [Protocol::Native, Protocol::Http3] {

@@ -13,8 +13,8 @@ use super::table::{ApplicationSession, Metadata, Slot};
 
 /// How long a delayed close waits for the acknowledgment of its final stream.
 const FINAL_STREAM_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long unread input stays without progress on a node that closes its connections in order to
-/// stop. It is below the time for which the drain then waits.
+/// How long unread input stays without progress or backpressure on a node that closes its
+/// connections in order to stop. It is below the time for which the drain then waits.
 const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The state of a connection between its end and the removal of the application's state.
@@ -193,7 +193,7 @@ impl<A: Application> Core<A> {
 
     fn advance_retention(&mut self, now: Instant, slot: Slot) {
         let input_count = self.count_input(slot);
-        let Some((metadata, _, _)) = self.table.get_running(slot) else {
+        let Some((metadata, _, session)) = self.table.get_running(slot) else {
             return;
         };
         let Some(Ending {
@@ -208,7 +208,10 @@ impl<A: Application> Core<A> {
         if input_count != previous_count {
             retention.deadline = now + self.application.unread_input_timeout();
         }
-        if input_count < previous_count && *final_deadline != Instant::NEVER {
+        // Under backpressure, only `retention.deadline` limits the wait.
+        let is_backpressured = matches!(session, ApplicationSession::Established(state)
+            if input_count > 0 && self.application.is_input_backpressured(state));
+        if (input_count < previous_count || is_backpressured) && *final_deadline != Instant::NEVER {
             *final_deadline = now + STOP_TIMEOUT;
             self.last_input_progress = Some(now);
         }

@@ -46,7 +46,8 @@ pub struct Status {
     pub last_tunnel_packet: Option<Instant>,
     /// When the worker last committed a batch.
     pub last_commit: Option<Instant>,
-    /// When the application last took input of a connection that a drain has closed or waits for.
+    /// When the application last took input of a connection that a drain has closed or waits for,
+    /// or reported backpressure on it.
     pub last_input_progress: Option<Instant>,
     /// What the worker holds of each dead process's connections, as soon as that is settled.
     pub census_reports: Vec<(Incarnation, Report)>,

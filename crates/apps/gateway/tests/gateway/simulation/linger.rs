@@ -122,6 +122,29 @@ fn closed_client_with_only_finished_streams_also_waits_for_the_connector() {
     assert_eq!(simulation.nodes[0].gateway.count_pending_input(state), 0);
 }
 
+#[test]
+fn input_beyond_the_connectors_store_is_backpressured_while_the_link_is_up() {
+    let is_backpressured = |simulation: &Simulation| {
+        let state = simulation.clients[0].state.as_ref().unwrap();
+        simulation.nodes[0].gateway.is_input_backpressured(state)
+    };
+    for (upload_size, exceeds_store) in [(1 << 20, false), (129 << 20, true)] {
+        let mut simulation = Simulation::start_traffic(0);
+        simulation.send_on_stream(0, StreamId(4), &vec![1; upload_size], None);
+        simulation.exchange_frames(0);
+        assert!(!is_backpressured(&simulation));
+        let client = &mut simulation.clients[0];
+        client.connection.is_closed = true;
+        (simulation.nodes[0].gateway)
+            .handle_close(client.state.as_mut().unwrap(), &mut client.connection);
+        // Each call confirms at least 512 KiB while the store has room.
+        (0..upload_size >> 19).for_each(|_| simulation.exchange_frames(0));
+        assert_eq!(is_backpressured(&simulation), exceeds_store);
+        simulation.toggle_link(0);
+        assert!(!is_backpressured(&simulation));
+    }
+}
+
 /// Each of its reads follows a write, as that of a backend that greets first.
 #[test]
 fn backend_that_resumes_after_pauses_is_not_taken_for_write_only() {
