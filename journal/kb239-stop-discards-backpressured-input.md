@@ -1,0 +1,23 @@
+# KB239: a stopping gateway node discarded input that its backend was still reading
+
+**Found by** a model that reviewed the fix of KB221. A site's only node got SIGTERM while 40 uploaders held more than the connector's store of
+128 MiB, and the backend read each stream at 100 kB/s. The node exited with 0 after about 5 s, and discarded 18 MB of acknowledged input.
+
+**Cause.** A stopping node waited 4 s for progress, and its only sign of progress is the connector's confirmation. With a full store, the connector
+confirms only what it writes to the backend's socket. The kernel reports that socket writable after a third of a send buffer of megabytes has
+drained, which takes such a backend longer than 4 s.
+
+**Fix.** `Application::is_input_backpressured` tells the node that pending input waits for a live receiver. A stopping node then applies
+`unread_input_timeout`, as a running one does, and extends the drain's deadline and systemd's timeout meanwhile. The gateway reports it while
+the link is up, the connector has echoed the close, and bytes are unconfirmed. After 10 minutes without progress the rest is discarded, logged and
+counted, and the backend gets a reset.
+
+**Rejected.** Polling the socket for finer progress: a receiver also opens its TCP window in large steps, and a backend may pause for 4 s.
+The long timeout for all input: an application that never reads, or a dead connector, would delay every stop.
+
+**Tests.** `unread_input::stopping_node_keeps_backpressured_input_until_the_unread_input_timeout` got 0 of 20,000 bytes without the node's change.
+`simulation::linger::input_beyond_the_connectors_store_is_backpressured_while_the_link_is_up` covers the gateway's part.
+
+**Cost.** If the store is full and a backend has stopped reading, the stop takes 10 minutes instead of 4 s. No format or protocol changed.
+
+**Limits.** The wait stays 4 s while the link is down, and with a connector of `f22cd66` or earlier, which does not echo a close.
