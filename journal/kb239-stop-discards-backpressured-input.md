@@ -17,6 +17,8 @@ The long timeout for all input: an application that never reads, or a dead conne
 
 **Tests.** `unread_input::stopping_node_keeps_backpressured_input_until_the_unread_input_timeout` got 0 of 20,000 bytes without the node's change.
 `simulation::linger::input_beyond_the_connectors_store_is_backpressured_while_the_link_is_up` covers the gateway's part.
+With real processes, the first case now discards nothing and stops after 8 s, or 39 s at 25 kB/s. Those times are in line with the cause; the socket was not traced.
+A connector that was paused during the wait ended it 7 s later.
 
 **Cost.** If the store is full and a backend has stopped reading, the stop takes 10 minutes instead of 4 s. No format or protocol changed.
 
