@@ -206,7 +206,9 @@ fn room_above_a_workers_share_of_the_limit_gets_its_joins_and_moves() {
 
 #[test]
 fn upgrade_in_place_that_removes_an_absent_seed_lets_rooms_be_created() {
+    let mut ports = quic_handoff_cluster::PortRange::reserve(16).unwrap();
     let mut site = TestSite::start_with(1, select_rooms, |layout| {
+        layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
         let seeds = &mut layout.nodes[0].site.seeds;
         seeds.push("127.0.0.99:9".parse().unwrap());
     });
