@@ -15,6 +15,7 @@ use quic_handoff_types::{ConnectionKey, Ecn, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 
+use super::input_delay::InputDelay;
 use super::local_tunnel::LocalBatch;
 use super::machine::Packing;
 use super::sockets::{HANDOFF, Sockets, TUNNEL};
@@ -56,10 +57,7 @@ pub(super) struct EventLoop<A: Application> {
     resume_position: Option<(usize, usize)>,
     local_batch: LocalBatch,
     is_status_requested: bool,
-    /// Whether this iteration may have left client packets in a socket.
-    has_backlog: bool,
-    /// The working time since the client sockets were last read to their end.
-    input_delay: Duration,
+    input_delay: InputDelay,
 }
 
 impl<A: Application> EventLoop<A> {
@@ -91,8 +89,7 @@ impl<A: Application> EventLoop<A> {
             resume_position: None,
             local_batch: LocalBatch::default(),
             is_status_requested: false,
-            has_backlog: false,
-            input_delay: Duration::ZERO,
+            input_delay: InputDelay::default(),
         })
     }
 
@@ -119,7 +116,7 @@ impl<A: Application> EventLoop<A> {
                 return Ok(());
             }
             self.worker
-                .set_input_watermark(wake_time - self.input_delay);
+                .set_input_watermark(wake_time - self.input_delay.get_estimate());
             if is_readable[HANDOFF] {
                 receive_peer_messages(
                     &mut self.worker,
@@ -152,11 +149,11 @@ impl<A: Application> EventLoop<A> {
             }
             let end_time = read_clock();
             (self.worker).finish_iteration(wake_time..end_time, deadline, &mut self.sockets);
-            let has_backlog = std::mem::take(&mut self.has_backlog);
-            self.input_delay = match has_backlog {
-                true => self.input_delay + (end_time - wake_time),
-                false => now - wake_time,
-            };
+            let has_backlog = self.input_delay.finish_iteration(
+                now - wake_time,
+                end_time - wake_time,
+                self.resume_position.is_some(),
+            );
             if has_backlog {
                 batch_time = Instant::default();
             } else if reads_input {
@@ -292,7 +289,6 @@ impl<A: Application> EventLoop<A> {
     fn receive_client_packets(&mut self, is_readable: &[bool]) -> io::Result<()> {
         let mut first_index = TUNNEL;
         if let Some((index, start)) = self.resume_position {
-            self.has_backlog = true;
             self.handle_client_batch(index, start)?;
             first_index = index + 1;
         }
@@ -302,7 +298,7 @@ impl<A: Application> EventLoop<A> {
             }
             let count = self.client_batch.receive(self.sockets.get_socket(index))?;
             self.moderator.record_datagrams(count);
-            self.has_backlog |= self.client_batch.is_full();
+            self.input_delay.record_batch(self.client_batch.is_full());
             self.handle_client_batch(index, 0)?;
         }
         Ok(())
@@ -323,7 +319,6 @@ impl<A: Application> EventLoop<A> {
             MAX_BATCH_TIME,
         )?;
         self.resume_position = handled_count.map(|count| (index, start + count));
-        self.has_backlog |= self.resume_position.is_some();
         Ok(())
     }
 
@@ -354,7 +349,7 @@ impl<A: Application> EventLoop<A> {
         let Some(mut receiver) = self.sockets.fast_receiver.take() else {
             return Ok(());
         };
-        self.has_backlog |= receiver.receive();
+        self.input_delay.record_batch(receiver.receive());
         self.moderator.record_datagrams(receiver.batch_size());
         let source = if receiver.is_from_routers() {
             Source::Router

@@ -2,6 +2,7 @@
 
 mod event_loop;
 mod generation_files;
+mod input_delay;
 mod local_tunnel;
 mod machine;
 mod port;
