@@ -6,12 +6,14 @@
 
 **Cause.** A worker that is behind passes a queued Initial packet to another node once. If that one is behind too, the packet expires without an answer.
 
-**Fix.** A worker that is behind but not overloaded starts such a handshake after 1 s. One that has been overloaded for 2 s refuses it, if its node has no spare CPU time and no node is emptier.
-In the simulated case none times out. On 24 real nodes that shared 2 cores with 12 busy loops, timeouts fell from 944 to 188, with about the same stalls (one run each).
+**Fix.** A worker that is behind but not overloaded starts such a handshake after 1 s.
 
-**Tests.** `handshakes_after_a_crash_at_peak_are_completed_or_refused` and `worker_that_stays_behind_without_an_overload_starts_handshakes_after_a_second`.
+**Test.** `worker_that_stays_behind_without_an_overload_starts_handshakes_after_a_second`.
 
-**Still open.** Handshakes time out while an overload begins or fluctuates: `known_issue_handshakes_time_out_while_an_overload_begins`. Neither a count of overloaded samples that decays, nor a refusal
-of every handshake that another node has passed on, changed that.
+**Attempt, which was undone.** A worker refused handshakes after 2 s of overload, if its node had no spare CPU time and no node was emptier. None timed out in the simulated case, and on 24 real nodes
+timeouts fell from 944 to 188 (one run each). It also refused clients that would have been served: see [KB236](kb236-uploads-cause-refusals.md). It still left timeouts while an overload began,
+also with a count of overloaded samples that decays, or a refusal of every handshake that another node has passed on.
 
-**Cost.** A client that a retransmission would have served after an overload of over 2 s now gets CONNECTION_REFUSED.
+**Still open.** Handshakes time out on an overloaded site: `known_issue_handshakes_time_out_after_a_crash_at_peak` and `known_issue_handshakes_time_out_while_an_overload_begins`.
+
+**Cost.** A worker that is behind gives up to one slice in 10 ms to overdue handshakes. Not measured.

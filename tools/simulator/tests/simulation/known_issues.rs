@@ -66,6 +66,17 @@ fn known_issue_sigterm_moves_connections_back_from_a_peer_that_they_fit() {
     }
 }
 
+/// The two survivors have CPU time for about two thirds of the clients.
+#[test]
+#[should_panic(expected = "handshakes were neither completed nor refused")]
+fn known_issue_handshakes_time_out_after_a_crash_at_peak() {
+    let timeout_count = count_handshake_timeouts_after_crash(0, 210);
+    assert!(
+        timeout_count == 0,
+        "{timeout_count} handshakes were neither completed nor refused"
+    );
+}
+
 /// The new clients themselves overload the survivors, which then neither start nor refuse the rest.
 #[test]
 #[should_panic(expected = "handshakes timed out while the overload began")]

@@ -143,16 +143,6 @@ pub(crate) fn count_handshake_timeouts_after_crash(seed: u64, client_count: usiz
     clients.filter(|client| client.outcome == timeout).count()
 }
 
-/// The two survivors have CPU time for about two thirds of the clients.
-#[test]
-fn handshakes_after_a_crash_at_peak_are_completed_or_refused() {
-    let timeout_count = count_handshake_timeouts_after_crash(0, 210);
-    assert!(
-        timeout_count == 0,
-        "{timeout_count} handshakes were neither completed nor refused"
-    );
-}
-
 #[test]
 fn source_that_is_paused_repeatedly_moves_nothing_to_a_peer_without_room() {
     let mut scenario = create_site(0, 2, 100);

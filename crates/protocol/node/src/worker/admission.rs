@@ -39,17 +39,6 @@ const MAX_UNANSWERED_TIME: Duration = Duration::from_secs(1);
 /// the latest handshake. Otherwise a flood's handshakes expire together and restart in one burst.
 const PACED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(4);
 
-/// What a worker does with a new handshake that it takes from its queue.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Disposition {
-    /// It starts the handshake within its limits, if it accepts any.
-    Start,
-    /// It is busy, and passes the handshake to another node.
-    Forward,
-    /// It stays overloaded and no node has room, so one more connection would delay all others.
-    Refuse,
-}
-
 /// Which handshakes a worker starts, and the Initial packets that wait for that decision.
 pub(crate) struct Admission {
     pub(crate) worker_count: u8,
@@ -139,32 +128,27 @@ impl<A: Application> Worker<A> {
             && (capacity.must_defer_handshakes(now)
                 || !(self.admission).take_slice(now, capacity.get_input_delay(now)));
         let members = core.egress.members();
-        let has_emptier_node = members.has_emptier_node(core.id.server_id);
-        let max_queue_time = match has_emptier_node {
+        let max_queue_time = match members.has_emptier_node(core.id.server_id) {
             true => MAX_BUSY_QUEUE_TIME,
             false => MAX_STARVED_QUEUE_TIME,
         };
         let has_other_node = (members.route_past_node(&[], core.id.server_id, now)).is_some();
-        let is_site_overloaded = capacity.is_overload_sustained()
-            && (!has_other_node || !has_emptier_node && capacity.sum_node_load().spare.cpu == 0);
         let may_start_overdue =
             !capacity.is_overloaded() && now >= self.admission.last_slice_at + BUSY_SLICE_INTERVAL;
         let start = output.read_meter_clock();
         loop {
             let queue = &mut self.admission.queue;
-            let (packets, disposition) = if !is_busy && let Some(packets) = queue.pop() {
-                (packets, Disposition::Start)
-            } else if is_site_overloaded && let Some(packets) = queue.pop() {
-                (packets, Disposition::Refuse)
+            let (packets, should_forward) = if !is_busy && let Some(packets) = queue.pop() {
+                (packets, false)
             } else if has_other_node
                 && let Some(packets) = queue.pop_forwardable(now, max_queue_time)
             {
-                (packets, Disposition::Forward)
+                (packets, true)
             } else if may_start_overdue
                 && let Some(packets) = queue.pop_overdue(now, MAX_UNANSWERED_TIME)
             {
                 self.admission.last_slice_at = now;
-                (packets, Disposition::Start)
+                (packets, false)
             } else {
                 break;
             };
@@ -174,7 +158,7 @@ impl<A: Application> Worker<A> {
                     core,
                     now,
                     packet.as_packet(now),
-                    disposition,
+                    should_forward,
                     find_owner,
                     output,
                 );
@@ -188,13 +172,14 @@ impl<A: Application> Worker<A> {
 }
 
 impl Admission {
-    /// `find_owner` gives the worker to which a connection has moved.
+    /// `find_owner` gives the worker to which a connection has moved. With `is_busy`, a new handshake
+    /// goes to another node.
     fn handle_initial(
         &mut self,
         core: &mut Core<impl Application>,
         now: Instant,
         mut packet: Packet<'_>,
-        disposition: Disposition,
+        is_busy: bool,
         find_owner: impl Fn(ConnectionKey) -> Option<WorkerId>,
         output: &mut impl Output,
     ) {
@@ -228,10 +213,7 @@ impl Admission {
             return;
         }
         let members = core.egress.members();
-        let is_busy = disposition == Disposition::Forward;
-        let verdict = if disposition == Disposition::Refuse {
-            Some(Verdict::Refuse)
-        } else if self.is_accepting && !is_busy {
+        let verdict = if self.is_accepting && !is_busy {
             self.choose_verdict(now, packet.arrival.client_address, &core.table)
         } else if let Some(origin) = packet.arrival.origin.rehash() {
             let worker = match is_busy {
@@ -260,7 +242,6 @@ impl Admission {
             core.table.quotas.record_refusal(
                 now,
                 packet.arrival.client_address,
-                disposition == Disposition::Refuse,
                 &mut core.counters,
             );
         }

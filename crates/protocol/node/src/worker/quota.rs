@@ -154,15 +154,11 @@ impl Quotas {
         &mut self,
         now: Instant,
         client: SocketAddr,
-        is_overloaded: bool,
         counters: &mut Counters,
     ) {
         counters.refused_connections += 1;
         if now >= self.next_log_time {
             self.next_log_time = now + REFUSAL_LOG_INTERVAL;
-            if is_overloaded {
-                return tracing::warn!(%client, "refusing connections, because a worker is overloaded");
-            }
             let limits = self.limits;
             let (key, limit) = match self.count_free() {
                 0 => ("max_connections", limits.max_connections),

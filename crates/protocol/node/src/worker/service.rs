@@ -429,7 +429,7 @@ impl<A: Application> Core<A> {
         if is_refused {
             self.table
                 .quotas
-                .record_refusal(now, client_address, false, &mut self.counters);
+                .record_refusal(now, client_address, &mut self.counters);
         }
         let Some((metadata, connection, _)) = self.table.get_running(slot) else {
             return;

@@ -44,9 +44,6 @@ const MAX_INPUT_DELAY: Duration = Duration::from_millis(10);
 /// which also drops the packets of established connections.
 const MAX_HANDSHAKE_INPUT_DELAY: Duration = MAX_INPUT_DELAY.saturating_mul(5);
 
-/// An overload of this many samples in a row, at least 2 s, is no burst. A pause is one sample.
-const SUSTAINED_OVERLOAD_SAMPLE_COUNT: u32 = 40;
-
 /// The part of a worker's idle time that handoffs may take.
 const HANDOFF_SHARE: f64 = 0.7;
 /// The longest that its pace may make a source worker's drain take. Only the drain relieves a
@@ -142,8 +139,6 @@ pub struct Capacity {
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
-    /// The latest samples in a row at which the worker was overloaded, and could start no handshake.
-    overloaded_sample_count: u32,
 }
 
 impl Capacity {
@@ -172,7 +167,6 @@ impl Capacity {
             next_grant_at: Instant::default(),
             input_watermark: None,
             has_caught_up: true,
-            overloaded_sample_count: 0,
         }
     }
 
@@ -180,9 +174,6 @@ impl Capacity {
     #[inline]
     pub fn record_iteration(&mut self, now: Instant) {
         self.has_caught_up |= !self.is_behind(now);
-        if !self.must_defer_handshakes(now) {
-            self.overloaded_sample_count = 0;
-        }
     }
 
     /// Whether the worker is too far behind its client packets to start a handshake.
@@ -193,11 +184,6 @@ impl Capacity {
     /// Whether the worker is behind because of the load of its connections.
     pub fn is_overloaded(&self) -> bool {
         self.load.is_overloaded
-    }
-
-    /// Whether it has been overloaded for so long that a waiting client should look elsewhere.
-    pub fn is_overload_sustained(&self) -> bool {
-        self.overloaded_sample_count >= SUSTAINED_OVERLOAD_SAMPLE_COUNT
     }
 
     /// The load of the whole node.
@@ -228,8 +214,6 @@ impl Capacity {
             );
         }
         self.update_measured_load(window.as_secs_f64().max(1e-6), sample.withheld_fraction);
-        self.overloaded_sample_count =
-            self.overloaded_sample_count.saturating_add(1) * u32::from(self.load.is_overloaded);
         self.update_smoothed_cpu(arrived.cpu, sample.duration);
         self.load.connection_count = sample.connection_count;
         self.publish_credit(Cost::default(), sample.is_full || was_behind);
@@ -429,31 +413,4 @@ impl Capacity {
 /// The high power fills the emptiest workers first, so that all end about equally loaded.
 pub fn compute_placement_weight(spare_fraction: f64, speed: f64) -> f64 {
     spare_fraction.powi(4) * speed
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn overload_is_sustained_only_while_no_handshake_can_start() {
-        for (input_delay_ms, expected) in [(30, false), (100, true)] {
-            let (mut capacity, mut now) = (
-                Capacity::new(LoadBoard::default(), 0, 1),
-                Instant::default(),
-            );
-            for _ in 0..2 * SUSTAINED_OVERLOAD_SAMPLE_COUNT {
-                capacity.input_watermark = Some(now);
-                now += Duration::from_millis(input_delay_ms);
-                capacity.record_iteration(now);
-                capacity.record_sample(LoadSample {
-                    duration: SAMPLE_INTERVAL,
-                    cpu_time: SAMPLE_INTERVAL,
-                    ..LoadSample::default()
-                });
-            }
-            assert!(capacity.is_overloaded());
-            assert_eq!(capacity.is_overload_sustained(), expected);
-        }
-    }
 }
