@@ -370,6 +370,15 @@ impl<A: Application> EventLoop<A> {
     }
 
     fn report_status(&mut self, sample_time: Instant, is_flushed: bool) {
+        // A cipher can leave a packet key on the stack. The padding of the report would carry it to
+        // the heap, where it outlives its connection.
+        zeroize::zeroize_stack::<{ 32 << 10 }>();
+        self.send_report(sample_time, is_flushed);
+    }
+
+    /// It builds the report in a frame of its own, which the caller has cleared.
+    #[inline(never)]
+    fn send_report(&mut self, sample_time: Instant, is_flushed: bool) {
         let mut status = self.worker.get_status();
         // Forwarded packets that wait in a send queue are still held by this node.
         status.is_handoff_idle &= is_flushed && self.worker.is_application_idle();
