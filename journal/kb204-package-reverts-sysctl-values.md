@@ -8,6 +8,7 @@
 
 **Fix.** It applies only `net.core.rmem_max` and `wmem_max`, at the first installation, and if they are below the package's value.
 
-**Test.** None in CI, which does not boot systemd. The script was traced in a container, for a first installation and an upgrade.
+**Tests.** `package::package_upgrade_applies_no_sysctl_value` and `first_installation_applies_only_the_buffer_limit_that_is_too_low` trace the script.
+Both fail with the script of `f22cd66`.
 
 **Cost.** None.

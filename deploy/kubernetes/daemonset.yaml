@@ -10,7 +10,7 @@ spec:
   selector:
     matchLabels:
       app.kubernetes.io/name: quic-handoff-node
-  # SIGTERM drains a node, so a rolling update loses no connection.
+  # SIGTERM drains a node, so a rolling update loses no connection that its peers have room for.
   updateStrategy:
     type: RollingUpdate
     rollingUpdate:

@@ -14,6 +14,7 @@ mod load_generator;
 mod mixed_releases;
 mod monitoring;
 mod node_lifecycle;
+mod package;
 mod public_tls;
 mod qlog;
 #[path = "../quinn_endpoint/mod.rs"]
