@@ -22,4 +22,13 @@ A connector that was paused during the wait ended it 7 s later.
 
 **Cost.** If the store is full and a backend has stopped reading, the stop takes 10 minutes instead of 4 s. No format or protocol changed.
 
-**Limits.** The wait stays 4 s while the link is down, and with a connector of `f22cd66` or earlier, which does not echo a close.
+**Second fix.** The wait had stayed 4 s while the link was down, and with a connector of `f22cd66`, which does not echo a close. The gateway now reports backpressure
+whenever input waits for a connector, and the link's own timer ends the wait after `resume_timeout`. That end, and a restarted connector, had discarded a closed client's input
+without a log line or a count, also on a running node. Both now count. A stopping node that discards input exits with 6, and `--on-timeout close` counts each such connection as `lost`.
+
+**Its tests.** `closed_clients::stopping_node_keeps_input_until_its_link_returns` and `stopping_node_whose_connector_loses_its_input_exits_with_6` failed without it.
+`linger::input_is_backpressured_while_the_link_is_down_or_the_connector_ignores_the_close` replaces an assertion of the opposite, which was this bug.
+
+**Its cost.** A stop beside a dead connector takes up to 8.5 s after the close instead of 4 s, and exits with 6 if clients had streams: the node cannot know what arrived.
+
+**Limit.** A connector of `f22cd66` itself resets an unfinished stream at the close, and so drops what its socket still holds.

@@ -43,7 +43,9 @@ pub fn exit_process(result: Result<()>) -> ! {
         |error| {
             print_progress(format_args!("error: {error:#}"));
             match error.downcast_ref() {
-                Some(quic_handoff::Error::LossyTakeover(_)) => EXIT_LOST,
+                Some(
+                    quic_handoff::Error::LossyTakeover(_) | quic_handoff::Error::DiscardedInput(_),
+                ) => EXIT_LOST,
                 _ => 1,
             }
         },

@@ -1,10 +1,14 @@
 //! What a client has sent reaches the backend after that client has closed its connection.
 
 use std::io::ErrorKind;
+use std::time::Duration;
 
+use quic_handoff_config::{NodeConfig, save_config};
 use quinn::Connection;
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::authorization::start_site;
@@ -170,4 +174,46 @@ async fn last_datagram_precedes_the_close_even_if_the_connector_finds_both_at_on
     tokio::time::sleep(QUIET_TIME).await;
     site.connector.member.resume().unwrap();
     assert_eq!(backend.receive_datagram().await.0, b"last");
+}
+
+/// Stops node 0, which no peer relieves, while it has an upload that the paused connector has not
+/// confirmed. Returns the upload's socket, once the client has been closed.
+async fn stop_node_during_a_link_outage(site: &mut GatewaySite) -> TcpStream {
+    site.cluster.nodes[1].kill().unwrap();
+    let path = site.cluster.nodes[0].config_path();
+    let mut config = NodeConfig::load(path).unwrap();
+    config.drain.timeout = Duration::from_millis(200);
+    save_config(&config, path).unwrap();
+    run_command("reload", path).unwrap();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, _receive, socket) = backend.open_stream(&client).await;
+    site.connector.member.pause().unwrap();
+    upload_bytes(&mut send, 200_000).await;
+    site.cluster.nodes[0].send_signal(Signal::TERM).unwrap();
+    wait_for(client.closed()).await;
+    socket
+}
+
+async fn wait_for_exit_code(site: &mut GatewaySite) -> Option<i32> {
+    wait_until(|| !site.cluster.nodes[0].is_running()).await;
+    site.cluster.nodes[0].poll_exit()?.code()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn stopping_node_keeps_input_until_its_link_returns() {
+    let mut site = GatewaySite::start();
+    let mut socket = stop_node_during_a_link_outage(&mut site).await;
+    // It exceeds the 4 s for which a stopping node keeps input that waits for no receiver.
+    tokio::time::sleep(Duration::from_millis(4500)).await;
+    site.connector.member.resume().unwrap();
+    expect_end(&mut socket, &[1; 200_000]).await;
+    assert_eq!(wait_for_exit_code(&mut site).await, Some(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn stopping_node_whose_connector_loses_its_input_exits_with_6() {
+    let mut site = GatewaySite::start();
+    stop_node_during_a_link_outage(&mut site).await;
+    site.connector.member.restart().unwrap();
+    assert_eq!(wait_for_exit_code(&mut site).await, Some(6));
 }

@@ -84,9 +84,10 @@ pub trait Application: 'static {
         0
     }
 
-    /// Whether the pending input of a [closed](Connection::is_closed) connection waits for a live
-    /// receiver that applies backpressure. A stopping node then keeps that input for
+    /// Whether the pending input of a [closed](Connection::is_closed) connection waits for a
+    /// receiver that applies backpressure or reconnects. A stopping node then keeps that input for
     /// [`unread_input_timeout`](Self::unread_input_timeout) without progress, instead of 4 s.
+    /// A [`close`](Connection::close) while it is true ends the wait, and counts as a loss.
     fn is_input_backpressured(&self, _state: &Self::State) -> bool {
         false
     }

@@ -54,6 +54,11 @@ pub enum Error {
     /// An in-place upgrade failed, and connections were or may have been lost.
     #[error("cannot take over from the running node: {0}")]
     LossyTakeover(String),
+    /// The node has stopped, and discarded acknowledged input of this many connections meanwhile.
+    #[error(
+        "the node has stopped, and discarded input of {0} connections that the application had not passed on"
+    )]
+    DiscardedInput(u64),
     /// An operator has told the site that this process is dead, so its clients have been reset.
     #[error("this process was declared dead by `declare-dead`; start the node again")]
     DeclaredDead,

@@ -243,7 +243,7 @@ impl<N: Network> Application for Gateway<N> {
     }
 
     fn is_input_backpressured(&self, state: &GatewayState) -> bool {
-        state.session.is_input_backpressured()
+        self.relay.borrow().is_input_backpressured(state)
     }
 
     /// The waits for the callback and for a link have their own timers.

@@ -248,6 +248,16 @@ impl Relay {
         }
     }
 
+    /// Whether a closed client's input waits for its connector. Without room in its store, a connector
+    /// confirms only when the backend's socket becomes writable, which can take megabytes of reading.
+    /// A link that stays down ends the wait through the connection's timer.
+    pub fn is_input_backpressured(&self, state: &GatewayState) -> bool {
+        match state.get_stage() {
+            Some(stage) => matches!(stage, Stage::Opening(_)),
+            None => self.count_pending_input(state) > 0,
+        }
+    }
+
     /// Forgets a connection, and tells its connector. The datagrams that wait for a moved
     /// connection go back to the connector, which passes them to the new owner.
     pub fn remove(&mut self, key: ConnectionKey, state: &GatewayState, removal: &Removal) {

@@ -79,13 +79,6 @@ impl GatewaySession {
             + usize::from(is_close_pending)
     }
 
-    /// Whether a closed client's bytes wait for the backend. A connector that has echoed the close
-    /// confirms at once unless its store is full. It then confirms only when its socket becomes
-    /// writable, which can take the backend megabytes of reading.
-    pub fn is_input_backpressured(&self) -> bool {
-        self.is_close_confirmed && !self.is_awaiting_link && self.count_unconfirmed_input(true) > 0
-    }
-
     fn find_stream(&self, stream: StreamId) -> Option<usize> {
         self.channels
             .iter()

@@ -40,8 +40,6 @@ struct Retention {
     input_count: usize,
     /// When the input is discarded, unless `input_count` changes.
     deadline: Instant,
-    /// A drain has found the connection closed, and so has not counted it among those that it closes.
-    is_awaited_by_drain: bool,
 }
 
 impl Metadata {
@@ -78,11 +76,6 @@ impl Metadata {
     /// Bounds the wait for unread input, because the node is about to stop.
     pub(crate) fn limit_retention(&mut self, now: Instant) {
         let ending = self.get_or_insert_ending();
-        if ending.final_deadline == Instant::NEVER
-            && let Some(retention) = &mut ending.retention
-        {
-            retention.is_awaited_by_drain = true;
-        }
         ending.final_deadline = ending.final_deadline.min(now + STOP_TIMEOUT);
     }
 
@@ -130,7 +123,6 @@ impl<A: Application> Core<A> {
         ending.retention = Some(Retention {
             reason: convert_close_reason(reason),
             input_count,
-            is_awaited_by_drain: false,
             deadline: now + self.application.unread_input_timeout(),
         });
     }
@@ -210,22 +202,24 @@ impl<A: Application> Core<A> {
         }
         // Under backpressure, only `retention.deadline` limits the wait.
         let is_backpressured = matches!(session, ApplicationSession::Established(state)
-            if input_count > 0 && self.application.is_input_backpressured(state));
+            if (input_count > 0 || metadata.is_input_discarded)
+                && self.application.is_input_backpressured(state));
         if (input_count < previous_count || is_backpressured) && *final_deadline != Instant::NEVER {
             *final_deadline = now + STOP_TIMEOUT;
             self.last_input_progress = Some(now);
         }
-        if input_count > 0 {
-            if now < retention.deadline.min(*final_deadline) {
-                return;
-            }
+        if input_count > 0 && now < retention.deadline.min(*final_deadline) {
+            return;
+        }
+        // An application that closes under backpressure has given up on its receiver.
+        if input_count > 0 || is_backpressured {
             tracing::warn!(
                 connection = %metadata.key,
-                input_count,
+                input_count = if input_count > 0 { input_count } else { previous_count },
                 "discarding a closed connection's input that the application has not taken"
             );
             self.counters.abandoned_inputs += 1;
-            self.counters.inputs_abandoned_by_drain += u64::from(retention.is_awaited_by_drain);
+            self.counters.inputs_abandoned_by_drain += u64::from(*final_deadline != Instant::NEVER);
         }
         let reason = retention.reason.clone();
         self.end_session(slot, reason);

@@ -121,7 +121,7 @@ pub struct Counters {
     pub query_panics: u64,
     /// Closed connections whose unread input was discarded after a timeout.
     pub abandoned_inputs: u64,
-    /// Those of them that had closed before a drain's timeout, which then ended the wait.
+    /// Those of them that were discarded after a drain's timeout.
     pub inputs_abandoned_by_drain: u64,
     /// Connections that ended, by reason.
     pub closes: CloseCounts,

@@ -90,6 +90,10 @@ pub(crate) struct ControlThread {
     is_shutting_down: bool,
     /// The application has panicked outside any connection, so the node drains and then fails.
     has_application_panicked: bool,
+    /// Each worker's count of connections whose input it has discarded.
+    abandoned_counts: Vec<u64>,
+    /// The sum of those before the shutdown.
+    initial_abandoned_count: u64,
     /// The earliest progress that extends the supervisor's stop timeout again.
     next_extension_time: Instant,
     /// Whether the workers have stopped receiving on the service address for a handover.
@@ -125,6 +129,8 @@ impl ControlThread {
             forwarders: Default::default(),
             socket_counters: vec![SocketCounters::default(); shared.workers.len()],
             application_metrics: vec![Default::default(); shared.workers.len()],
+            abandoned_counts: vec![0; shared.workers.len()],
+            initial_abandoned_count: 0,
             shared,
             node,
             controller,
@@ -200,7 +206,10 @@ impl ControlThread {
                 if self.has_application_panicked {
                     return Err(Error::Panic("worker"));
                 }
-                return Ok(());
+                return match self.count_discarded_inputs(now) {
+                    0 => Ok(()),
+                    count => Err(Error::DiscardedInput(count)),
+                };
             }
             let membership = self.controller.membership();
             let table = membership.table();
@@ -237,6 +246,10 @@ impl ControlThread {
                 {
                     tracing::error!("the application panicked outside any connection");
                     self.start_shutdown(now);
+                }
+                self.abandoned_counts[report.worker_index] = counters.abandoned_inputs;
+                if !self.is_shutting_down {
+                    self.initial_abandoned_count = self.abandoned_counts.iter().sum();
                 }
                 if let Some(time) = report.status.last_input_progress {
                     self.extend_stop_timeout(time);
@@ -302,6 +315,14 @@ impl ControlThread {
         self.notify_stop_timeout(drain.timeout + drain.balancer_quiet_period);
         self.is_shutting_down = true;
         self.controller.start_shutdown(now, drain.timeout);
+    }
+
+    /// The connections whose input a finished shutdown has discarded, or still waits for.
+    fn count_discarded_inputs(&self, now: Instant) -> u64 {
+        let has_awaited_input = self.next_extension_time != Instant::default();
+        let progress = (self.controller.get_drain_progress(now)).filter(|_| has_awaited_input);
+        self.abandoned_counts.iter().sum::<u64>() - self.initial_abandoned_count
+            + progress.map_or(0, |progress| progress.remaining)
     }
 
     /// Keeps the supervisor from killing a stopping node whose application took input at `progress_time`.
