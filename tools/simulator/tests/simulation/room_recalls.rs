@@ -116,3 +116,23 @@ fn member_that_only_the_target_cannot_reach_moves_its_room_on_after_the_source_h
     assert_eq!(outcome.count_lost_connections(), 0);
     assert_eq!(outcome.clients[0].owners, [1, 2, 3]);
 }
+
+/// Node 2 has room for all rooms but one, so node 1 drains until its deadline. The load on node 2
+/// rises 10 s after the arrivals.
+#[test]
+fn rooms_stay_on_the_worker_that_a_recall_asks_while_their_source_drains() {
+    let mut scenario = create_scenario(0, 2);
+    let rooms = scenario.workload.rooms.as_mut().unwrap();
+    (rooms.members.min, rooms.members.max, rooms.speakers) = (3, 3, 1);
+    rooms.voice.as_mut().unwrap().rate_hz = 10.0;
+    (scenario.worker_count, scenario.peer_capacity) = (4, 23);
+    scenario.actions = vec![(START, Action::Terminate(1))];
+    for (time_ms, cost) in [(10_000, millis(1)), (15_000, Duration::ZERO)] {
+        let slow_down = Action::SlowDown { node: 2, cost };
+        scenario.add_action(Trigger::Time(millis(time_ms)), slow_down);
+    }
+    let log = run_passing(&scenario).log;
+    let (during_drain, after_drain) = log.split_once("node 1 enters WaitingForRouters").unwrap();
+    assert_eq!(during_drain.matches("node 2 reaches frozen").count(), 0);
+    assert!(after_drain.contains("node 2 reaches frozen"));
+}

@@ -159,6 +159,12 @@ impl<A: Application> Worker<A> {
         }
     }
 
+    /// Whether a source may ask for its connections later than their arrival suggests.
+    pub(super) fn is_any_node_draining(&self) -> bool {
+        let nodes = self.core.egress.members().nodes();
+        nodes.iter().any(|it| it.state == MemberState::Draining)
+    }
+
     fn is_cordoned(&self) -> bool {
         let node = self.core.egress.members().get_node(self.core.id.server_id);
         node.is_some_and(|node| node.state == MemberState::Cordoned)
@@ -206,9 +212,8 @@ impl<A: Application> Worker<A> {
     ) -> Vec<(ConnectionKey, f64)> {
         let (mut keys, mut total_cores) = (Vec::new(), 0.0);
         let arrival_time = self.handoff.statistics().remote_activation_time;
-        let nodes = self.core.egress.members().nodes();
         let may_get_recall = arrival_time.is_some_and(|it| now < it + MIN_TIME_SINCE_ARRIVAL)
-            || nodes.iter().any(|it| it.state == MemberState::Draining);
+            || self.is_any_node_draining();
         let (table, first_slot) = (&self.core.table, balancer.next_slot);
         let entries = (table.iter().skip_while(|it| it.0 < first_slot))
             .chain(table.iter().take_while(|it| it.0 < first_slot));

@@ -11,7 +11,8 @@ use rand::seq::SliceRandom;
 
 use crate::worker::{Output, Worker};
 
-/// A group that has arrived by a handoff stays this long, so that its source can still recall it.
+/// A group that has arrived by a handoff stays this long, and while any node is draining, so that
+/// its source can still recall it.
 pub(super) const MIN_STAY: Duration = Duration::from_secs(10);
 /// A worker with less spare CPU time than this part of a core gives groups away.
 const MIN_SPARE_CORES: f64 = 0.2;
@@ -26,7 +27,7 @@ impl<A: Application> Worker<A> {
     /// Moves at most one group for each load sample: of some random ones, the costliest that evens
     /// out the two workers.
     pub(super) fn balance_groups(&mut self, now: Instant, output: &mut impl Output) -> Option<()> {
-        let core = &mut self.core;
+        let core = &self.core;
         if now < self.groups.balance_at {
             return None;
         }
@@ -40,12 +41,13 @@ impl<A: Application> Worker<A> {
         if own_spare >= MIN_SPARE_CORES || difference < MIN_DIFFERENCE_CORES {
             return None;
         }
-        let groups = &self.groups;
+        let (groups, is_any_node_draining) = (&self.groups, self.is_any_node_draining());
         let keys = groups.list_running_groups();
         let mut keys: Vec<_> = keys
             .filter(|key| now >= groups.entries[key].stay_end)
+            .filter(|key| !is_any_node_draining || groups.entries[key].metadata.epoch == 0)
             .collect();
-        keys.shuffle(&mut core.transport.random);
+        keys.shuffle(&mut self.core.transport.random);
         let mut member_count = 0;
         keys.retain(|key| {
             let is_examined = member_count < MAX_EXAMINED_MEMBER_COUNT;
