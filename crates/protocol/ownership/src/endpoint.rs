@@ -225,6 +225,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
+    /// Excludes the clients that are silent now from [`ConfirmationStatus::newly_silent_count`].
+    pub fn record_silent_clients(&mut self) {
+        self.shared.confirmations.is_silence_survey_due = true;
+        self.request_poll();
+    }
+
     /// Has a sample of the drain's confirmed clients acknowledge their targets again. The result is in
     /// [`ConfirmationStatus::reconfirmation_counts`].
     pub fn reconfirm_clients(&mut self, now: Instant) {

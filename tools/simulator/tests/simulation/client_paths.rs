@@ -16,7 +16,7 @@ use crate::{
 
 const ROUTER: Member = Member::Router(0);
 
-fn create_scenario(seed: u64, ingress: Ingress, node_count: u16) -> Scenario {
+pub(crate) fn create_scenario(seed: u64, ingress: Ingress, node_count: u16) -> Scenario {
     let mut scenario = create_drain(seed, create_echo_workload(), 60);
     (scenario.ingress, scenario.node_count) = (ingress, node_count);
     (scenario.worker_count, scenario.router_count) = (2, u8::from(ingress != Ingress::Ecmp));
@@ -24,7 +24,7 @@ fn create_scenario(seed: u64, ingress: Ingress, node_count: u16) -> Scenario {
     scenario
 }
 
-fn create_workload(rtt_ms: u32) -> Workload {
+pub(crate) fn create_workload(rtt_ms: u32) -> Workload {
     let echo = "{ rate_hz = 20, request_bytes = 50, response_bytes = 100 }";
     let text = format!("class = [{{ name = 'echo', rtt_ms = {rtt_ms}, echo = {echo} }}]");
     Workload::parse(&text).unwrap()
@@ -397,8 +397,7 @@ fn known_issue_paths_of_a_router_that_is_cut_off_from_the_source_are_not_tested(
 }
 
 #[test]
-#[should_panic(expected = "a drain that has lost clients is safe to stop")]
-fn known_issue_clients_that_the_balancer_cuts_off_before_they_confirm_pass_its_check() {
+fn clients_that_the_balancer_cuts_off_before_they_confirm_fail_its_check() {
     let hides_losses = |seed| {
         let mut scenario = create_scenario(seed, Ingress::Ecmp, 3);
         (scenario.workload, scenario.routing_lag) = (create_workload(200), millis(50));

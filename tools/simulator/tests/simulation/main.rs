@@ -1,5 +1,6 @@
 //! Named scenarios. Each must satisfy the history checker, and most assert more than that.
 
+mod balancer_check;
 mod balancing;
 mod chains;
 mod client_paths;

@@ -265,6 +265,14 @@ impl Drain {
             Stage::Confirming { announcement_time } => {
                 self.advance_confirming(now, announcement_time, site, workers)
             }
+            Stage::Moving { .. }
+                if self.needs_balancer_check(site)
+                    && let Err(reason) =
+                        (self.balancer_check).poll_ingress(now, site, workers, &self.health) =>
+            {
+                site.set_state(self.initial_state);
+                self.finish(now, DrainPhase::Refused, vec![reason], workers);
+            }
             Stage::Moving { round_start } => {
                 let are_targets_usable = unmet_target_condition.is_none();
                 self.advance_moving(now, round_start, are_targets_usable, site, workers)
@@ -347,6 +355,7 @@ impl Drain {
         } else if self.is_full() {
             site.set_state(MemberState::Draining);
             self.bypass = Some(Bypass::default());
+            self.balancer_check.start(now, workers);
             let duration = site.routing_lag.compute_drain_duration();
             workers.broadcast(&Command::SetDrainDuration(duration));
             self.stage = Stage::Confirming {
@@ -496,10 +505,9 @@ impl Drain {
         site: &mut SiteView,
         workers: &mut Workers,
     ) {
-        // A shutdown cannot be refused, and an upgrade in place keeps the machine's service address.
-        let result = match self.is_forced || self.is_closing || self.is_upgrade(site) {
-            true => Ok(true),
-            false => self.balancer_check.poll_result(now, workers),
+        let result = match self.needs_balancer_check(site) {
+            true => (self.balancer_check).poll_result(now, site, workers, &self.health),
+            false => Ok(true),
         };
         let is_safe = are_conditions_met && result == Ok(true);
         if site.keeps_enrollment && result.is_ok() {
@@ -518,6 +526,11 @@ impl Drain {
                 self.finish(now, DrainPhase::Refused, vec![reason], workers);
             }
         }
+    }
+
+    /// A shutdown cannot be refused, and an upgrade in place keeps the machine's service address.
+    fn needs_balancer_check(&self, site: &SiteView) -> bool {
+        self.is_full() && !self.is_forced && !self.is_closing && !self.is_upgrade(site)
     }
 
     /// An unconfirmed client still uses this node's IDs. Once the node is drained, those are hashed to

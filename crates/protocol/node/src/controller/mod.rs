@@ -381,6 +381,10 @@ impl Controller {
         if let Some(load) = self.workers.get_node_load() {
             self.site.membership.set_measured_load(load);
         }
+        if self.site.reply_mode == ReplyMode::Direct {
+            let duration = self.workers.measure_service_idle_duration(now);
+            self.site.membership.set_service_idle_duration(duration);
+        }
         // Once connections leave, the measured load lags behind their count.
         if (self.drain_phase()).is_none_or(|it| it.is_finished() || it == DrainPhase::Starting) {
             self.site.demand = Demand::measure(self.site.membership.local());

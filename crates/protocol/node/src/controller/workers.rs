@@ -139,6 +139,13 @@ impl Workers {
             .max()
     }
 
+    /// The time since that packet. It stops growing while a worker's status is overdue, because that
+    /// worker may have unread packets.
+    pub(super) fn measure_service_idle_duration(&self, now: Instant) -> Duration {
+        let end_time = now.min(self.oldest_sample_time() + IDLE_STATUS_INTERVAL);
+        (self.get_last_service_packet()).map_or(Duration::MAX, |time| end_time - time)
+    }
+
     /// See [`Status::last_input_progress`].
     pub(super) fn get_last_input_progress(&self) -> Option<Instant> {
         self.statuses()

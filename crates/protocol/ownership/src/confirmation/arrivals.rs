@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use quic_handoff_types::{ConnectionKey, Instant};
 
+use super::list_client_keys;
 use crate::Host;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -121,15 +122,8 @@ fn compute_check_time(now: Instant) -> Instant {
 }
 
 fn has_confirmed_client(host: &mut impl Host, is_ipv6: bool) -> bool {
-    let mut keys = Vec::new();
-    host.list_connections(&mut keys);
     // A group's own response is that of one member, whose address family may differ.
-    let list_connections = |key| match host.list_members(key) {
-        Some(members) => Vec::from_iter(members.into_iter().map(|(member, _)| member)),
-        None => vec![key],
-    };
-    let keys = Vec::from_iter((keys.into_iter().flat_map(list_connections)).take(SAMPLE_COUNT));
-    (keys.into_iter())
+    (list_client_keys(host).into_iter().take(SAMPLE_COUNT))
         .filter_map(|key| host.poll_client_response(key))
         .any(|response| response.is_confirmed && response.is_ipv6 == is_ipv6)
 }

@@ -104,6 +104,8 @@ pub(super) struct Evidence {
     pub pending_count: usize,
     /// Connections that are overdue, on their way back, or being tested on the source.
     pub suspect_count: usize,
+    /// The open connections among those that the latest reconfirmation has asked.
+    pub sampled_count: usize,
     /// When the target last returned a connection.
     pub returned_at: Instant,
     /// Whether acknowledgments may wait among the worker's unread packets. No client is then

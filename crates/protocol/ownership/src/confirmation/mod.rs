@@ -85,6 +85,9 @@ pub struct ConfirmationStatus {
     /// The clients that have answered since the latest
     /// [`reconfirm_clients`](crate::HandoffEndpoint::reconfirm_clients), and those that have not.
     pub reconfirmation_counts: (u64, u64),
+    /// The unconfirmed clients that were not yet silent at
+    /// [`record_silent_clients`](crate::HandoffEndpoint::record_silent_clients).
+    pub newly_silent_count: u64,
     /// The results for the latest process of each target.
     pub targets: BTreeMap<ServerId, TargetReport>,
     /// The same for every process, by the ID that
@@ -97,6 +100,8 @@ pub struct ConfirmationStatus {
 struct Settled {
     target: Peer,
     moved_at: Instant,
+    /// Whether the latest reconfirmation has asked its client.
+    is_sampled: bool,
 }
 
 /// A returned connection, which stays on the source until its client answers or proves silent.
@@ -114,6 +119,9 @@ struct Test {
 pub(crate) struct Confirmations {
     /// The targets that client packets are known to reach.
     pub reached_targets: Vec<ServerId>,
+    /// Whether the next poll fills `initially_silent_keys`.
+    pub is_silence_survey_due: bool,
+    initially_silent_keys: FxHashSet<ConnectionKey>,
     is_drain_active: bool,
     reconfirmation_counts: (u64, u64),
     /// The evidence is about the process in `process_ids`.
@@ -170,6 +178,7 @@ impl Confirmations {
         }
         self.settled = FxHashMap::default();
         self.silent_keys = FxHashMap::default();
+        self.initially_silent_keys = FxHashSet::default();
         self.confirmed_members = FxHashSet::default();
         self.retry_targets = FxHashMap::default();
         self.failure_counts = FxHashMap::default();
@@ -213,8 +222,13 @@ impl Confirmations {
                 (processes.entry(process_id).or_default()).add(&evidence.report);
             }
         }
+        let entries = self.watches.values().flat_map(|watch| &watch.entries);
+        let newly_silent = entries.filter(|(key, state)| {
+            *state == State::Silent && !self.initially_silent_keys.contains(key)
+        });
         ConfirmationStatus {
             processes,
+            newly_silent_count: newly_silent.count() as u64,
             reconfirmation_counts: self.reconfirmation_counts,
             unsettled_count: pending_count + suspect_count,
             overdue_count: suspect_count - self.recalled.len() - self.tests.len(),
@@ -320,6 +334,8 @@ impl Confirmations {
     /// Has the latest confirmed clients of each target acknowledge another packet.
     pub fn reconfirm_clients(&mut self, now: Instant) {
         self.reconfirmation_counts = (0, 0);
+        (self.settled.values_mut()).for_each(|settled| settled.is_sampled = false);
+        (self.evidence.values_mut()).for_each(|evidence| evidence.sampled_count = 0);
         for target in Vec::from_iter(self.evidence.keys().copied()) {
             self.watch_settled(
                 now,
@@ -328,6 +344,14 @@ impl Confirmations {
                 State::Reconfirming { has_started: false },
             );
         }
+    }
+
+    fn survey_silent_clients(&mut self, host: &mut impl Host) {
+        let mut keys = list_client_keys(host);
+        keys.retain(|&key| {
+            (host.poll_client_response(key)).is_some_and(|it| it.expected_delay == Duration::MAX)
+        });
+        self.initially_silent_keys = keys.into_iter().collect();
     }
 
     fn recall_watched(
@@ -351,8 +375,10 @@ impl Confirmations {
 
     /// Follows the latest `count` confirmed connections on `target` again, in `state`.
     fn watch_settled(&mut self, now: Instant, target: ServerId, count: usize, state: State) {
+        let is_sample = matches!(state, State::Reconfirming { .. });
         let mut chosen: Vec<_> = (self.settled.iter())
             .filter(|(_, settled)| settled.target.worker.server_id == target)
+            .filter(|(_, settled)| !(is_sample && settled.is_sampled))
             .map(|(key, settled)| (*key, *settled))
             .collect();
         chosen.sort_unstable_by_key(|(key, settled)| (std::cmp::Reverse(settled.moved_at), *key));
@@ -462,6 +488,7 @@ impl Confirmations {
         watch.unanswered_count = 0;
         watch.requires_full_size = is_full_size_required(report.body);
         let mut entries_by_worker = BTreeMap::<_, Vec<_>>::new();
+        let mut ended_sample_count = 0;
         // A confirmation changes the verdict of the other clients.
         let mut observations: Vec<_> = watch
             .entries
@@ -481,13 +508,15 @@ impl Confirmations {
                 (Observation::Running(response), State::Rechecked) if !response.is_confirmed => {
                     (State::Overdue, false)
                 }
-                (Observation::Running(response), State::Reconfirming { .. })
+                (Observation::Running(response), State::Reconfirming { has_started })
                     if response.is_confirmed =>
                 {
+                    evidence.sampled_count += usize::from(!has_started);
                     self.reconfirmation_counts.0 += 1;
                     (State::Settled, true)
                 }
-                (Observation::Running(response), State::Reconfirming { .. }) => {
+                (Observation::Running(response), State::Reconfirming { has_started }) => {
+                    evidence.sampled_count += usize::from(!has_started);
                     let has_timeouts = response.elapsed_timeout_count >= TEST_TIMEOUT_COUNT;
                     let timeout = match has_timeouts {
                         true => RECONFIRMATION_TIMEOUT,
@@ -500,7 +529,13 @@ impl Confirmations {
                         (State::Settled, true)
                     }
                 }
-                (_, State::Rechecked | State::Reconfirming { .. }) => (State::Settled, true),
+                (_, State::Reconfirming { has_started }) => {
+                    evidence.sampled_count =
+                        evidence.sampled_count.saturating_sub(has_started.into());
+                    ended_sample_count += 1;
+                    (State::Settled, true)
+                }
+                (_, State::Rechecked) => (State::Settled, true),
                 (Observation::Running(response), _) if response.is_closed_by_server => {
                     evidence.report.closed_count += u64::from(*state != State::Silent);
                     (State::Settled, false)
@@ -558,13 +593,22 @@ impl Confirmations {
             if next == State::Silent && !self.is_drain_active {
                 next = State::Settled;
             }
+            let is_sampled = matches!(state, State::Reconfirming { .. });
             change_state(evidence, state, next);
             self.recalled.remove(key);
             evidence.report.confirmed_count += u64::from(is_confirmed);
             if is_confirmed && self.is_drain_active {
-                self.settled.insert(*key, Settled { target, moved_at });
+                self.settled.insert(
+                    *key,
+                    Settled {
+                        target,
+                        moved_at,
+                        is_sampled,
+                    },
+                );
             }
         }
+        let is_sample_short = ended_sample_count > 0 && evidence.sampled_count < RECHECK_COUNT;
         // A target that answers, but never returns a connection, also has to time out.
         if !watch.has_recalled_entry() {
             (watch.progress_at, watch.attempt_count) = (now, 0);
@@ -582,6 +626,11 @@ impl Confirmations {
             watch.query_at = now + SHORT_INTERVAL;
             self.watches.insert(id, Watch { moved_at, ..watch });
         }
+        // Doubling finds a few open connections among thousands of closed ones in a few round trips.
+        if is_sample_short {
+            let state = State::Reconfirming { has_started: false };
+            self.watch_settled(now, target.worker.server_id, 2 * ended_sample_count, state);
+        }
     }
 
     pub fn abandon_targets(&mut self, is_dead: impl Fn(ServerId) -> bool) {
@@ -594,6 +643,9 @@ impl Confirmations {
     /// Sends the queries that are due, and checks the returned clients.
     pub fn poll<H: Host>(&mut self, context: &mut Context<'_, H>) {
         let now = context.now;
+        if std::mem::take(&mut self.is_silence_survey_due) {
+            self.survey_silent_clients(context.host);
+        }
         self.backoff_ends.retain(|_, end| *end > now);
         let input_delay = context.shared.capacity.get_input_delay(now);
         for evidence in self.evidence.values_mut() {
@@ -710,6 +762,19 @@ impl Confirmations {
         }
         true
     }
+}
+
+/// The keys of the running connections, with its members in place of each group.
+fn list_client_keys(host: &mut impl Host) -> Vec<ConnectionKey> {
+    let (mut keys, mut client_keys) = (Vec::new(), Vec::new());
+    host.list_connections(&mut keys);
+    for key in keys {
+        match host.list_members(key) {
+            Some(members) => client_keys.extend(members.into_iter().map(|(member, _)| member)),
+            None => client_keys.push(key),
+        }
+    }
+    client_keys
 }
 
 /// Queries that are due together share a datagram, and a wake-up on each side.

@@ -1,5 +1,7 @@
 //! What a node announces about its load, and about its coming departure.
 
+use std::time::Duration;
+
 use quic_handoff_types::NodeLoad;
 
 use super::peer::Peer;
@@ -33,6 +35,11 @@ impl Membership {
             self.local.weight_shift = ideal_shift.round() as u8;
             self.is_table_stale = true;
         }
+    }
+
+    /// Sets the [`MemberInfo::service_idle_duration`] that later heartbeats carry.
+    pub fn set_service_idle_duration(&mut self, duration: Duration) {
+        self.local.service_idle_duration = Some(duration);
     }
 
     /// Asks routers to route as if this draining node were drained, which they learn late. Other

@@ -45,6 +45,10 @@ pub struct MemberInfo {
     /// What they use and what is spare, unless its release does not measure that.
     #[serde(default)]
     pub measured_load: Option<NodeLoad>,
+    /// For how long a node's sockets on the service address had received nothing at its latest
+    /// heartbeat, unless its release does not announce that.
+    #[serde(skip)]
+    pub service_idle_duration: Option<Duration>,
     /// How often its load has halved its weight for new handshakes.
     #[serde(default)]
     pub weight_shift: u8,
@@ -100,6 +104,7 @@ impl MemberInfo {
             capacity: 0,
             load: 0,
             measured_load: None,
+            service_idle_duration: None,
             weight_shift: 0,
             is_bypassed: false,
             reads_bypass: true,

@@ -125,6 +125,8 @@ pub(super) struct Announcement {
     is_bypassed: bool,
     #[prost(bool, tag = "54")]
     reads_bypass: bool,
+    #[prost(uint32, optional, tag = "55")]
+    service_idle_millis: Option<u32>,
     #[prost(bool, tag = "30")]
     reads_ingress: bool,
     #[prost(bytes = "vec", repeated, tag = "31")]
@@ -187,6 +189,8 @@ impl Announcement {
             weight_shift: info.weight_shift.into(),
             is_bypassed: info.is_bypassed,
             reads_bypass: info.reads_bypass,
+            service_idle_millis: (info.service_idle_duration)
+                .map(|duration| duration.as_millis().try_into().unwrap_or(u32::MAX)),
             release: info.release.clone(),
             min_snapshot_version: *info.snapshot_versions.start(),
             max_snapshot_version: *info.snapshot_versions.end(),
@@ -250,6 +254,8 @@ impl Announcement {
             weight_shift: self.weight_shift.try_into().unwrap_or(u8::MAX),
             is_bypassed: self.is_bypassed,
             reads_bypass: self.reads_bypass,
+            service_idle_duration: (self.service_idle_millis)
+                .map(|millis| std::time::Duration::from_millis(millis.into())),
             release: self.release,
             snapshot_versions: self.min_snapshot_version..=self.max_snapshot_version,
             keyring_fingerprints: KeyringFingerprints {
