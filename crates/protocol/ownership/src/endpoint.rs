@@ -187,9 +187,15 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
 
     /// Freezes no more connections. Batches that are already frozen continue.
     pub fn cancel_drain(&mut self) {
+        self.pause_drain();
+        self.shared.confirmations.end_drain();
+    }
+
+    /// Like [`cancel_drain`](Self::cancel_drain), but the moved connections are still followed, and the
+    /// next [`start_drain`](Self::start_drain) keeps their results.
+    pub fn pause_drain(&mut self) {
         self.source.cancel_drain();
         self.shared.drain_duration = Duration::ZERO;
-        self.shared.confirmations.end_drain();
         self.request_poll();
     }
 

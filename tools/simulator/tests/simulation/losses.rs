@@ -210,3 +210,23 @@ fn drain_is_refused_at_once_if_a_room_fits_no_single_target() {
         );
     }
 }
+
+/// The source keeps the connections that do not fit, and serves again while it has no peer.
+#[test]
+fn shutdown_that_waits_for_a_peer_counts_what_died_with_its_earlier_target() {
+    for restart_after in [None, Some(millis(2_000))] {
+        let mut scenario = Scenario::new(0, create_echo_workload(), 12);
+        (scenario.peer_capacity, scenario.allows_refusal) = (8, true);
+        let member = Member::Node(2);
+        let kill = Action::Kill {
+            member,
+            restart_after,
+        };
+        scenario
+            .add_action(Trigger::Time(millis(100)), Action::Terminate(1))
+            .add_action(Trigger::Time(millis(1_500)), kill);
+        let (progress, lost_count) = run_drain(&scenario);
+        assert!(lost_count >= 8, "{progress:?}");
+        assert_eq!(progress.unrecovered, 8, "{progress:?}");
+    }
+}

@@ -66,6 +66,8 @@ pub(super) struct Drain {
     capacity_errors: Vec<String>,
     /// Since when the targets' load has left too little room, and the connections that then remained.
     shortage: Option<(Instant, u64)>,
+    /// Whether the workers have got a [`Command::StartDrain`], which a deferred shutdown may have.
+    has_started_workers: bool,
     /// Whether the deadline has passed, so that the remaining connections are closed.
     is_closing: bool,
     /// The consecutive rounds in which nothing fitted a worker's share of the limit.
@@ -123,6 +125,7 @@ impl Drain {
             next_selection: now,
             capacity_errors: Vec::new(),
             shortage: None,
+            has_started_workers: false,
             is_closing: false,
             empty_round_count: 0,
             initial_totals: workers.sum_drains(),
@@ -233,10 +236,10 @@ impl Drain {
         self.longest_pause = site.pauses.longest_duration;
         site.paths.allows_partial = self.options.on_timeout == TimeoutAction::Close
             && now + PARTIAL_PATH_PERIOD >= self.deadline;
-        if self.phase() != DrainPhase::Starting {
+        if self.has_started_workers {
             self.health.update(now, &self.targets, site, workers);
             // A connection that came back to a node that closes the rest would end.
-            if !self.is_closing {
+            if !self.is_closing && self.phase() != DrainPhase::Starting {
                 if !self.health.uses_reserve {
                     self.overload_recall
                         .recall_from_overloaded(now, site, workers);
@@ -284,7 +287,11 @@ impl Drain {
             Stage::Emptied => self.advance_emptied(now, unmet_condition.is_none(), site, workers),
             Stage::LastNode if !self.is_last_node(site) => {
                 site.set_state(MemberState::Draining);
-                self.start_round(now, workers);
+                // The workers of a closing drain have ended theirs, and another would reset their reports.
+                match self.is_closing {
+                    true => self.stage = Stage::Moving { round_start: now },
+                    false => self.start_round(now, workers),
+                }
             }
             Stage::LastNode if !self.health.may_target_return() => {
                 let reasons = Vec::from_iter(site.check_serving_nodes().err());
@@ -465,7 +472,7 @@ impl Drain {
                 tracing::warn!(
                     "too few nodes are serving, so this one serves until a peer returns"
                 );
-                workers.broadcast(&Command::CancelDrain);
+                workers.broadcast(&Command::PauseDrain);
                 site.set_state(MemberState::Serving);
                 self.stage = Stage::Deferred;
             } else if self.health.has_excluded_target() && !self.capacity_errors.is_empty() {
@@ -785,6 +792,7 @@ impl Drain {
                 },
             );
         }
+        self.has_started_workers = true;
         self.stage = Stage::Moving { round_start: now };
     }
 
@@ -795,7 +803,7 @@ impl Drain {
         reasons: Vec<String>,
         workers: &mut Workers,
     ) {
-        if self.phase() != DrainPhase::Starting {
+        if self.has_started_workers {
             workers.broadcast(&Command::CancelDrain);
         }
         if self.health.uses_reserve {

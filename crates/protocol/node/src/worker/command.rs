@@ -104,6 +104,7 @@ impl<A: Application> Worker<A> {
             }
             Command::SetTargets(targets) => self.handoff.set_targets(&targets),
             Command::CancelDrain => self.handoff.cancel_drain(),
+            Command::PauseDrain => self.handoff.pause_drain(),
             Command::TrustTarget(target) => self.handoff.trust_target(target),
             Command::SetReachedTargets(targets) => self.handoff.set_reached_targets(targets),
             Command::AllowReturns => self.handoff.allow_returns(now),

@@ -178,6 +178,8 @@ pub enum Command {
     SetTargets(Vec<ServerId>),
     /// Stops freezing connections. Batches in flight run to their end.
     CancelDrain,
+    /// Like [`Self::CancelDrain`], but the next [`Self::StartDrain`] continues the same drain.
+    PauseDrain,
     /// Reports that a client has confirmed a target, which widens every worker's window, and whether
     /// any IPv4 and any IPv6 client has.
     TrustTarget((ServerId, [bool; 2])),
