@@ -119,11 +119,40 @@ fn check_late_refusal(after_refusal: impl FnOnce(&mut TestSite)) {
     }
 }
 
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn router_keeps_the_tunnel_for_ipv4_when_only_ipv6_frames_arrive() {
+    run_in_new_namespace(|| check_family_refusal("ip"));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn router_keeps_the_tunnel_for_ipv6_when_only_ipv4_frames_arrive() {
+    run_in_new_namespace(|| check_family_refusal("ip6"));
+}
+
+fn check_family_refusal(protocol: &str) {
+    let (site, _namespaces) = start_site(get_ipv4_address, ReplyMode::Direct);
+    drop_matching_frames(SITE_SIZE, &format!("meta protocol {protocol}"));
+    let clients = create_family_options(&site).map(connect_voice_clients);
+    wait_until("the kernel forwards the other family's packets", || {
+        count_router_packets("routed_in_kernel") > 1_000
+    });
+    for clients in clients {
+        assert_eq!(verify_clients(clients).counters.datagrams_lost, 0);
+    }
+}
+
 fn drop_forwarded_frames(member_index: usize) {
+    drop_matching_frames(member_index, "");
+}
+
+/// Drops the forwarded frames of a router that match the nftables expression `condition`.
+fn drop_matching_frames(member_index: usize, condition: &str) {
     run_script(&format!(
         "nft add table netdev switch
          nft add chain netdev switch port '{{ type filter hook ingress device member{member_index} priority 0 ; }}'
-         nft add rule netdev switch port udp dport 443 drop"
+         nft add rule netdev switch port {condition} udp dport 443 drop"
     ))
     .unwrap();
 }

@@ -2,7 +2,7 @@
 //!
 //! A forwarded frame keeps the client's source address, which a switch or a hypervisor may refuse.
 //! So a node gets the only copy just while its heartbeats name this router as the source of a recent
-//! frame. Otherwise it also gets one through the tunnel.
+//! frame of that address family. Otherwise it also gets one through the tunnel.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,7 +17,7 @@ use crate::netlink::MacAddress;
 use crate::next_hop::NextHops;
 use crate::program::{FORWARDING_OFFSET, Forwarding, TARGET_LENGTH};
 
-/// The most routers that a node names. Any other keeps the tunnel.
+/// The most pairs of a router and an address family that a node names. Any other keeps the tunnel.
 pub(crate) const MAX_FORWARDER_COUNT: usize = 16;
 /// How long a node names a router after a worker has reported its frame. Workers report twice in it.
 const FORWARDER_LIFETIME: Duration = timing::LOAD_WINDOW.saturating_mul(2);
@@ -40,7 +40,8 @@ impl RecentForwarders {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Target {
     mac: MacAddress,
-    forwarding: Forwarding,
+    /// For IPv4 and IPv6 clients.
+    forwarding: [Forwarding; 2],
 }
 
 /// The forwarding table of a router's program.
@@ -71,7 +72,7 @@ impl ForwardingTable {
             .filter_map(|member| self.select_target(membership, member, is_starting))
             .collect();
         for server_id in self.targets.keys().filter(|it| !targets.contains_key(it)) {
-            self.write_target(*server_id, [0; 6], Forwarding::Off)?;
+            self.write_target(*server_id, [0; 6], [Forwarding::Off; 2])?;
         }
         for (&server_id, target) in &targets {
             if self.targets.get(&server_id) != Some(target) {
@@ -91,17 +92,20 @@ impl ForwardingTable {
         is_starting: bool,
     ) -> Option<(ServerId, Target)> {
         let node = membership.table().get_node(member.role.server_id()?)?;
-        let is_named = (member.forwarder_macs.as_ref()?).contains(&encode_mac(self.fast_path.mac));
+        let forwarder_macs = member.forwarder_macs.as_ref()?;
         let mut service_addresses = membership.local().service_addresses.iter();
         let is_eligible = node.endpoint == member.endpoint
             && matches!(node.state, MemberState::Serving | MemberState::Cordoned)
             && service_addresses.all(|address| member.service_addresses.contains(address));
         let next_hop = (self.next_hops).get_next_hop(member.endpoint.site_address.ip());
         let mac = next_hop.filter(|hop| is_eligible && hop.is_on_link)?.mac;
-        let forwarding = match is_named && !is_starting {
-            true => Forwarding::On,
-            false => Forwarding::Trial,
-        };
+        let forwarding = [false, true].map(|is_ipv6| {
+            let is_named = forwarder_macs.contains(&encode_mac(self.fast_path.mac, is_ipv6));
+            match is_named && !is_starting {
+                true => Forwarding::On,
+                false => Forwarding::Trial,
+            }
+        });
         Some((node.server_id, Target { mac, forwarding }))
     }
 
@@ -109,11 +113,11 @@ impl ForwardingTable {
         &self,
         server_id: ServerId,
         mac: MacAddress,
-        forwarding: Forwarding,
+        forwarding: [Forwarding; 2],
     ) -> io::Result<()> {
         let mut value = [0; TARGET_LENGTH];
         value[..FORWARDING_OFFSET].copy_from_slice([mac, self.fast_path.mac].as_flattened());
-        value[FORWARDING_OFFSET] = forwarding as u8;
+        value[FORWARDING_OFFSET..][..2].copy_from_slice(&forwarding.map(|it| it as u8));
         self.fast_path
             .maps
             .targets
@@ -121,7 +125,7 @@ impl ForwardingTable {
     }
 }
 
-/// The form of `mac` in [`MemberInfo::forwarder_macs`].
-pub(crate) fn encode_mac(mac: MacAddress) -> u64 {
-    (mac.iter()).fold(0, |value, &byte| value << 8 | u64::from(byte))
+/// The form of `mac` in [`MemberInfo::forwarder_macs`]. Bit 48 is set for an IPv6 frame.
+pub(crate) fn encode_mac(mac: MacAddress, is_ipv6: bool) -> u64 {
+    (mac.iter()).fold(is_ipv6.into(), |value, &byte| value << 8 | u64::from(byte))
 }

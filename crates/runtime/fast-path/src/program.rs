@@ -22,7 +22,8 @@ pub(crate) const KEYS_OFFSET: usize = ACTIVE_WORKERS_OFFSET + 8;
 pub(crate) const KEY_LENGTH: usize = 8 + aes::ROUND_KEYS_LENGTH;
 pub(crate) const STATE_LENGTH: usize = KEYS_OFFSET + 8 * KEY_LENGTH;
 
-/// A value of [`Maps::targets`] is the frame's two MAC addresses and a [`Forwarding`], padded.
+/// A value of [`Maps::targets`] is the frame's two MAC addresses and a [`Forwarding`] for IPv4 and
+/// for IPv6, padded.
 pub(crate) const TARGET_LENGTH: usize = 16;
 pub(crate) const FORWARDING_OFFSET: usize = 12;
 
@@ -275,7 +276,12 @@ impl Generator<'_> {
     fn emit_forwarding(&mut self, to_worker: Label) {
         self.emit_lookup(&self.maps.targets, R2, to_worker);
         let program = &mut self.program;
+        let selected = program.create_label();
         program.load(U8, R8, (R0, FORWARDING_OFFSET as i16));
+        program.load(U8, R1, (R10, RECORD + 5));
+        program.jump_if(R1, Equal, i32::from(IPV4_PAYLOAD_OFFSET), selected);
+        program.load(U8, R8, (R0, FORWARDING_OFFSET as i16 + 1));
+        program.place_label(selected);
         program.jump_if(R8, Equal, Forwarding::Off as i32, to_worker);
         program.set(R1, SKB);
         program.set(R2, 0);

@@ -8,7 +8,6 @@ use quic_handoff_types::Ecn;
 
 use crate::bpf::BpfRing;
 use crate::forwarding::{MAX_FORWARDER_COUNT, encode_mac};
-use crate::netlink::MacAddress;
 use crate::program::{FORWARDED_HOP_LIMIT, IPV4_PAYLOAD_OFFSET, RECORD_HEADER_LENGTH};
 
 const MAX_BATCH_SIZE: usize = 128;
@@ -21,7 +20,7 @@ pub struct FastReceiver {
     headers: Vec<(SocketAddr, Ecn, usize)>,
     received_count: u64,
     is_from_routers: bool,
-    forwarder_macs: Vec<MacAddress>,
+    forwarder_macs: Vec<u64>,
 }
 
 impl FastReceiver {
@@ -61,10 +60,11 @@ impl FastReceiver {
             self.received_count += 1;
             if header[6] == FORWARDED_HOP_LIMIT {
                 let mac = header[24..].first_chunk().expect("the header has it");
+                let mac = encode_mac(*mac, ip.is_ipv6());
                 if self.forwarder_macs.len() < MAX_FORWARDER_COUNT
-                    && !self.forwarder_macs.contains(mac)
+                    && !self.forwarder_macs.contains(&mac)
                 {
-                    self.forwarder_macs.push(*mac);
+                    self.forwarder_macs.push(mac);
                 }
             } else {
                 self.is_from_routers = false;
@@ -80,7 +80,7 @@ impl FastReceiver {
 
     /// The sources of the frames that routers have forwarded since the previous call.
     pub fn take_forwarder_macs(&mut self) -> Vec<u64> {
-        self.forwarder_macs.drain(..).map(encode_mac).collect()
+        self.forwarder_macs.drain(..).collect()
     }
 
     /// The packets of all batches so far.
