@@ -12,10 +12,15 @@ after SIGTERM, and through a second connector. A file in `/dev/shm` now records 
 A port that is marked as bound, and that the kernel hands out, belonged to a process that died, and its quarantine starts then. The bound socket is the only lock.
 All three cases then gave 0.
 
-**Rejected.** Keeping the old socket open: it would cost a descriptor for each client of the last 10 minutes. A file on disk: a worker would wait for it, and the
-connector's unit has no writable directory. A file that all users can write. A stateless rule, such as ports by time of day: a session can end at any time.
+**Third fix.** A reboot or a new container lost that file. A thread now also appends each use and release to a file in the state directory (`connector/port_journal.rs`),
+and a start puts its ports in quarantine. `ports::no_client_gets_the_port_of_a_client_from_before_a_reboot` failed without it. It costs two lines for each UDP client and at
+most five flushes a second, off the workers' threads (not measured).
 
-**Limit.** A reboot or a new container loses the file, and connectors of different users do not share it. That matters only to a backend that outlives it and sees the same address.
+**Rejected.** A start without a record that uses the ports outside the ephemeral range for 10 minutes: its predecessor's first clients can still have had those. Keeping the old socket open: it would cost a descriptor for each client of the last 10 minutes.
+A file that all users can write. A stateless rule, such as ports by time of day: a session can end at any time.
+
+**Limit.** Connectors of different users share no file, nor does a new container without a volume:
+`known_issue_connectors_that_share_no_file_reuse_each_others_ports`. A power failure loses the ports that were bound in its last 0.2 s.
 
 **Tests.** `ports::no_client_gets_the_port_of_a_closed_one_even_after_an_upgrade`, `ports::no_client_gets_the_port_of_a_client_from_before_a_crash`, and the unit tests of both tables.
 

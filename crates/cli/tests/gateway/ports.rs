@@ -28,11 +28,38 @@ async fn no_client_gets_the_port_of_a_closed_one_even_after_an_upgrade() {
 /// of its clients would get one.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn no_client_gets_the_port_of_a_client_from_before_a_crash() {
+    check_ports_across_a_crash(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn no_client_gets_the_port_of_a_client_from_before_a_reboot() {
+    check_ports_across_a_crash(true).await;
+}
+
+/// Waits until the connector's file on disk has `senders`, and hides `/dev/shm` from its next process.
+async fn prepare_reboot(site: &mut GatewaySite, senders: &BTreeSet<SocketAddr>) {
+    let config = site.load_connector_config();
+    let name = format!("{}-connector-{}.ports", config.site, config.address);
+    let path = config.state_directory.unwrap().join(name);
+    wait_until(|| {
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
+        senders.iter().all(|it| text.contains(&it.to_string()))
+    })
+    .await;
+    // The file in `/dev/shm` exceeds this size limit, and other tests use it.
+    let prefix = ["sh", "-c", "ulimit -f 10000 && exec \"$@\"", "sh"];
+    site.connector.member.command_prefix = prefix.map(Into::into).into();
+}
+
+async fn check_ports_across_a_crash(is_reboot: bool) {
     let mut site = GatewaySite::start();
     let backend = site.start_backend().await;
     let (mut senders, mut open_clients) = (BTreeSet::new(), Vec::new());
     for batch_index in 0..30 {
         if batch_index == 15 {
+            if is_reboot {
+                prepare_reboot(&mut site, &senders).await;
+            }
             site.connector.member.kill().unwrap();
             site.connector.member.start().unwrap();
             for client in open_clients.drain(..) {

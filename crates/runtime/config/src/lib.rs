@@ -21,6 +21,7 @@ mod site;
 mod site_credentials;
 mod site_files;
 mod staged_file;
+mod state_directory;
 mod tuning;
 mod xdp;
 
@@ -45,5 +46,6 @@ pub use site::{MAX_WORKERS, ServiceConfig, SiteConfig, count_site_ports};
 pub use site_credentials::{SiteCredentialFiles, SiteCredentials};
 pub use site_files::SiteFiles;
 pub use staged_file::{StagedFile, write_public_file, write_secret_file};
+pub use state_directory::find_state_directory;
 pub use tuning::{HandoffConfig, TransportConfig};
 pub use xdp::{FastPathConfig, XdpConfig};

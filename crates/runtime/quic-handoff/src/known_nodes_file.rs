@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, JoinHandle};
 
-use quic_handoff_config::{NodeConfig, write_public_file};
+use quic_handoff_config::{NodeConfig, find_state_directory, write_public_file};
 use quic_handoff_types::ServerId;
 
 /// Writes the file on a thread of its own, so that a slow disk delays no heartbeat.
@@ -46,15 +46,10 @@ impl Drop for KnownNodesFile {
     }
 }
 
-/// The file is in `STATE_DIRECTORY`, which systemd sets, or else beside the configuration file.
 fn get_path(config_path: &Path, config: &NodeConfig) -> io::Result<PathBuf> {
     let (site, server_id) = (&config.site, config.server_id);
     let name = format!("{}-{server_id}-{}.nodes", site.name, site.address);
-    let directories = std::env::var_os("STATE_DIRECTORY").filter(|it| !it.is_empty());
-    match directories.and_then(|it| std::env::split_paths(&it).next()) {
-        Some(directory) => Ok(directory.join(name)),
-        None => Ok(std::path::absolute(config_path)?.with_file_name(name)),
-    }
+    Ok(find_state_directory(config_path)?.join(name))
 }
 
 fn read_nodes(path: &Path) -> io::Result<BTreeSet<ServerId>> {

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quic_handoff_config::{ConfigFile, SiteCredentialFiles, load_config};
+use quic_handoff_config::{ConfigFile, SiteCredentialFiles, find_state_directory, load_config};
 use serde::{Deserialize, Serialize};
 
 use super::{BackendRange, get_default_timeout, validate_resume_timeout};
@@ -31,6 +31,9 @@ pub struct ConnectorConfig {
     pub resume_timeout: Duration,
     /// A certificate with the role `connector`.
     pub credentials: SiteCredentialFiles,
+    /// Where the record of UDP ports outlasts a reboot. It is no key of the file: [`Self::load`] sets it.
+    #[serde(skip)]
+    pub state_directory: Option<PathBuf>,
 }
 
 fn get_default_worker_count() -> u8 {
@@ -53,12 +56,17 @@ impl ConnectorConfig {
             allowed_backends,
             resume_timeout: get_default_timeout(),
             credentials,
+            state_directory: None,
         }
     }
 
     /// Reads and validates the file. Relative paths start at its directory.
     pub fn load(path: &Path) -> Result<Self> {
-        Ok(load_config(path)?)
+        let config = load_config(path)?;
+        Ok(Self {
+            state_directory: Some(find_state_directory(path)?),
+            ..config
+        })
     }
 
     pub(crate) fn check_values(&self) -> Result<()> {

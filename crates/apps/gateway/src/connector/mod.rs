@@ -10,6 +10,7 @@ mod handover;
 mod linger;
 mod peer_queue;
 mod port_history;
+mod port_journal;
 mod ports;
 mod process;
 mod proxy;

@@ -50,7 +50,7 @@ impl PortHistory {
     /// Creates the file if it is missing, and refuses one that another user has put there.
     pub fn open(path: &Path) -> Result<Self> {
         let open_file = || {
-            // A write beyond this limit would end the process with SIGXFSZ.
+            // A write beyond this limit would raise SIGXFSZ.
             let size_limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
             ensure!(
                 size_limit >= FILE_SIZE,

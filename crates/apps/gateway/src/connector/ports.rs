@@ -10,10 +10,13 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use quic_handoff_application::Instant;
+use quic_handoff_io::read_clock;
 use serde::{Deserialize, Serialize};
 
 use super::port_history::{PortHistory, warn_of_failure};
+use super::port_journal::{self, PortJournal};
 use super::spare_ports::SparePorts;
+use crate::ConnectorConfig;
 use crate::config::BackendRange;
 
 /// How long a released port is avoided.
@@ -43,6 +46,7 @@ pub(super) type SavedPort = (PortPair, u64);
 pub(super) struct PortQuarantine {
     entries: Mutex<Entries>,
     history: Option<PortHistory>,
+    journal: Option<PortJournal>,
     spare_ports: Mutex<SparePorts>,
 }
 
@@ -54,14 +58,28 @@ struct Entries {
 }
 
 impl PortQuarantine {
-    pub fn open(allowed_backends: &[BackendRange]) -> Self {
+    pub fn open(config: &ConnectorConfig, is_takeover: bool) -> Self {
         let history = PortHistory::get_default_path().and_then(|path| PortHistory::open(&path));
-        let backend_ports = allowed_backends.iter().map(BackendRange::get_ports);
-        Self {
+        let backend_ports = config.allowed_backends.iter().map(BackendRange::get_ports);
+        let (journal, ages) = (config.state_directory.as_ref())
+            .and_then(|directory| {
+                let name = format!("{}-connector-{}.ports", config.site, config.address);
+                let result = PortJournal::open(directory.join(name), is_takeover);
+                result.inspect_err(port_journal::warn_of_failure).ok()
+            })
+            .unzip();
+        let quarantine = Self {
             entries: Mutex::default(),
             history: history.inspect_err(warn_of_failure).ok(),
+            journal,
             spare_ports: Mutex::new(SparePorts::new(backend_ports.collect())),
+        };
+        let now = read_clock();
+        for (pair, age) in ages.into_iter().flatten() {
+            // The clock starts at the boot, so an earlier release counts from then.
+            quarantine.insert(now - age, pair);
         }
+        quarantine
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, Entries> {
@@ -77,18 +95,25 @@ impl PortQuarantine {
     /// Whether a new socket may keep `pair`. Another process must have released it at least
     /// `min_age` ago.
     pub fn claim(&self, now: Instant, pair: PortPair, min_age: Duration) -> bool {
-        !self.contains(now, pair)
+        let is_free = !self.contains(now, pair)
             && self.get_history(pair).is_none_or(|history| {
                 (history.claim(now, pair, min_age))
                     .inspect_err(|&release_time| self.insert(release_time, pair))
                     .is_ok()
-            })
+            });
+        if let Some(journal) = self.journal.as_ref().filter(|_| is_free) {
+            journal.record_use(pair);
+        }
+        is_free
     }
 
     /// Records a socket of the previous process.
     pub fn adopt(&self, pair: PortPair) {
         if let Some(history) = self.get_history(pair) {
             history.adopt(pair);
+        }
+        if let Some(journal) = &self.journal {
+            journal.record_use(pair);
         }
     }
 
@@ -97,6 +122,9 @@ impl PortQuarantine {
         self.insert(now, pair);
         if let Some(history) = self.get_history(pair).filter(|_| is_owner) {
             history.release(now, pair);
+        }
+        if let Some(journal) = self.journal.as_ref().filter(|_| is_owner) {
+            journal.record_release(pair);
         }
     }
 
@@ -158,6 +186,28 @@ impl PortQuarantine {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Like those of two users, or of a container and its replacement without a volume.
+    #[test]
+    #[should_panic(expected = "a new client has got a closed client's port")]
+    fn known_issue_connectors_that_share_no_file_reuse_each_others_ports() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, second] = ["a", "b"].map(|name| PortQuarantine {
+            history: Some(PortHistory::open(&directory.path().join(name)).unwrap()),
+            ..PortQuarantine::default()
+        });
+        let pair = PortPair {
+            backend_port: 7,
+            local_address: ([192, 0, 2, 1], 40_000).into(),
+        };
+        let now = Instant::default() + QUARANTINE_TIME;
+        assert!(first.claim(now, pair, QUARANTINE_TIME));
+        first.release(now, pair, true);
+        assert!(
+            !second.claim(now, pair, QUARANTINE_TIME),
+            "a new client has got a closed client's port"
+        );
+    }
 
     #[test]
     fn port_is_reused_oldest_first_and_never_before_its_minimum_time() {

@@ -12,7 +12,7 @@ use crossbeam_channel::{Receiver, Sender};
 use quic_handoff_config::Role;
 use quic_handoff_io::{TcpServer, notify_supervisor, serve_monitoring};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::SockRef;
 
@@ -53,7 +53,8 @@ enum Start {
 }
 
 fn run_process(config: &ConnectorConfig, start: Start) -> Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+    // With a handler for SIGXFSZ, a write beyond the file size limit fails, and the process goes on.
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP, SIGXFSZ])?;
     quic_handoff_io::disable_core_dumps()?;
     // The first touch of a huge page would lengthen the freeze of a handover.
     quic_handoff_io::disable_transparent_huge_pages()?;
@@ -62,7 +63,9 @@ fn run_process(config: &ConnectorConfig, start: Start) -> Result<()> {
     let connector = RunningConnector::launch(config, start, move || signals_handle.close())?;
     tracing::info!(address = %config.address, id = %connector.shared.id, workers = config.workers, max_open_files, "connector is serving");
     notify_supervisor("READY=1");
-    signals.forever().find(|&signal| signal != SIGHUP);
+    signals
+        .forever()
+        .find(|signal| [SIGTERM, SIGINT].contains(signal));
     Ok(())
 }
 
@@ -133,9 +136,10 @@ impl RunningConnector {
                 .map(|(takeover, ports)| (Some(takeover), ports))?,
             Start::Fresh => (None, Ports::bind(config)?),
         };
+        let is_takeover = takeover.is_some();
         let mut channels = (takeover.iter_mut())
             .flat_map(|it| it.channels.drain(..).zip(std::iter::repeat(it.has_copies)));
-        let quarantine = Arc::new(PortQuarantine::open(&config.allowed_backends));
+        let quarantine = Arc::new(PortQuarantine::open(config, is_takeover));
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
             .map(|ports| {
                 start_worker(
@@ -160,7 +164,6 @@ impl RunningConnector {
             has_ended: false.into(),
             failed_handover_count: 0.into(),
         });
-        let has_predecessor = takeover.is_some();
         let threads = activate_workers(workers, takeover, &shared.budget)?;
         let mut connector = Self {
             shared,
@@ -174,7 +177,7 @@ impl RunningConnector {
         for attempt in 1.. {
             match connector.start_servers(on_handover.clone()) {
                 Ok(()) => break,
-                Err(error) if !has_predecessor => return Err(error),
+                Err(error) if !is_takeover => return Err(error),
                 Err(_) if attempt < MAX_START_ATTEMPT_COUNT => {
                     std::thread::sleep(ACCEPT_RETRY_DELAY)
                 }
