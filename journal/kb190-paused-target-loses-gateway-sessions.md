@@ -11,4 +11,4 @@
 **Tests.** `failures::session_waits_for_a_handoff_whose_target_is_paused`. `connection_lost_in_a_handoff_is_a_reset_at_the_backend` asserted the
 reset after 5 s, which was this bug, and now asserts it after 60 s.
 
-**Cost.** If the target dies between COMMIT and its attachment, the backend gets its reset after 60 s instead of 5.5 s. With a longer idle timeout, a pause of over 60 s still closes the batch.
+**Cost.** If the target died between COMMIT and its attachment, the backend got its reset after 60 s instead of 5.5 s (KB238, since fixed). With a longer idle timeout, a pause of over 60 s still closes the batch.

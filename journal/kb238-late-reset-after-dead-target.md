@@ -1,7 +1,18 @@
-# KB238: a backend's reset comes after 60 s if a target dies just after COMMIT
+# KB238: a backend's reset came after 60 s if a target died just after COMMIT
 
-**Found by** a model reviewing the tests. **Open.** It is the cost of the fix of KB190.
+**Found by** a model reviewing the tests. It was the cost of the fix of KB190.
 
-**Cause.** A connector cannot tell a dead target from a paused one, whose sessions it must keep. It gets no proofs of death.
+**Cause.** The connector did not know a handoff's target, so it could not tell a dead one from a paused one, whose sessions it must keep.
 
-**Test.** `known_issue_backend_of_a_dead_target_is_not_reset_within_resume_timeout`.
+**Fix.** Each link names its worker and a random instance (`Frame::Origin`), and the source names the target before it detaches (`Frame::NextOwner`). The session expires
+once that instance has had no link for `resume_timeout`, like any other session of a dead node. The kernel of a paused target keeps its link. A restart is another instance.
+
+**Rejected.** Passing on the nodes' proofs of death. A machine that loses power leaves none, and the promise covers that too.
+
+**Tests.** `failures::backend_of_a_dead_target_is_reset_within_resume_timeout`, which was expected to fail before. It now names the target and removes its link,
+which it had not modelled. `session_waits_for_a_target_that_may_be_alive` and `session_waits_for_a_handoff_whose_target_is_paused` guard KB190.
+
+**Cost.** Two new link frames, which earlier releases skip, and 21 bytes for each move. A target that is cut off from the connector for longer than `resume_timeout` loses the
+batch in doubt, as it loses its other sessions.
+
+**Limits.** The wait stays 60 s while a node of an earlier release has a link, and for a session that is detached during an upgrade of the connector.

@@ -232,6 +232,10 @@ impl<A: Application> Application for WebTransport<A> {
         self.0.unread_input_timeout()
     }
 
+    fn handle_commit(&mut self, key: ConnectionKey, target: quic_handoff_application::WorkerId) {
+        self.0.handle_commit(key, target);
+    }
+
     fn remove(&mut self, key: ConnectionKey, state: Self::State, removal: Removal) {
         let removal = match state.http3.and_then(|http3| http3.ending) {
             _ if removal == Removal::Moved => removal,
@@ -273,6 +277,10 @@ impl<A: Application> Application for WebTransport<A> {
 
     fn check_dependency(&mut self, dependency: &str) -> Result<(), String> {
         self.0.check_dependency(dependency)
+    }
+
+    fn checks_dependencies_in_restore(&self) -> bool {
+        self.0.checks_dependencies_in_restore()
     }
 
     fn settings_reloader(&self) -> Option<SettingsReloader> {

@@ -98,6 +98,10 @@ pub trait Application: 'static {
         Duration::from_secs(20)
     }
 
+    /// Names the worker that a connection has been committed to, just before its
+    /// [`remove`](Self::remove). That worker can still give it back, or die before it runs it.
+    fn handle_commit(&mut self, _key: ConnectionKey, _target: WorkerId) {}
+
     /// Takes back the state of a connection that has moved, or has closed and has no input left.
     fn remove(&mut self, _key: ConnectionKey, _state: Self::State, _removal: Removal) {}
 
@@ -138,11 +142,15 @@ pub trait Application: 'static {
 
     /// Checks that this worker can serve connections that need `dependency`, or says why not. It
     /// may start to connect, because a failed check is repeated for a moment.
-    ///
-    /// A drain that would otherwise close connections offers them despite a failed check.
-    /// [`restore`](Self::restore) should refuse those that cannot work without `dependency`.
     fn check_dependency(&mut self, _dependency: &str) -> Result<(), String> {
         Ok(())
+    }
+
+    /// Whether [`restore`](Self::restore) and [`restore_group`](Self::restore_group) refuse each state
+    /// whose dependency is missing. A drain that would otherwise close connections then offers them
+    /// to a node that has failed [`check_dependency`](Self::check_dependency), where some may work.
+    fn checks_dependencies_in_restore(&self) -> bool {
+        false
     }
 
     /// The function that applies changed settings to all workers. Without one, a change to

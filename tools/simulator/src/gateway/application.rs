@@ -110,6 +110,12 @@ impl Application for NodeApplication {
         }
     }
 
+    fn handle_commit(&mut self, key: ConnectionKey, target: quic_handoff_application::WorkerId) {
+        if let Self::Gateway(gateway) = self {
+            gateway.handle_commit(key, target);
+        }
+    }
+
     fn remove(&mut self, key: ConnectionKey, state: State, removal: Removal) {
         dispatch!(self, application, state => application.remove(key, state, removal));
     }

@@ -30,7 +30,7 @@ pub use relay::GatewayState;
 pub use sockets::SocketNetwork;
 
 use self::dependency::Dependency;
-use self::relay::Relay;
+use self::relay::{Relay, encode_worker_id};
 use self::session::GatewaySession;
 use crate::GatewaySettings;
 use crate::pacer::{NODE_TICK, Pacer};
@@ -57,6 +57,11 @@ pub trait Network: 'static {
     /// How long a new link can take once the path to its connector works again.
     fn get_redial_time(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// Tells this worker from those of earlier and later processes with the same server ID.
+    fn get_instance_id(&self) -> u64 {
+        0
     }
 
     /// Closes a link whose connector has stopped answering, and dials again. No event follows
@@ -118,8 +123,12 @@ pub struct Gateway<N = SocketNetwork> {
 impl<N: Network> Gateway<N> {
     /// Creates one worker's gateway from validated `settings`. Nodes use [`GatewayFactory`].
     pub fn new(settings: Arc<GatewaySettings>, context: WorkerContext, network: N) -> Self {
+        let origin = Frame::Origin(
+            encode_worker_id(context.worker_id),
+            network.get_instance_id(),
+        );
         Self {
-            relay: RefCell::new(Relay::new(settings, network.get_redial_time())),
+            relay: RefCell::new(Relay::new(settings, network.get_redial_time(), origin)),
             network,
             worker_id: context.worker_id,
             waker: context.waker,
@@ -217,6 +226,10 @@ impl<N: Network> Application for Gateway<N> {
         result
     }
 
+    fn checks_dependencies_in_restore(&self) -> bool {
+        true
+    }
+
     fn activate(&mut self, state: &mut GatewayState, connection: &mut dyn Connection) {
         let relay = self.relay.get_mut();
         relay.attach(state, connection);
@@ -249,6 +262,10 @@ impl<N: Network> Application for Gateway<N> {
     /// The waits for the callback and for a link have their own timers.
     fn unread_input_timeout(&self) -> Duration {
         DELIVERY_TIMEOUT.max(self.relay.borrow().get_link_timeout())
+    }
+
+    fn handle_commit(&mut self, key: ConnectionKey, target: WorkerId) {
+        self.relay.get_mut().announce_next_owner(key, target);
     }
 
     fn remove(&mut self, key: ConnectionKey, state: GatewayState, removal: Removal) {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Connection, ConnectionKey, Connections, Event, Instant, Metrics, Removal, StreamId, Unavailable,
+    Connection, ConnectionKey, Connections, Event, Instant, Metrics, Removal, StreamId,
+    Unavailable, WorkerId,
 };
 
 use super::admission::{Admission, Stage, encode_session_info, read_first_message};
@@ -14,7 +15,7 @@ use super::counters::Counters;
 use super::links::Links;
 use super::session::{GatewaySession, Sink};
 use super::{AuthorizationRequest, LinkAddress, NetworkEvent, Verdict};
-use crate::protocol::{Attachment, DropReason, ErrorCode, Frame, Output};
+use crate::protocol::{Attachment, DropReason, ErrorCode, Frame, NO_SESSION, Output};
 use crate::{GatewaySettings, Route};
 
 /// The client's first bidirectional stream. Another stream's bytes can arrive before its own.
@@ -70,10 +71,20 @@ pub(super) struct Relay {
     backlogs: Backlogs,
     counters: Counters,
     redial_time: Duration,
+    /// This worker's [`Frame::Origin`].
+    origin: Frame<'static>,
+}
+
+pub(super) fn encode_worker_id(worker: WorkerId) -> u64 {
+    u64::from(worker.server_id.0) << 32 | u64::from(worker.index)
 }
 
 impl Relay {
-    pub fn new(settings: Arc<GatewaySettings>, redial_time: Duration) -> Self {
+    pub fn new(
+        settings: Arc<GatewaySettings>,
+        redial_time: Duration,
+        origin: Frame<'static>,
+    ) -> Self {
         let mut links = Links::default();
         links.configure(&settings.connectors);
         Self {
@@ -85,6 +96,7 @@ impl Relay {
             backlogs: Backlogs::default(),
             counters: Counters::default(),
             redial_time,
+            origin,
         }
     }
 
@@ -255,6 +267,14 @@ impl Relay {
         match state.get_stage() {
             Some(stage) => matches!(stage, Stage::Opening(_)),
             None => self.count_pending_input(state) > 0,
+        }
+    }
+
+    pub fn announce_next_owner(&mut self, key: ConnectionKey, target: WorkerId) {
+        if let Some(&connector) = self.routed.get(&key)
+            && let Some(output) = self.links.get_output(self.links.select(connector, key))
+        {
+            output.push(key, Frame::NextOwner(encode_worker_id(target)));
         }
     }
 
@@ -446,6 +466,9 @@ impl Relay {
                 if !is_supported {
                     // Closed connections that wait for an echo count their pending input again.
                     self.attach_all(connections, link);
+                } else if let Some(output) = self.links.get_output(link) {
+                    // Each new process of the connector sends that frame, and knows no origin yet.
+                    output.push(NO_SESSION, self.origin);
                 }
             }
             NetworkEvent::Frame(link, _, Frame::Cordoned(is_cordoned)) => {

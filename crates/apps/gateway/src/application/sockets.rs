@@ -66,6 +66,7 @@ pub struct SocketNetwork {
     /// When the links' dials and probes are checked. Pings make the worker poll often enough.
     check_at: Instant,
     counters: LinkCounters,
+    instance_id: u64,
     buffer: Vec<u8>,
 }
 
@@ -114,6 +115,7 @@ impl SocketNetwork {
             peers: BTreeMap::new(),
             check_at: Instant::default(),
             counters: LinkCounters::default(),
+            instance_id: rand::random(),
             buffer: vec![0; READ_BUFFER_SIZE],
         })
     }
@@ -310,6 +312,10 @@ impl Network for SocketNetwork {
 
     fn get_redial_time(&self) -> Duration {
         REDIAL_TIME
+    }
+
+    fn get_instance_id(&self) -> u64 {
+        self.instance_id
     }
 
     fn close_link(&mut self, address: LinkAddress) {

@@ -8,6 +8,7 @@ mod descriptors;
 mod downlink;
 mod handover;
 mod linger;
+mod origins;
 mod peer_queue;
 mod port_history;
 mod port_journal;
@@ -40,6 +41,7 @@ pub use state::SessionSocket;
 use self::channel::Channel;
 use self::downlink::Attached;
 use self::linger::{Lingering, MAX_LINGERING_COUNT};
+use self::origins::{Origin, Origins};
 use self::session::BackendSession;
 use crate::BackendRange;
 use crate::config::is_allowed;
@@ -51,7 +53,7 @@ use crate::protocol::{
 
 /// How long newer datagrams wait for a previous owner. It is within the stall limit of a drain.
 const BARRIER_TIMEOUT: Duration = timing::MAX_STALL.saturating_sub(Duration::from_millis(50));
-/// How long a session waits for its next owner in a handoff. A batch can be in doubt for
+/// How long a session waits for its next owner in a handoff, unless that has lost its link. A batch can be in doubt for
 /// [`timing::MAX_IN_DOUBT_TIMEOUT`], and a paused owner keeps it for the clients' idle timeout, by default this long.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time between searches for expired sessions, while any session can expire.
@@ -167,6 +169,7 @@ pub struct Connector<B: Backend> {
     sweep_at: Instant,
     lingering: Lingering,
     barriers: Barriers,
+    origins: Origins,
     is_cordoned: bool,
     drops: DropCounts,
     refused_count: u64,
@@ -195,6 +198,7 @@ impl<B: Backend> Connector<B> {
             sweep_at: Instant::NEVER,
             lingering: Lingering::default(),
             barriers: Barriers::default(),
+            origins: Origins::default(),
             is_cordoned: false,
             drops: DropCounts::default(),
             refused_count: 0,
@@ -253,6 +257,7 @@ impl<B: Backend> Connector<B> {
     pub fn remove_link(&mut self, now: Instant, link: LinkId) {
         self.outputs.remove(&link);
         self.barriers.capable_links.remove(&link);
+        self.origins.remove_link(now, link);
         for session in self.sessions.values_mut() {
             if session.fence.detach(link) {
                 session.expires_at = now + self.resume_timeout;
@@ -273,7 +278,7 @@ impl<B: Backend> Connector<B> {
         key: ConnectionKey,
         frame: Frame<'_>,
     ) {
-        let is_for_link = matches!(frame, Frame::Ping | Frame::Hello);
+        let is_for_link = matches!(frame, Frame::Ping | Frame::Hello | Frame::Origin(..));
         let Some(session) = self
             .sessions
             .get_mut(&key)
@@ -301,6 +306,7 @@ impl<B: Backend> Connector<B> {
             }
             _ => {}
         }
+        let are_origins_known = self.origins.count_links() == self.outputs.len();
         let Some(output) = self
             .outputs
             .get_mut(&link)
@@ -322,6 +328,7 @@ impl<B: Backend> Connector<B> {
             }
             Frame::Attach(_, numbers) => {
                 (session.expires_at, session.downlink.is_frozen) = (Instant::NEVER, false);
+                session.next_owner = None;
                 let (numbers, _) = numbers.as_chunks();
                 let is_removed =
                     |number: u64| numbers.binary_search(&number.to_be_bytes()).is_err();
@@ -354,6 +361,11 @@ impl<B: Backend> Connector<B> {
                 session.fence.detach(link);
                 session.close();
                 self.check_lingering_session(now, key);
+            }
+            // A link without an origin can be that of the target.
+            Frame::NextOwner(worker) if are_origins_known => {
+                let origin = self.origins.find_origin(worker);
+                session.next_owner = origin.map(|origin| Box::new((origin, now)));
             }
             Frame::Detach => {
                 session.fence.detach(link);
@@ -409,6 +421,9 @@ impl<B: Backend> Connector<B> {
                 .map_or_else(|code| Frame::Closed(code.to_u64()), |()| Frame::Opened),
             Frame::Open(..) | Frame::Attach(..) => Frame::Closed(ErrorCode::SessionLost.to_u64()),
             Frame::Ping => Frame::Ping,
+            Frame::Origin(worker, instance) if self.outputs.contains_key(&link) => {
+                return self.origins.add_link(link, Origin { worker, instance });
+            }
             Frame::Hello => {
                 self.barriers.capable_links.insert(link);
                 if let Some(output) = self.outputs.get_mut(&link) {
@@ -529,19 +544,31 @@ impl<B: Backend> Connector<B> {
             self.end_barrier(barrier.key, barrier.link);
         }
         if now >= self.sweep_at {
-            let expired = self.sessions.values().filter(|it| now >= it.expires_at);
+            let expired = self
+                .sessions
+                .values()
+                .filter(|it| now >= self.get_expiry_time(it));
             for key in expired.map(|session| session.key).collect::<Vec<_>>() {
                 self.expire_session(now, key);
             }
             let expires_at = self
                 .sessions
                 .values()
-                .map(|session| session.expires_at)
+                .map(|session| self.get_expiry_time(session))
                 .min();
             self.sweep_at =
                 expires_at.map_or(Instant::NEVER, |time| time.max(now + SWEEP_INTERVAL));
         }
         self.check_lingering_sessions(now);
+    }
+
+    /// A handoff's target has `resume_timeout` to restore its link, like any other owner.
+    fn get_expiry_time(&self, session: &BackendSession<B>) -> Instant {
+        let failure_time = (session.next_owner.as_deref())
+            .filter(|_| session.fence.link().is_none() && !session.is_closed)
+            .and_then(|(origin, time)| Some(self.origins.get_failure_time(*origin)?.max(*time)));
+        (failure_time.map_or(Instant::NEVER, |time| time + self.resume_timeout))
+            .min(session.expires_at)
     }
 
     /// Resets the streams that the session's node still had, unless their client had gone.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::channel::Channel;
 use super::downlink::{Attached, Downlink};
 use super::linger::Linger;
+use super::origins::Origin;
 use super::proxy::encode_header;
 use super::{Backend, BackendDatagramSocket, LinkId, SocketId};
 use crate::BackendRange;
@@ -35,6 +36,9 @@ pub(super) struct BackendSession<B: Backend> {
     /// Of its channels that no node has, as of the latest removal or check.
     #[serde(skip)]
     pub lingering_count: usize,
+    /// The target of its handoff, if that is known, and when the source named it.
+    #[serde(skip)]
+    pub next_owner: Option<Box<(Origin, Instant)>>,
     pub downlink: Downlink,
     next_channel_number: u64,
     #[serde(skip)]
@@ -54,6 +58,7 @@ impl<B: Backend> BackendSession<B> {
             is_closed: false,
             is_closing: false,
             lingering_count: 0,
+            next_owner: None,
             downlink: Downlink::default(),
             next_channel_number: 0,
             datagram_socket: None,

@@ -73,6 +73,11 @@ pub enum Frame<'a> {
     Closing,
     /// Connector: whether it handles [`Closing`](Self::Closing). A rollback in place ends that.
     SupportsClosing(bool),
+    /// Node: the ID of the link's worker, and a number that is drawn when that worker starts. It
+    /// answers each `SupportsClosing(true)`.
+    Origin(u64, u64),
+    /// Node: the ID of the worker that a connection has been committed to. [`Detach`](Self::Detach) follows.
+    NextOwner(u64),
 }
 
 impl<'a> Frame<'a> {
@@ -115,6 +120,8 @@ impl<'a> Frame<'a> {
             Self::Cordoned(is_cordoned) => put(19, &[is_cordoned.into()], &[]),
             Self::Closing => put(21, &[], &[]),
             Self::SupportsClosing(is_supported) => put(22, &[is_supported.into()], &[]),
+            Self::Origin(worker, instance) => put(23, &[worker, instance], &[]),
+            Self::NextOwner(worker) => put(24, &[worker], &[]),
         }
     }
 
@@ -162,6 +169,8 @@ impl<'a> Frame<'a> {
             20 => Self::Hello,
             21 => Self::Closing,
             22 => Self::SupportsClosing(get()? != 0),
+            23 => Self::Origin(get()?, get()?),
+            24 => Self::NextOwner(get()?),
             _ => return None,
         };
         Some((key, frame))

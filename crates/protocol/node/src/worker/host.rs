@@ -454,6 +454,7 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         self.transfers.copies.retain_copy(key, &mut transport);
         transport.release(&mut self.core.transport.buffers);
         if let Some(state) = state {
+            (self.core).count_panic(key, |application| application.handle_commit(key, target));
             self.core.remove_state(key, state, Removal::Moved);
         }
         let skipped_count = usize::from(Mutation::DropHeldPacket.is_active());

@@ -8,6 +8,21 @@ use super::*;
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Simulation {
+    /// Commits client 0 to node 1, which does not attach.
+    fn commit_first_client(&mut self) {
+        let (key, state) = (
+            ConnectionKey::from_bits(0),
+            self.clients[0].state.take().unwrap(),
+        );
+        let target = WorkerId {
+            server_id: ServerId(1),
+            index: 0,
+        };
+        self.nodes[0].gateway.handle_commit(key, target);
+        self.nodes[0].gateway.remove(key, state, Removal::Moved);
+        self.run_until_idle();
+    }
+
     fn count_reset_sockets(&self) -> usize {
         let sockets = self.backend.0.borrow();
         assert!(
@@ -44,11 +59,7 @@ fn dead_node_is_a_reset_at_the_backend_after_the_resume_timeout() {
 /// The backend's reset sockets, `duration` after a handoff whose target never attaches.
 fn count_resets_after_a_lost_handoff(duration: Duration) -> usize {
     let mut simulation = Simulation::start_traffic(0);
-    let state = simulation.clients[0].state.take().unwrap();
-    simulation.nodes[0]
-        .gateway
-        .remove(ConnectionKey::from_bits(0), state, Removal::Moved);
-    simulation.run_until_idle();
+    simulation.commit_first_client();
     (simulation.connector).handle_timeout(Instant::default() + duration);
     simulation.count_reset_sockets()
 }
@@ -59,20 +70,70 @@ fn connection_lost_in_a_handoff_is_a_reset_at_the_backend() {
 }
 
 #[test]
-#[should_panic(expected = "the backend has no reset after resume_timeout")]
-fn known_issue_backend_of_a_dead_target_is_not_reset_within_resume_timeout() {
-    let count = count_resets_after_a_lost_handoff(RESUME_TIMEOUT);
-    assert_eq!(count, 1, "the backend has no reset after resume_timeout");
+fn backend_of_a_dead_target_is_reset_within_resume_timeout() {
+    for (is_dead_before_commit, restarts) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        let mut simulation = Simulation::start_traffic(0);
+        if is_dead_before_commit {
+            simulation.connector.remove_link(Instant::default(), 1);
+        }
+        simulation.commit_first_client();
+        simulation.connector.remove_link(Instant::default(), 1);
+        if restarts {
+            simulation.connector.add_link(100);
+            let origin = Frame::Origin(1 << 32, 77);
+            (simulation.connector).handle_frame(Instant::default(), 100, NO_SESSION, origin);
+        }
+        (simulation.connector).handle_timeout(Instant::default() + RESUME_TIMEOUT / 2);
+        assert_eq!(simulation.count_reset_sockets(), 0);
+        (simulation.connector).handle_timeout(Instant::default() + RESUME_TIMEOUT);
+        let count = simulation.count_reset_sockets();
+        assert_eq!(count, 1, "the backend has no reset after resume_timeout");
+    }
+}
+
+#[test]
+fn session_waits_for_a_target_that_may_be_alive() {
+    type Fault = fn(&mut Simulation);
+    let cases: [(Fault, Fault); 3] = [
+        // Another node dies.
+        (|_| {}, |it| it.connector.remove_link(Instant::default(), 2)),
+        // The target's link fails and returns.
+        (
+            |_| {},
+            |it| {
+                it.connector.remove_link(Instant::default(), 1);
+                it.toggle_link(1);
+                it.run_until_idle();
+            },
+        ),
+        // The target has restarted with an earlier release, which tells no origin.
+        (
+            |it| {
+                it.connector.remove_link(Instant::default(), 1);
+                it.connector.add_link(100);
+            },
+            |_| {},
+        ),
+    ];
+    for (before_commit, after_commit) in cases {
+        let mut simulation = Simulation::start_traffic(0);
+        before_commit(&mut simulation);
+        simulation.commit_first_client();
+        after_commit(&mut simulation);
+        (simulation.connector).handle_timeout(Instant::default() + DEFAULT_IDLE_TIMEOUT / 2);
+        assert_eq!(simulation.count_reset_sockets(), 0);
+    }
 }
 
 #[test]
 fn session_waits_for_a_handoff_whose_target_is_paused() {
     let mut simulation = Simulation::start_traffic(0);
-    let (state, mut snapshot) = (simulation.clients[0].state.take().unwrap(), Vec::new());
-    simulation.nodes[0].gateway.save(&state, &mut snapshot);
+    let (state, mut snapshot) = (simulation.clients[0].state.as_ref().unwrap(), Vec::new());
+    simulation.nodes[0].gateway.save(state, &mut snapshot);
     let mut restored = simulation.nodes[1].gateway.restore(1, &snapshot).unwrap();
-    (simulation.nodes[0].gateway).remove(ConnectionKey::from_bits(0), state, Removal::Moved);
-    simulation.run_until_idle();
+    simulation.commit_first_client();
     let pause = DEFAULT_IDLE_TIMEOUT - Duration::from_secs(1);
     (simulation.connector).handle_timeout(Instant::default() + pause);
 
