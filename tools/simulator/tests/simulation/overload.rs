@@ -137,10 +137,33 @@ pub(crate) fn count_handshake_timeouts_after_crash(seed: u64, client_count: usiz
     for delay in [millis(1_000), millis(3_000)] {
         scenario.add_action(DRAIN_TIME, Action::Connect(70).delay_by(delay));
     }
-    let outcome = run_scenario(&scenario);
+    count_handshake_timeouts(&run_scenario(&scenario))
+}
+
+fn count_handshake_timeouts(outcome: &Outcome) -> usize {
     let timeout = quic_handoff_load::Outcome::ConnectFailed("timed out".into());
     let clients = outcome.clients.iter();
     clients.filter(|client| client.outcome == timeout).count()
+}
+
+/// The uploads take all of the CPU time, so that no worker ever empties its socket.
+#[test]
+fn handshakes_complete_while_uploads_keep_every_worker_behind() {
+    let text = r#"
+        [[class]]
+        name = "upload"
+        rtt_ms = [2, 10]
+        transfer = { request_bytes = 10000000, response_bytes = 100 }
+    "#;
+    for node_count in [1, 2] {
+        let mut scenario = create_site(0, node_count, 4 * usize::from(node_count));
+        (scenario.workload, scenario.is_concentrated) = (Workload::parse(text).unwrap(), false);
+        scenario.add_action(DRAIN_TIME, Action::Connect(4));
+        let outcome = run_scenario(&scenario);
+        assert_eq!(count_handshake_timeouts(&outcome), 0, "{node_count} nodes");
+        let mut clients = outcome.clients.iter();
+        assert!(clients.all(|client| !client.owners.is_empty()), "{outcome}");
+    }
 }
 
 #[test]

@@ -47,9 +47,10 @@ impl<A: Application> Worker<A> {
         };
         match slot {
             Some(slot) if !self.core.has_target_left(slot) => {
+                let length = packet.bytes.len();
                 self.core.meter.start_lap(output);
                 self.core.deliver_packet(now, slot, packet);
-                self.core.charge_connection(slot, 1, output);
+                self.core.charge_connection(slot, Some(length), output);
             }
             Some(slot) => {
                 // The target may have passed the connection on, or may yet release it.

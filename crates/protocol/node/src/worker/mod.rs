@@ -400,7 +400,7 @@ impl<A: Application> Worker<A> {
             for &slot in slots {
                 core.meter.start_lap(output);
                 core.handle_timeout(now, slot);
-                core.charge_connection(slot, 0, output);
+                core.charge_connection(slot, None, output);
             }
         }
         self.expired_slots.clear();

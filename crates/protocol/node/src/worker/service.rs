@@ -456,16 +456,20 @@ impl<A: Application> Core<A> {
         self.counters.accepted_connections += 1;
     }
 
-    /// Charges the connection in `slot` with the current lap, and with `packet_count` packets.
+    /// Charges the connection in `slot` with the current lap, and with a datagram of `received_length`.
     #[inline]
     pub(crate) fn charge_connection(
         &mut self,
         slot: Slot,
-        packet_count: usize,
+        received_length: Option<usize>,
         output: &mut impl Output,
     ) {
         if let Some(entry) = self.table.get_mut(slot) {
             let account = &mut entry.metadata.account;
+            if let Some(length) = received_length {
+                account.upload_detector.record_datagram(length);
+            }
+            let packet_count = usize::from(received_length.is_some());
             self.meter.charge(account, (packet_count, 0), output);
         }
     }

@@ -74,6 +74,8 @@ pub struct LoadSample {
     pub cpu_time: Duration,
     /// The part of `cpu_time` for connections that had more to send than they could.
     pub bulk_cpu_time: Duration,
+    /// The part of `cpu_time` for connections whose clients had more to send than they could.
+    pub upload_cpu_time: Duration,
     /// The fraction of its core that the worker would not get if it were always runnable.
     pub withheld_fraction: f64,
     /// The bytes sent to clients.
@@ -139,6 +141,8 @@ pub struct Capacity {
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
+    /// Whether the load without its uploads is under [`MAX_UTILIZATION`] of the whole load.
+    has_room_without_uploads: bool,
 }
 
 impl Capacity {
@@ -167,6 +171,7 @@ impl Capacity {
             next_grant_at: Instant::default(),
             input_watermark: None,
             has_caught_up: true,
+            has_room_without_uploads: false,
         }
     }
 
@@ -176,9 +181,10 @@ impl Capacity {
         self.has_caught_up |= !self.is_behind(now);
     }
 
-    /// Whether the worker is too far behind its client packets to start a handshake.
+    /// Whether the worker is too far behind its client packets to start a handshake. Uploads keep
+    /// it behind for as long as they last, and slow down for other traffic, so they are no reason.
     pub fn must_defer_handshakes(&self, now: Instant) -> bool {
-        self.get_input_delay(now) > MAX_HANDSHAKE_INPUT_DELAY
+        self.get_input_delay(now) > MAX_HANDSHAKE_INPUT_DELAY && !self.has_room_without_uploads
     }
 
     /// Whether the worker is behind because of the load of its connections.
@@ -226,6 +232,8 @@ impl Capacity {
         };
         let cores = compute_rate(|it| it.cpu_time.as_secs_f64());
         let bulk_cores = compute_rate(|it| it.bulk_cpu_time.as_secs_f64());
+        let upload_cores = compute_rate(|it| it.upload_cpu_time.as_secs_f64());
+        self.has_room_without_uploads = cores - upload_cores < MAX_UTILIZATION * cores;
         let sent_rate = compute_rate(|it| it.sent_bytes as f64);
         let bulk_rate = compute_rate(|it| it.bulk_sent_bytes as f64);
         self.load.sent_rate = sent_rate as u64;

@@ -5,6 +5,7 @@
 //! regression over the iterations, and leaves it out.
 
 mod starvation;
+mod uploads;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use quic_handoff_ownership::{LoadSample, SAMPLE_INTERVAL, Usage};
 use quic_handoff_types::Instant;
 
 use self::starvation::{CoreShare, LoadFloor, Schedule};
+use self::uploads::UploadDetector;
 use super::{Output, Worker};
 
 /// One iteration in this many reads the clock after each connection's work.
@@ -44,6 +46,7 @@ pub(crate) struct Account {
     sent_bytes: f32,
     /// Whether its latest turn ended with more to send.
     pub(crate) is_bulk: bool,
+    pub(crate) upload_detector: UploadDetector,
 }
 
 impl Default for Account {
@@ -55,6 +58,7 @@ impl Default for Account {
             cpu_nanos: 0.0,
             sent_bytes: 0.0,
             is_bulk: false,
+            upload_detector: UploadDetector::default(),
         }
     }
 }
@@ -112,6 +116,7 @@ struct Totals {
     runnable_time: Duration,
     charged_nanos: f64,
     bulk_nanos: f64,
+    upload_nanos: f64,
 }
 
 /// The meter of one worker.
@@ -198,6 +203,9 @@ impl Meter {
         if account.is_bulk {
             self.totals.bulk_nanos += nanos;
             self.totals.sample.bulk_sent_bytes += sent_bytes as u64;
+        }
+        if account.upload_detector.is_uploading() {
+            self.totals.upload_nanos += nanos;
         }
     }
 
@@ -311,13 +319,17 @@ impl Meter {
             self.price_sums.0 * decay + load_nanos,
             self.price_sums.1 * decay + totals.charged_nanos,
         );
-        let bulk_fraction = totals.bulk_nanos / totals.charged_nanos.max(1.0);
+        let compute_part = |charged_nanos: f64| {
+            let fraction = charged_nanos / totals.charged_nanos.max(1.0);
+            Duration::from_nanos((load_nanos * fraction) as u64)
+        };
         LoadSample {
             duration,
             cpu_time: load_time,
             withheld_fraction: 1.0 - self.core_share.update_estimate(&schedule),
             connection_count,
-            bulk_cpu_time: Duration::from_nanos((load_nanos * bulk_fraction) as u64),
+            bulk_cpu_time: compute_part(totals.bulk_nanos),
+            upload_cpu_time: compute_part(totals.upload_nanos),
             is_link_limited: 2.0 * totals.link_limited_count > totals.iteration_count,
             ..totals.sample
         }
