@@ -43,6 +43,8 @@ const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The extra time that a drain gets to become safe to stop, after it closed connections or the
 /// application last took their input.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Any more time between two decisions is a pause of the process.
+const MAX_POLL_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(2);
 /// This long before its deadline, a shutdown leaves the directory's roster whatever else it waits
 /// for. A process that exits on the roster blocks joins until its death is proven.
 const DEPARTURE_PERIOD: Duration = Duration::from_secs(1);
@@ -70,6 +72,8 @@ pub(super) struct Drain {
     has_started_workers: bool,
     /// Whether the deadline has passed, so that the remaining connections are closed.
     is_closing: bool,
+    /// The previous call of [`Self::make_due_decisions`].
+    poll_time: Instant,
     /// The consecutive rounds in which nothing fitted a worker's share of the limit.
     empty_round_count: usize,
     initial_totals: DrainTotals,
@@ -127,6 +131,7 @@ impl Drain {
             shortage: None,
             has_started_workers: false,
             is_closing: false,
+            poll_time: now,
             empty_round_count: 0,
             initial_totals: workers.sum_drains(),
             longest_pause: Duration::ZERO,
@@ -311,6 +316,11 @@ impl Drain {
             .filter(|_| self.is_closing)
         {
             self.deadline = self.deadline.max(compute_close_deadline(time, site));
+        }
+        let interval = now - std::mem::replace(&mut self.poll_time, now);
+        if self.is_closing {
+            // The application could take no input while the process was paused.
+            self.deadline += interval.saturating_sub(MAX_POLL_INTERVAL);
         }
         if now >= self.deadline && !self.phase().is_finished() {
             self.handle_deadline(now, unmet_condition, site, workers);

@@ -26,6 +26,19 @@ fn one_node_serves_for_the_shutdowns_of_a_cordoned_site() {
 }
 
 #[test]
+fn pause_does_not_end_the_wait_for_input() {
+    let mut site = Site::start(&[1, 0], |_, _| {});
+    let end_time = site.now + Duration::from_secs(20);
+    site.nodes[0].is_stalled = true;
+    site.nodes[0].input_end_time = Some(end_time);
+    site.start_drain(0, create_timeout_options(TimeoutAction::Close));
+    site.run_for(Duration::from_secs(3));
+    site.now += Duration::from_secs(8);
+    assert_eq!(site.wait_for_drain(0).phase, DrainPhase::SafeToStop);
+    assert!(site.now >= end_time);
+}
+
+#[test]
 fn connections_that_move_after_the_deadline_do_not_count_as_closed() {
     let mut site = Site::start(&[100, 0], |_, _| {});
     site.nodes[0].is_stalled = true;
