@@ -34,6 +34,9 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// handles the end of the CONNECT stream before the CONNECTION_CLOSE frame.
 const CLOSE_DELAY: Duration = Duration::from_millis(200);
 const H3_REQUEST_INCOMPLETE: u64 = 0x010d;
+/// WT_SESSION_GONE, and the H3_CONNECT_ERROR that Chromium sends for it. Firefox sends
+/// H3_REQUEST_CANCELLED, which can also cancel a single stream, after the end of the CONNECT stream.
+const SESSION_GONE_CODES: [u64; 2] = [0x170d_7b68, 0x010f];
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Http3 {
@@ -288,6 +291,19 @@ impl Http3 {
             "no open session",
         );
         self.ending = Some(ending);
+        self.ignore_session_resets(connection);
+    }
+
+    /// Keeps the acknowledged bytes of the streams that a browser resets when it closes its session.
+    pub(crate) fn ignore_session_resets(&self, connection: &mut dyn Connection) {
+        if let Some(session) = self
+            .session
+            .as_ref()
+            .filter(|_| self.is_application_reading())
+        {
+            let stream = self.ending.is_none().then_some(StreamId(session.id));
+            connection.ignore_session_resets(stream, &SESSION_GONE_CODES);
+        }
     }
 
     fn fail(&mut self, connection: &mut dyn Connection, Violation(error_code, detail): Violation) {
@@ -472,6 +488,7 @@ impl Http3 {
                     origin: headers.get("origin").map(str::to_owned),
                 });
                 connection.set_timer(None);
+                self.ignore_session_resets(connection);
                 notices.push(Notice::SessionOpened);
                 return Progress::Open;
             }

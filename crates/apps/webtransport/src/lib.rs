@@ -193,6 +193,9 @@ impl<A: Application> Application for WebTransport<A> {
     }
 
     fn activate(&mut self, state: &mut Self::State, connection: &mut dyn Connection) {
+        if let Some(http3) = &state.http3 {
+            http3.ignore_session_resets(connection);
+        }
         let _ = state.access(connection, |state, view| self.0.activate(state, view));
     }
 

@@ -178,6 +178,16 @@ pub trait Connection {
         self.close(error_code, reason);
     }
 
+    /// For a protocol layer whose client resets every stream when it closes a session. Such a reset
+    /// leaves its stream unfinished, with its unread bytes. It is one with a code in `error_codes`, or
+    /// any once the client has ended `session_stream` or that is `None`. Call it again in `activate`.
+    fn ignore_session_resets(
+        &mut self,
+        _session_stream: Option<StreamId>,
+        _error_codes: &'static [u64],
+    ) {
+    }
+
     /// For a protocol layer: the streams that are open in either direction.
     fn list_streams(&self) -> Vec<StreamId> {
         Vec::new()

@@ -133,6 +133,53 @@ fn reset_before_the_end_is_never_a_clean_end() {
     }
 }
 
+/// Chromium's reset overtakes its capsule if that packet is lost.
+#[test]
+fn resets_of_a_browsers_close_keep_the_unread_input() {
+    for handoffs in [Handoffs::Never, Handoffs::EveryStep] {
+        for (error_code, is_reset_first) in [
+            (0x10f, false),
+            (0x10f, true),
+            (0x170d_7b68, true),
+            (0x10c, false),
+        ] {
+            let protocol = Protocol::Http3;
+            let (mut client, log) = protocol.connect(Mode::Slow, handoffs);
+            protocol.open_session(&mut client);
+            let stream = protocol.open_stream(&mut client);
+            client.write(stream, &create_upload());
+            if is_reset_first {
+                client.reset(stream, error_code);
+            }
+            client.write(REQUEST, CLOSE_CAPSULE);
+            if !is_reset_first {
+                client.reset(stream, error_code);
+            }
+            client.run_for(Duration::from_secs(3));
+            let log = log.borrow();
+            let case = format!("{handoffs:?}, {error_code:#x}, {is_reset_first}");
+            assert_eq!(log.bytes[&stream].len(), UPLOAD_SIZE, "{case}");
+            assert_eq!(
+                (log.ends.get(&stream), log.closes.len()),
+                (None, 1),
+                "{case}"
+            );
+        }
+    }
+}
+
+#[test]
+fn cancelled_stream_of_an_open_session_is_reset() {
+    let protocol = Protocol::Http3;
+    let (mut client, log) = protocol.connect(Mode::Slow, Handoffs::Never);
+    protocol.open_session(&mut client);
+    let stream = protocol.open_stream(&mut client);
+    client.write(stream, &create_upload());
+    client.reset(stream, 0x10c);
+    client.run_for(Duration::from_secs(1));
+    assert_eq!(log.borrow().ends[&stream], Incoming::Reset(0));
+}
+
 #[test]
 fn input_that_shares_a_packet_with_the_close_capsule_is_delivered() {
     let protocol = Protocol::Http3;

@@ -163,6 +163,15 @@ impl application::Connection for ConnectionHandle<'_> {
         }
     }
 
+    fn ignore_session_resets(
+        &mut self,
+        session_stream: Option<StreamId>,
+        error_codes: &'static [u64],
+    ) {
+        self.transport
+            .ignore_session_resets(session_stream, error_codes);
+    }
+
     fn list_streams(&self) -> Vec<StreamId> {
         self.transport.list_streams()
     }

@@ -2,6 +2,7 @@
 //! acknowledgment.
 
 use quic_handoff_snapshot::{self as snapshot, close::Cause};
+use quic_handoff_types::StreamId;
 
 use super::close::Closing;
 use super::{CloseReason, Connection};
@@ -21,6 +22,17 @@ impl Connection {
             closing.retained_reason = Some(reason);
             self.streams.repeat_readable_events();
         }
+    }
+
+    /// Ignores RESET_STREAM on the other streams that are still read, if it has one of `error_codes`,
+    /// if the client has ended `session_stream`, or if that is `None`. No snapshot has this setting.
+    pub fn ignore_session_resets(
+        &mut self,
+        session_stream: Option<StreamId>,
+        error_codes: &'static [u64],
+    ) {
+        self.streams
+            .ignore_session_resets(session_stream, error_codes);
     }
 
     /// Raises [`Event::Stopped`](super::Event::Stopped) for each stream whose writer waits for

@@ -40,6 +40,8 @@ impl Streams {
             counts: [unidirectional, bidirectional],
             is_available_event_pending,
             is_input_held,
+            // The application sets it again when the connection runs.
+            session_resets: _,
             limits:
                 Limits {
                     initial_stream_window,

@@ -105,8 +105,10 @@ impl Streams {
         final_size: u64,
         pool: &mut BufferPool,
     ) -> Result<(), TransportError> {
+        let is_session_reset = self.is_session_reset(id, error_code);
         if let Some(slot) = self.resolve_stream(id, can_client_send(id))?
             && let Some(half) = &mut self.table[slot].receive
+            && (!is_session_reset || half.is_discarding())
         {
             // The client may hold the ACK of every byte, so a complete stream is still delivered
             // (https://www.rfc-editor.org/rfc/rfc9000#section-3.2).

@@ -13,6 +13,7 @@ mod precopy;
 mod priority;
 mod receive_half;
 mod send_half;
+mod session;
 mod table;
 mod unread;
 mod window;
@@ -118,6 +119,7 @@ pub struct Streams {
     is_available_event_pending: bool,
     /// The application takes no events yet.
     pub is_input_held: bool,
+    session_resets: Option<Box<session::SessionResets>>,
     limits: Limits,
 }
 
@@ -206,6 +208,7 @@ impl Streams {
             .map(StreamCounts::new),
             is_available_event_pending: false,
             is_input_held: false,
+            session_resets: None,
             limits: Limits {
                 initial_stream_window: config.initial_stream_window,
                 max_stream_window: config.max_stream_window,
