@@ -37,10 +37,24 @@ impl Connection {
         self.paths.active.send_allowance() < required
     }
 
+    /// Whether the next DATAGRAM frame needs a packet size that only an earlier owner has tested. It does
+    /// not wait for that test, and its packet has no stream data, which a smaller path MTU would stall.
+    #[inline]
+    pub(super) fn is_next_datagram_untested(&self) -> bool {
+        self.recovery.is_size_untested(self.recovery.mtu())
+            && (self.datagrams.peek_unsent_length()).is_some_and(|length| {
+                let overhead = self.recovery.mtu() - self.max_datagram_size().unwrap_or(0);
+                self.recovery.is_size_untested(length + overhead)
+            })
+    }
+
     /// What congestion control allows in the next packet, and the packet's largest size.
     #[inline]
     pub(super) fn check_congestion(&mut self, now: Instant) -> (Permission, usize) {
-        let mtu = self.recovery.get_max_packet_size();
+        let mtu = match self.is_next_datagram_untested() {
+            true => self.recovery.mtu(),
+            false => self.recovery.get_max_packet_size(),
+        };
         if self.recovery.has_probe(Space::Application) {
             return (Permission::Probe, mtu);
         }

@@ -200,13 +200,16 @@ impl Connection {
         let mut is_written = false;
         if self.datagrams.has_pending_frames() {
             let max_size = self.max_datagram_size().unwrap_or(0);
+            let is_untested = self.is_next_datagram_untested();
             is_written = self
                 .datagrams
                 .write_frames(writer, max_size, context.buffers);
             // Stream data would take each part of the congestion window that becomes free, and the
             // datagram would wait for as long as a download lasts.
-            if !is_written && self.datagrams.has_pending_frames() && is_window_limited {
-                return false;
+            if !is_written && self.datagrams.has_pending_frames() && is_window_limited
+                || is_untested
+            {
+                return is_written;
             }
         }
         if self.streams.has_pending_frames() {

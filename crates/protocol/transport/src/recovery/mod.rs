@@ -391,13 +391,16 @@ impl Recovery {
         self.mtu().min(limit.into())
     }
 
-    /// Notes a DATAGRAM frame that needs a packet of `packet_size`. If that exceeds the base size, an
-    /// earlier owner's MTU is trusted, because a false alarm would drop such frames.
+    /// Notes a DATAGRAM frame that needs a packet of `packet_size`.
     #[inline]
     pub fn record_datagram_need(&mut self, packet_size: usize) {
-        if packet_size > BASE_MTU.into() {
-            self.mtu.trust_size(u16::MAX);
-        }
+        self.mtu.record_datagram_need(packet_size);
+    }
+
+    /// Whether the path MTU allows a packet of `size`, but only an earlier owner has tested that.
+    #[inline]
+    pub fn is_size_untested(&self, size: usize) -> bool {
+        !self.mtu.is_trusted(size) && size <= self.mtu()
     }
 
     /// The size of the path MTU probe to send now, if one is due and congestion control allows it.

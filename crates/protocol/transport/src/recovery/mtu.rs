@@ -34,6 +34,12 @@ pub(super) struct MtuDiscovery {
     trusted_size: u16,
     /// One more than the number of the latest packet that exceeded it, or 0.
     trial_end_number: u64,
+    /// Whether a DATAGRAM frame has needed more than [`BASE_MTU`]. One loss then lowers nothing, because
+    /// a false alarm would drop such frames.
+    has_long_datagrams: bool,
+    /// Whether such a connection has lost a packet above `trusted_size`, which only probes and those
+    /// frames then exceed.
+    is_trial_lost: bool,
     is_probe_in_flight: bool,
     next_search_at: Instant,
 }
@@ -51,6 +57,8 @@ impl MtuDiscovery {
             suspicious_size: u16::MAX,
             trusted_size: u16::MAX,
             trial_end_number: 0,
+            has_long_datagrams: false,
+            is_trial_lost: false,
             is_probe_in_flight: false,
             next_search_at: now + SEARCH_INTERVAL,
         }
@@ -78,7 +86,9 @@ impl MtuDiscovery {
             self.next_search_at = now + SEARCH_INTERVAL;
             self.search_limit = self.get_limit();
         }
-        if self.is_probe_in_flight || self.search_limit - self.current < MIN_SEARCH_STEP {
+        if self.is_trial_lost && !self.is_probe_in_flight {
+            Some(self.current)
+        } else if self.is_probe_in_flight || self.search_limit - self.current < MIN_SEARCH_STEP {
             None
         } else if self.search_limit == self.get_limit() {
             Some(self.search_limit)
@@ -110,10 +120,12 @@ impl MtuDiscovery {
         }
     }
 
-    /// `trusted_size` while a larger packet awaits its ACK, and otherwise no limit.
+    /// `trusted_size` while a larger packet awaits its ACK or is lost, and otherwise no limit.
     #[inline]
     pub fn get_trial_limit(&self, largest_acked: Option<u64>) -> u16 {
-        match largest_acked.map_or(0, |number| number + 1) < self.trial_end_number {
+        match self.is_trial_lost
+            || largest_acked.map_or(0, |number| number + 1) < self.trial_end_number
+        {
             true => self.trusted_size,
             false => u16::MAX,
         }
@@ -122,12 +134,26 @@ impl MtuDiscovery {
     /// Notes that `size` reaches the client from this owner, or must be assumed to.
     #[inline]
     pub fn trust_size(&mut self, size: u16) {
-        self.trusted_size = self.trusted_size.max(size);
+        if size > self.trusted_size {
+            (self.trusted_size, self.is_trial_lost) = (size, false);
+        }
+    }
+
+    #[inline]
+    pub fn is_trusted(&self, size: usize) -> bool {
+        size <= self.trusted_size.into()
+    }
+
+    #[inline]
+    pub fn record_datagram_need(&mut self, packet_size: usize) {
+        self.has_long_datagrams |= packet_size > BASE_MTU.into();
     }
 
     /// Handles the loss of a packet of `size` that this owner has sent.
     pub fn on_own_packet_lost(&mut self, size: u16) {
-        if size > self.trusted_size {
+        if size > self.trusted_size && self.has_long_datagrams {
+            self.is_trial_lost = size <= self.current;
+        } else if size > self.trusted_size {
             self.trust_size(u16::MAX);
             self.fall_back();
         }
@@ -135,7 +161,7 @@ impl MtuDiscovery {
 
     fn fall_back(&mut self) {
         self.clear_suspicion();
-        self.current = BASE_MTU;
+        (self.current, self.is_trial_lost) = (BASE_MTU, false);
     }
 
     fn clear_suspicion(&mut self) {
@@ -149,6 +175,9 @@ impl MtuDiscovery {
 
     pub fn on_probe_lost(&mut self, size: u16) {
         self.is_probe_in_flight = false;
+        if self.is_trial_lost && size <= self.current {
+            return self.on_large_packet_lost(size);
+        }
         self.lost_probe_count += 1;
         if self.lost_probe_count == MAX_LOST_PROBES {
             self.lost_probe_count = 0;
@@ -186,6 +215,8 @@ impl MtuDiscovery {
             suspicious_size: _,
             trusted_size: _,
             trial_end_number: _,
+            has_long_datagrams: _,
+            is_trial_lost: _,
             is_probe_in_flight: _,
             next_search_at: _,
         } = self;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_types::Ecn;
+use quinn_proto::Dir;
 
 use crate::pair::{Pair, create_client_config, create_test_data};
 use crate::server::{create_default_client_tls, create_server_config};
@@ -145,4 +146,59 @@ fn measure_mtu_after_loss(has_long_datagram: bool) -> usize {
 fn first_large_loss_after_a_handoff_lowers_the_mtu_unless_datagrams_need_it() {
     assert_eq!(measure_mtu_after_loss(false), 1200);
     assert_eq!(measure_mtu_after_loss(true), 1452);
+}
+
+/// After a handoff the server sends a long datagram and `chunk_length` stream bytes every 50 ms, on a path
+/// with a round trip of 40 ms. Returns the longest delay of a chunk, and the final path MTU.
+fn measure_stream_delay(link_mtu: usize, chunk_length: usize) -> (Duration, usize) {
+    const INTERVAL_MS: usize = 50;
+    let mut pair = Pair::connect_default();
+    pair.link.delay = Duration::from_millis(20);
+    pair.check_echo(&create_test_data(200_000));
+    let id = pair.server.connection().open_stream(false).unwrap();
+    let write_chunk = |pair: &mut Pair, length| {
+        let server = &mut pair.server;
+        let connection = server.connection.as_mut().unwrap();
+        let result = connection.write(id, &vec![0; length], &mut server.node.buffers);
+        assert_eq!(result, Ok(length));
+    };
+    write_chunk(&mut pair, 1);
+    pair.run_for(Duration::from_secs(1));
+    let client_id = pair.client.streams().accept(Dir::Uni).unwrap();
+    discard_received(&mut pair, client_id);
+    pair.hand_off();
+    pair.link.mtu = link_mtu;
+    let (mut received_length, mut max_delay_ms) = (0, 0);
+    for time_ms in 0..3_000 {
+        if time_ms % INTERVAL_MS == 0 {
+            let server = &mut pair.server;
+            let connection = server.connection.as_mut().unwrap();
+            if connection.max_datagram_size() >= Some(1_380) {
+                let result = connection.send_datagram(&[&[0; 1_380]], &mut server.node.buffers);
+                result.unwrap();
+            }
+            write_chunk(&mut pair, chunk_length);
+        }
+        pair.run_for(Duration::from_millis(1));
+        received_length += discard_received(&mut pair, client_id);
+        let oldest_write_ms = received_length / chunk_length * INTERVAL_MS;
+        max_delay_ms = time_ms.saturating_sub(oldest_write_ms).max(max_delay_ms);
+    }
+    let mtu = pair.server.connection().path_mtu();
+    (Duration::from_millis(max_delay_ms as u64), mtu)
+}
+
+#[test]
+fn long_datagrams_stall_no_stream_on_an_owner_with_a_smaller_path_mtu() {
+    for chunk_length in [10, 1_380, 3_000] {
+        let (delay, mtu) = measure_stream_delay(1_500, chunk_length);
+        assert!(delay < Duration::from_millis(50), "{delay:?}");
+        assert_eq!(mtu, 1_452);
+        let (delay, mtu) = measure_stream_delay(1_372, chunk_length);
+        assert!(
+            delay < Duration::from_millis(200),
+            "chunks of {chunk_length} bytes: {delay:?}"
+        );
+        assert!(mtu <= 1_372, "{mtu}");
+    }
 }
