@@ -13,10 +13,14 @@ So the blocked target gets no connection, and a site with only the first rule st
 
 **Rejected.** Failing a check without relays refuses every drain of a site with only the first rule.
 
-**Still open.** A relay of an earlier release ignores such probes, and a router whose link to the source is wholly cut gets none.
-In the second case, with a second router and a third node, 23 of 60 simulated clients timed out after a drain to the blocked target, and 9 without a drain
-(`known_issue_paths_of_a_router_that_is_cut_off_from_the_source_are_not_tested`). The target would have to send those probes, which was not tried.
+**Second case.** A relay of an earlier release ignores such probes, and a router whose link to the source is wholly cut gets none.
+With a second router and a third node, 23 of 60 simulated clients timed out after a drain to the blocked target, and 9 without a drain.
 
-**Tests.** `client_paths::blocked_target_is_not_used_if_the_source_cannot_reach_the_routers_tunnel`, and `..._the_tunnel_of_a_relaying_node`.
+**Second fix.** The source also asks the target to send the probes through such a router, and through each that the source does not hear. A probe that the router passes to a third node shows that it works.
+The target answers at once for a router that it does not hear either, so a dead router delays no drain.
 
-**Cost.** The control port takes one more kind of record, which needs no negotiation. Healthy sites send none.
+**Tests.** In `client_paths`: `blocked_target_is_not_used_if_the_source_cannot_reach_the_routers_tunnel`, `..._the_tunnel_of_a_relaying_node`, `..._has_never_heard_the_router`,
+and `paths_of_a_router_that_is_cut_off_from_the_source_are_tested`.
+
+**Cost.** The control port takes one more kind of record, and the site has one more type, which earlier releases skip. Healthy sites send neither.
+For an hour after a router's death, each check of a target of an earlier release takes 300 ms.

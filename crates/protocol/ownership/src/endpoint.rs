@@ -477,6 +477,17 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.hold_for_search(now, key, Search::default(), packet, size);
     }
 
+    /// Whether a packet is held for a lookup, also for one that has failed.
+    pub fn has_lookup_packets(&self) -> bool {
+        self.lookups.has_packets()
+    }
+
+    /// Removes those packets, so that another node can hold them. Each connection's are in order of
+    /// arrival. Packets that were answered with a stateless reset are discarded.
+    pub fn take_lookup_packets(&mut self) -> Vec<P> {
+        self.lookups.take_packets()
+    }
+
     /// The [`Search::id`] of some lookups that have long found no owner.
     pub fn list_unresolved_ids(&self) -> Vec<(WorkerId, u32)> {
         self.lookups.list_overdue_ids()

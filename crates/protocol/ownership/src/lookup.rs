@@ -184,6 +184,14 @@ impl<P> Lookups<P> {
         (self.pending.values()).all(|it| !it.has_new_packet || is_backed_off(it))
     }
 
+    pub fn has_packets(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    pub fn take_packets(&mut self) -> Vec<P> {
+        std::mem::replace(&mut self.backlog, Backlog::new()).into_packets()
+    }
+
     pub fn next_timeout(&self) -> Instant {
         self.compute_round_time().min(self.backlog.next_timeout())
     }

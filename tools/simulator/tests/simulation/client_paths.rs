@@ -370,10 +370,41 @@ fn target_with_a_smaller_path_mtu_stalls_no_client_beyond_the_bound() {
     );
 }
 
+/// Only the target knows that the router is alive.
+#[test]
+fn blocked_target_is_not_used_if_the_source_has_never_heard_the_router() {
+    for direction in Direction::ALL {
+        let mut scenario = create_scenario(0, Ingress::Direct, 3);
+        (scenario.router_count, scenario.workload) = (2, create_workload(20));
+        let cut = Action::ImpairLink {
+            members: [Member::Node(1), ROUTER],
+            direction,
+            conditions: LinkConditions::CUT,
+            duration: millis(14_000),
+        };
+        let restart = Action::Kill {
+            member: ROUTER,
+            restart_after: Some(millis(100)),
+        };
+        scenario.actions = vec![
+            (START, cut),
+            (START, restart),
+            (START, block_tunnel(ROUTER, 1)),
+        ];
+        scenario.add_action(Trigger::Time(millis(2_000)), Action::drain(1));
+        let outcome = quic_handoff_simulator::run_scenario(&scenario);
+        let progress = &outcome.drains[0].progress;
+        assert!(progress.moved > 0, "{progress:?}");
+        assert!(
+            outcome.clients.iter().all(|it| !it.owners.contains(&2)),
+            "{direction:?}: {progress:?}"
+        );
+    }
+}
+
 /// That router hashes the source's IDs to the other nodes, so some clients are lost without a drain too.
 #[test]
-#[should_panic(expected = "the drain moved working clients to the blocked target")]
-fn known_issue_paths_of_a_router_that_is_cut_off_from_the_source_are_not_tested() {
+fn paths_of_a_router_that_is_cut_off_from_the_source_are_tested() {
     let mut scenario = create_scenario(0, Ingress::Direct, 3);
     (scenario.router_count, scenario.workload) = (2, create_workload(20));
     let cut = Action::ImpairLink {

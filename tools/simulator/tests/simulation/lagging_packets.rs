@@ -133,3 +133,40 @@ fn old_id_that_is_hashed_to_a_dead_node_stalls_its_client_within_the_bound() {
         "the death of a node without connections stalled a client for {stall:?}"
     );
 }
+
+/// The balancer sends node 3 packets for the connections of node 1, which is cut off from the site until
+/// node 3 has stopped. By then, hundreds of later packets have taken other ways.
+fn count_losses_behind_silent_owner(start_ms: u64) -> u64 {
+    let mut scenario = create_datagram_drain(24);
+    (scenario.node_count, scenario.ingress, scenario.router_count) = (3, Ingress::Ecmp, 0);
+    let partition = Action::Partition {
+        members: vec![Member::Node(1)],
+        direction: Direction::Both,
+        duration: millis(4_000),
+    };
+    scenario.actions = vec![
+        (Trigger::Time(millis(start_ms)), Action::drain(3)),
+        (Trigger::Time(millis(start_ms + 100)), partition),
+        (Trigger::SafeToStop(3), Action::kill(3)),
+    ];
+    let outcome = run_lossless(&scenario);
+    assert!(outcome.drains[0].progress.elapsed_ms < 3_500.0);
+    let clients = outcome.clients.iter();
+    clients.map(|it| it.counters.datagrams_lost).sum()
+}
+
+/// quinn updates its keys within its first 1,000 packets, which are over by then.
+#[test]
+fn drained_node_passes_on_the_packets_that_it_holds_for_a_silent_owner() {
+    assert_eq!(count_losses_behind_silent_owner(17_000), 0);
+}
+
+#[test]
+#[should_panic(expected = "held DATAGRAM frames were discarded")]
+fn known_issue_owner_discards_held_packets_that_a_key_update_has_overtaken() {
+    let lost_count = count_losses_behind_silent_owner(100);
+    assert!(
+        lost_count == 0,
+        "{lost_count} held DATAGRAM frames were discarded"
+    );
+}

@@ -206,14 +206,15 @@ impl PathChecks {
         }
     }
 
-    /// Starts the checks that are due. The workers must have got `table`.
+    /// Starts the checks that are due. The workers must have got the table of `membership`.
     pub(super) fn start_checks(
         &mut self,
         now: Instant,
         (local_id, reply_mode): (ServerId, ReplyMode),
-        table: &MemberTable,
+        membership: &Membership,
         workers: &mut Workers,
     ) {
+        let table = membership.table();
         for (&target, record) in &mut self.records {
             if !std::mem::take(&mut record.is_check_due) {
                 continue;
@@ -234,6 +235,7 @@ impl PathChecks {
                 target,
                 worker_count: record.endpoint.worker_count,
                 relays,
+                unheard_routers: membership.list_unused_routers().collect(),
             };
             workers.send(0, Command::CheckPaths(check));
         }

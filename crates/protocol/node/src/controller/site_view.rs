@@ -244,7 +244,7 @@ impl SiteView {
 
     pub(super) fn start_path_checks(&mut self, now: Instant, workers: &mut Workers) {
         let local = (self.server_id, self.reply_mode);
-        (self.paths).start_checks(now, local, self.membership.table(), workers);
+        (self.paths).start_checks(now, local, &self.membership, workers);
     }
 
     /// Chooses targets, dials those that have no link yet, and checks their paths.

@@ -189,6 +189,7 @@ impl<A: Application> Worker<A> {
                 && self.core.requests.mail.is_idle()
                 && !self.groups.directory.is_departure_pending()
                 && self.admission.is_idle()
+                && self.undelivered.is_idle()
                 && self.core.forwarder.is_idle(),
             last_service_packet: self.last_service_packet,
             last_tunnel_packet: self.last_tunnel_packet,

@@ -10,7 +10,7 @@ use super::Counters;
 use super::egress::Egress;
 use super::held::HeldPacket;
 use super::packet::Packet;
-use super::path_probes::PathProber;
+use super::path_probes::{PathProber, ProbeRequest, send_relayed_probe};
 use super::unacknowledged::UnacknowledgedPackets;
 
 /// A node that returns from a pause can answer before it is a member again, so it gets this many
@@ -36,6 +36,26 @@ impl Forwarder {
     /// Whether every forwarded packet is acknowledged or overdue.
     pub(crate) fn is_idle(&self) -> bool {
         self.unacknowledged.are_all_overdue()
+    }
+
+    /// Whether every forwarded packet is acknowledged.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.unacknowledged.list_destinations().next().is_none()
+    }
+
+    /// Whether every destination with unacknowledged packets has long had no new one.
+    pub(crate) fn are_all_stalled(&self, now: Instant) -> bool {
+        self.unacknowledged.are_all_stalled(now)
+    }
+
+    /// The workers that have not acknowledged some packet.
+    pub(crate) fn list_destinations(&self) -> Vec<WorkerId> {
+        self.unacknowledged.list_destinations().collect()
+    }
+
+    /// Removes the unacknowledged packets for `worker`, oldest first.
+    pub(crate) fn take_packets(&mut self, worker: WorkerId) -> Vec<HeldPacket> {
+        self.unacknowledged.take_packets(worker)
     }
 
     #[inline]
@@ -68,6 +88,24 @@ impl Forwarder {
         let route = Route::from_byte(tag.route);
         let ack = RecordKind::ForwardAck(create_tag(self.local, tag.sequence, route));
         egress.send_record(tag.origin, route, ack, &[]);
+    }
+
+    /// Sends a path probe for a node that cannot reach a router. Returns `None` if `payload` is malformed.
+    pub(crate) fn handle_probe_request(
+        &mut self,
+        tag: ForwardTag,
+        payload: &[u8],
+        egress: &mut Egress,
+    ) -> Option<()> {
+        let request = ProbeRequest::decode(payload)?;
+        let mut routers = egress.members().router_entries().iter();
+        match routers.find(|it| it.endpoint.incarnation == request.router && it.is_preferred) {
+            Some(&router) => send_relayed_probe(egress, router.endpoint, true, tag, request.worker),
+            // Neither node hears the router, so it is dead or sends this node nothing.
+            None if request.is_unheard => self.send_ack(tag, egress),
+            None => {}
+        }
+        Some(())
     }
 
     /// Retransmits the packets that `ack` shows to be lost, by the route that has just worked.

@@ -195,7 +195,7 @@ impl<A: Application> Core<A> {
 
     /// The token of `id`, whose connection is not on this worker, if that is known to have ended:
     /// here, or with a crashed node.
-    fn find_reset_token(&self, id: &DecodedId) -> Option<ResetToken> {
+    pub(super) fn find_reset_token(&self, id: &DecodedId) -> Option<ResetToken> {
         let local = &self.transport.issuer.0;
         local.get_reset_token(id).or_else(|| {
             let issuer = self.egress.members().deaths().find_issuer_of_ended(id)?;

@@ -42,6 +42,7 @@ mod transfer;
 mod transfer_state;
 mod transmit_window;
 mod unacknowledged;
+mod undelivered;
 mod usage;
 
 use std::net::SocketAddr;
@@ -101,6 +102,7 @@ pub struct Worker<A: Application> {
     directory: Directory,
     handoff: Endpoint<A::State>,
     handoff_wait: HandoffWait,
+    undelivered: undelivered::UndeliveredPackets,
     receiver: SiteReceiver,
     predecessor: PredecessorReceiver,
     expired_slots: Vec<Slot>,
@@ -171,6 +173,7 @@ impl<A: Application> Worker<A> {
             command_count: 0,
             drain_close_count: 0,
             usage: Usage::default(),
+            undelivered: Default::default(),
             balancer: None,
             last_service_packet: None,
             last_tunnel_packet: None,
@@ -308,6 +311,10 @@ impl<A: Application> Worker<A> {
                 self.handle_client_packet(now, Packet { arrival, bytes }, id, output);
             }
             RecordKind::ForwardProbe(tag) => core.forwarder.send_ack(tag, &mut core.egress),
+            RecordKind::ProbeRequest(tag) => {
+                let result = (core.forwarder).handle_probe_request(tag, bytes, &mut core.egress);
+                core.counters.rejected_site_datagrams += u64::from(result.is_none());
+            }
             RecordKind::ForwardAck(ack) => {
                 (core.forwarder).handle_ack(now, ack, &mut core.egress, &mut core.counters);
             }
@@ -391,6 +398,7 @@ impl<A: Application> Worker<A> {
         self.poll_handoffs(now, output);
         self.serve_initials(now, output);
         self.poll_forwarder(now);
+        self.poll_undelivered(now);
         let core = &mut self.core;
         self.transfers.lineages.remove_stale(&core.table);
         self.directory.poll(now, &core.table, &mut core.egress);

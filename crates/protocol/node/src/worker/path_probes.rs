@@ -6,14 +6,18 @@
 //!
 //! The same relay also gets a probe for this worker. While that one is unanswered too, the fault is the
 //! relay's or this node's, and says nothing about the target. The probes then also go to the relay's
-//! control socket, which heartbeats reach. Releases up to `f22cd66` ignore them there.
+//! control socket, which heartbeats reach. Releases up to `f22cd66` ignore them there. So the target is
+//! asked to send them too, which also covers a router that this node does not hear. Such a router may
+//! not reach this node either, so a third node's answer also shows that it works.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_ownership::Route;
-use quic_handoff_routing::{Channel, Endpoint, ForwardTag, RecordHeader, RecordKind};
+use quic_handoff_routing::{
+    Channel, Endpoint, ForwardTag, Incarnation, MemberState, RecordHeader, RecordKind,
+};
 use quic_handoff_types::{Instant, ServerId, WorkerId};
 
 use super::egress::Egress;
@@ -47,6 +51,36 @@ pub struct PathCheck {
     pub worker_count: u8,
     /// The members that pass client packets to it. `None` stands for this node.
     pub relays: Vec<Option<Endpoint>>,
+    /// The routers that this node does not hear. They are relays too if the target hears them.
+    pub unheard_routers: Vec<Endpoint>,
+}
+
+/// The payload of [`RecordKind::ProbeRequest`].
+pub(crate) struct ProbeRequest {
+    pub(crate) router: Incarnation,
+    /// The probe's destination.
+    pub(crate) worker: WorkerId,
+    /// Whether the requesting node does not hear the router.
+    pub(crate) is_unheard: bool,
+}
+
+impl ProbeRequest {
+    fn encode(&self) -> Vec<u8> {
+        let (router, server_id) = (self.router.0, self.worker.server_id.0);
+        let rest = [self.worker.index, self.is_unheard.into()];
+        [&router.to_le_bytes()[..], &server_id.to_le_bytes(), &rest].concat()
+    }
+
+    pub(crate) fn decode(payload: &[u8]) -> Option<Self> {
+        let (router, rest) = payload.split_first_chunk()?;
+        let &[low, high, index, is_unheard] = rest.first_chunk()?;
+        let server_id = ServerId(u16::from_le_bytes([low, high]));
+        Some(Self {
+            router: Incarnation(u64::from_le_bytes(*router)),
+            worker: WorkerId { server_id, index },
+            is_unheard: is_unheard != 0,
+        })
+    }
 }
 
 /// The state of a [`PathCheck`].
@@ -103,6 +137,8 @@ struct Relay {
     miss_count: u8,
     /// Whether `silent_count` has reached [`CONTROL_SOCKET_MISS_COUNT`] during this check.
     uses_control_socket: bool,
+    /// Whether it is one of [`PathCheck::unheard_routers`].
+    is_unheard: bool,
 }
 
 impl PathProber {
@@ -117,23 +153,27 @@ impl PathProber {
     pub(crate) fn start_check(&mut self, now: Instant, request: PathCheck) {
         let (relay_count, worker_count) = (request.relays.len(), usize::from(request.worker_count));
         let stride = ((relay_count * worker_count).div_ceil(MAX_PAIR_COUNT))
-            .min(relay_count.min(worker_count));
-        let probes: Vec<_> = (0..relay_count)
+            .min(relay_count.min(worker_count))
+            .max(1);
+        let probes: Vec<_> = (0..relay_count + request.unheard_routers.len())
             .flat_map(|relay| (0..request.worker_count).map(move |worker| (relay, worker)))
             .filter(|&(relay, worker)| {
                 (relay + usize::from(worker)) % stride == request.id as usize % stride
             })
             .collect();
-        let create_relay = |endpoint| Relay {
+        let create_relay = |(endpoint, is_unheard)| Relay {
             endpoint,
             has_answered: false,
             silent_count: 0,
             miss_count: 0,
             uses_control_socket: false,
+            is_unheard,
         };
+        let relays = (request.relays.into_iter().map(|it| (it, false)))
+            .chain((request.unheard_routers.into_iter()).map(|it| (Some(it), true)));
         let check = Check {
             id: request.id,
-            relays: request.relays.into_iter().map(create_relay).collect(),
+            relays: relays.map(create_relay).collect(),
             unanswered_indexes: (0..probes.len() as u16).collect(),
             probes,
             has_answer: false,
@@ -196,10 +236,34 @@ impl PathProber {
     }
 }
 
+/// Has `relay` pass a probe with `tag` on to the tunnel socket of `worker`.
+pub(crate) fn send_relayed_probe(
+    egress: &mut Egress,
+    relay: Endpoint,
+    uses_control_socket: bool,
+    tag: ForwardTag,
+    worker: WorkerId,
+) {
+    let (kind, relay_to) = (RecordKind::ForwardProbe(tag), Some(worker));
+    let header = RecordHeader { kind, relay_to };
+    let tunnel = relay.get_destination(worker.index % relay.worker_count, Channel::Tunnel);
+    let control = uses_control_socket.then(|| relay.get_destination(0, Channel::Control));
+    for destination in [tunnel].into_iter().chain(control) {
+        (egress.sender).push_from_channel(Channel::Handoff, &destination, header, &PADDING);
+    }
+}
+
 /// Whether `sequence` is the number of a path probe, and not of a forwarded packet.
 #[inline]
 pub(crate) fn is_path_probe(sequence: u64) -> bool {
     sequence & SEQUENCE_FLAG != 0
+}
+
+impl Relay {
+    /// Whether the target is asked to send the probes through it.
+    fn needs_target(&self) -> bool {
+        self.is_unheard || self.uses_control_socket
+    }
 }
 
 impl Check {
@@ -249,24 +313,49 @@ impl Check {
             0 => Route::Direct,
             _ => Route::Relayed(self.attempt / 2),
         };
+        let third_nodes: Vec<_> = (egress.members().nodes().iter())
+            .filter(|node| ![local.server_id, server_id].contains(&node.server_id))
+            .filter(|node| node.state == MemberState::Serving && node.is_reachable)
+            .map(|node| node.server_id)
+            .collect();
+        let third_worker = (self.attempt as usize)
+            .checked_rem(third_nodes.len())
+            .map(|position| WorkerId {
+                server_id: third_nodes[position],
+                index: 0,
+            });
         let mut send_probe = |index: u16, relay: &Relay, worker: WorkerId| {
-            let kind = RecordKind::ForwardProbe(ForwardTag {
+            let tag = ForwardTag {
                 origin: local,
                 sequence: SEQUENCE_FLAG | u64::from(self.id) << 16 | u64::from(index),
                 route: answer_route.to_byte(),
-            });
+            };
             let Some(endpoint) = relay.endpoint else {
-                egress.send_record(worker, Route::Direct, kind, &PADDING);
+                egress.send_record(
+                    worker,
+                    Route::Direct,
+                    RecordKind::ForwardProbe(tag),
+                    &PADDING,
+                );
                 return;
             };
-            let relay_to = Some(worker);
-            let header = RecordHeader { kind, relay_to };
-            let tunnel =
-                endpoint.get_destination(worker.index % endpoint.worker_count, Channel::Tunnel);
-            let control =
-                (relay.uses_control_socket).then(|| endpoint.get_destination(0, Channel::Control));
-            for destination in [tunnel].into_iter().chain(control) {
-                (egress.sender).push_from_channel(Channel::Handoff, &destination, header, &PADDING);
+            if !relay.is_unheard {
+                send_relayed_probe(egress, endpoint, relay.uses_control_socket, tag, worker);
+            }
+            if relay.needs_target() {
+                let request = ProbeRequest {
+                    router: endpoint.incarnation,
+                    worker,
+                    is_unheard: relay.is_unheard,
+                };
+                let (target, kind) = (
+                    WorkerId {
+                        server_id,
+                        index: 0,
+                    },
+                    RecordKind::ProbeRequest(tag),
+                );
+                egress.send_record(target, Route::Direct, kind, &request.encode());
             }
         };
         let mut previous_relay_index = None;
@@ -276,7 +365,10 @@ impl Check {
             if previous_relay_index.replace(relay_index) != Some(relay_index)
                 && relay.endpoint.is_some()
             {
-                send_probe(RELAY_INDEX_FLAG | relay_index as u16, relay, local);
+                let third_worker = third_worker.filter(|_| relay.needs_target());
+                for worker in [local].into_iter().chain(third_worker) {
+                    send_probe(RELAY_INDEX_FLAG | relay_index as u16, relay, worker);
+                }
             }
         }
         self.attempt += 1;

@@ -69,6 +69,15 @@ impl UnacknowledgedPackets {
         self.flows.values().all(|flow| flow.is_overdue)
     }
 
+    /// Whether every flow has had no new packet for [`SLOW_PROBE_AGE`].
+    pub(crate) fn are_all_stalled(&self, now: Instant) -> bool {
+        (self.flows.values()).all(|flow| now - flow.last_insert_time >= SLOW_PROBE_AGE)
+    }
+
+    pub(crate) fn list_destinations(&self) -> impl Iterator<Item = WorkerId> {
+        self.flows.keys().copied()
+    }
+
     #[inline]
     pub(crate) fn next_timeout(&self) -> Instant {
         (self.flows.values()).fold(Instant::NEVER, |first, flow| first.min(flow.probe.due_at))

@@ -60,6 +60,20 @@ impl<P> Backlog<P> {
         self.entries.contains_key(&key)
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// The packets that were not answered with a reset, those of the key with the newest packet first.
+    pub(super) fn into_packets(self) -> Vec<P> {
+        let mut entries = Vec::from_iter(self.entries.into_values());
+        entries.sort_by_key(|entry| Reverse(entry.expires_at));
+        (entries.into_iter().flat_map(|entry| entry.packets))
+            .filter(|held| !held.is_reset)
+            .map(|held| held.packet)
+            .collect()
+    }
+
     pub(super) fn next_timeout(&self) -> Instant {
         (self.expiries.first()).map_or(Instant::NEVER, |first| first.0)
     }

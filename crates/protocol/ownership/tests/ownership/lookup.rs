@@ -379,16 +379,19 @@ fn worker_that_forgets_a_redirect_accepts_no_older_one() {
     assert_eq!(*forwarded_packets, [(get_worker_id(3, 0), 7)]);
 }
 
-/// Waiting would let the clients of a crashed node keep every drained node from stopping.
+/// A drained worker is not idle until it has given these to a serving node.
 #[test]
-#[should_panic(expected = "a worker that holds a packet is safe to stop")]
-fn known_issue_packets_for_a_silent_owner_keep_no_node_from_stopping() {
+fn packets_for_a_silent_owner_can_be_taken_from_their_failed_lookup() {
     let mut network = Network::new(2, 1, 1);
     let key = network.add_connections(1, 1, 300)[0];
     network.apply_fault(Fault::Pause(1, milliseconds(3_000)));
     let now = network.now;
-    (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, 7, 100);
+    for packet in [7, 8] {
+        (network.get_process(0, 0).endpoint).hold_for_lookup(now, key, packet, 100);
+    }
     network.run_for(milliseconds(1_000));
-    let is_idle = network.get_process(0, 0).endpoint.is_idle();
-    assert!(!is_idle, "a worker that holds a packet is safe to stop");
+    let endpoint = &mut network.get_process(0, 0).endpoint;
+    assert!(endpoint.has_lookup_packets());
+    assert_eq!(endpoint.take_lookup_packets(), [7, 8]);
+    assert!(!endpoint.has_lookup_packets());
 }

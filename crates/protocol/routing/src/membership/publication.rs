@@ -183,6 +183,14 @@ impl Membership {
         peers.iter().filter_map(find_relay).collect()
     }
 
+    /// The routers that the local member does not use, also those that only other members have named.
+    pub fn list_unused_routers(&self) -> impl Iterator<Item = Endpoint> {
+        (self.peers.values())
+            .filter(|peer| peer.info.role == Role::Router && !peer.is_preferred_router())
+            .filter(|peer| peer.info.state == MemberState::Serving)
+            .map(|peer| peer.info.endpoint)
+    }
+
     fn iter_routers(&self) -> impl Iterator<Item = &Peer> {
         (self.peers.values()).filter(|peer| peer.info.role == Role::Router && peer.has_joined())
     }

@@ -25,6 +25,7 @@ pub(super) const TYPE_FRAGMENT: u8 = 5;
 const TYPE_TAGGED_CLIENT: u8 = 6;
 const TYPE_FORWARD_PROBE: u8 = 7;
 const TYPE_FORWARD_ACK: u8 = 8;
+const TYPE_PROBE_REQUEST: u8 = 9;
 const TYPE_CENSUS: u8 = 0x20;
 const TYPE_FLAG_RELAY: u8 = 0x80;
 
@@ -58,6 +59,8 @@ pub enum RecordKind {
     ForwardProbe(ForwardTag),
     /// Repeats the sequence number and the route of a tag that arrived. It has no payload.
     ForwardAck(ForwardTag),
+    /// Asks a node to send a [`Self::ForwardProbe`] with this tag through the router that the payload names.
+    ProbeRequest(ForwardTag),
     /// A datagram for a router to send from the service address.
     Reply {
         /// The datagram's destination.
@@ -161,6 +164,10 @@ impl EncodedHeader {
             RecordKind::ForwardAck(tag) => {
                 encoded.append_tag(tag);
                 TYPE_FORWARD_ACK
+            }
+            RecordKind::ProbeRequest(tag) => {
+                encoded.append_tag(tag);
+                TYPE_PROBE_REQUEST
             }
             RecordKind::Reply {
                 client_address,
@@ -269,6 +276,7 @@ pub(super) fn decode_body(
         }
         TYPE_FORWARD_PROBE => RecordKind::ForwardProbe(take_tag(&mut body)?),
         TYPE_FORWARD_ACK => RecordKind::ForwardAck(take_tag(&mut body)?),
+        TYPE_PROBE_REQUEST => RecordKind::ProbeRequest(take_tag(&mut body)?),
         TYPE_REPLY => {
             let (client_address, flags) = take_address(&mut body)?;
             RecordKind::Reply {

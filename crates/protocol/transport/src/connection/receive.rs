@@ -16,6 +16,11 @@ use crate::packet::{DatagramHeader, MIN_DATAGRAM_SIZE, PacketKind, UnmaskedPacke
 use crate::parameters::MIN_ACK_DELAY;
 use crate::recovery::Space;
 
+/// A packet that was held for this long has waited for a silent owner, and not only for a handoff.
+const MIN_OVERTAKEN_HOLD_TIME: Duration = Duration::from_secs(1);
+/// Such a packet may belong to this many gaps of the received numbers. Each can cost a decryption.
+const MAX_TRIED_GAP_COUNT: usize = 4;
+
 /// How a datagram arrived.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
@@ -232,6 +237,17 @@ impl Connection {
             match keys.may_get_backlog(context.now) {
                 true => keys.correct_overtaken_number(&mut packet, first_missing, &self.recovery),
                 false => self.recovery.forget_backlog(),
+            }
+        }
+        // The client's later packets may have taken another way while a node held this one.
+        if context.now - arrival.received_at >= MIN_OVERTAKEN_HOLD_TIME {
+            for start in self
+                .recovery
+                .list_gap_starts()
+                .into_iter()
+                .take(MAX_TRIED_GAP_COUNT)
+            {
+                keys.correct_overtaken_number(&mut packet, start, &self.recovery);
             }
         }
         let (number, has_reserved_bits) = (packet.number, packet.has_reserved_bits());

@@ -28,6 +28,12 @@ impl Recovery {
         (self.find_space(Space::Application)?.received).find_overtaken_number()
     }
 
+    /// The first number of each run of missing 1-RTT packets, the longest first.
+    #[cold]
+    pub fn list_gap_starts(&self) -> Vec<u64> {
+        (self.find_space(Space::Application)).map_or(Vec::new(), |it| it.received.list_gap_starts())
+    }
+
     /// Notes that the previous owner will forward no more packets.
     pub fn forget_backlog(&mut self) {
         if let Some(state) = self.find_space_mut(Space::Application) {

@@ -110,6 +110,15 @@ impl ReceivedPackets {
         Some(received.map_or(start, |range| range.end))
     }
 
+    /// The first number of each run of missing packets, the longest and then the latest first.
+    pub fn list_gap_starts(&self) -> Vec<u64> {
+        let pairs = self.ranges.iter().zip(self.ranges.iter().skip(1));
+        let mut gaps =
+            Vec::from_iter(pairs.map(|(before, after)| (after.start - before.end, before.end)));
+        gaps.sort_unstable();
+        gaps.into_iter().rev().map(|(_, start)| start).collect()
+    }
+
     pub fn forget_backlog(&mut self) {
         self.backlog_start = NO_BACKLOG;
     }

@@ -200,7 +200,9 @@ impl BalancerCheck {
         departure_time: Instant,
     ) -> Vec<(ServerId, Option<PeerIngress>)> {
         let nodes: Vec<_> = (site.iter_peers())
-            .filter(|(id, node)| node.state == MemberState::Serving && !id.is_interim())
+            .filter(|(_, node)| node.state == MemberState::Serving)
+            // The two nodes of an upgrade in place share their machine's service address.
+            .filter(|&(id, _)| site.membership.table().get_upgrade_peer(id).is_none())
             .map(|(id, node)| (id, node.endpoint))
             .collect();
         let mut peers = Vec::new();

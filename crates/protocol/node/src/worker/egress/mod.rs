@@ -153,7 +153,7 @@ impl Egress {
         payload: &[u8],
     ) -> bool {
         let channel = match kind {
-            RecordKind::Peer { .. } => Channel::Handoff,
+            RecordKind::Peer { .. } | RecordKind::ProbeRequest(_) => Channel::Handoff,
             // The tunnel socket of a source that is behind would delay or drop it.
             RecordKind::ForwardAck(tag)
                 if route == Route::Direct && is_path_probe(tag.sequence) =>
