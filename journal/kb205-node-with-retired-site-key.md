@@ -12,4 +12,4 @@ address that they have heard in the last hour, or that is one of their own seeds
 
 **Test.** `unfit_nodes::node_with_a_retired_site_key_takes_no_traffic_until_it_has_the_current_one`.
 
-**Cost.** A member answers up to 80 unreadable datagrams a second. If the only two members start together with different site keys, both can be withheld.
+**Cost.** A member answers up to 80 unreadable datagrams a second. If the only two members start together with different site keys, both can be withheld for 3 s.

@@ -6,7 +6,7 @@
 
 **Cause.** The withheld node kept sending unreadable datagrams, so the new process took its own keys for the wrong ones.
 
-**Fix.** A node that is withheld for its site keys contacts no seed and answers no unreadable datagram. It stays withheld until it hears enough members.
+**Fix.** A node that is withheld for its site keys contacts no seed and answers no unreadable datagram. [KB243](kb243-node-stays-withheld-after-foreign-seed-stops.md) added its recovery.
 
 **Test.** `unfit_nodes::withheld_node_with_a_retired_site_key_lets_its_only_peer_restart`.
 

@@ -80,8 +80,13 @@ impl Membership {
         // One newcomer with foreign keys must not take an established node out of service.
         let has_foreign_keys = match self.tick_count <= CHECK_TICKS || self.unfitness.is_some() {
             true => self.count_excess_foreign_seeds() > 0,
-            false => is_checking && self.local.load == 0 && self.count_excess_foreign_seeds() > 1,
+            false => {
+                is_checking
+                    && (self.local.load == 0 || self.rejections.was_withheld)
+                    && self.count_excess_foreign_seeds() > 1
+            }
         };
+        self.rejections.was_withheld |= has_foreign_keys;
         let unfitness =
             (keys.or(has_foreign_keys.then_some(Unfitness::ForeignSiteKeys))).or(duplicate);
         if std::mem::replace(&mut self.unfitness, unfitness) == unfitness {
@@ -91,9 +96,7 @@ impl Membership {
             Some(Unfitness::IncompatibleKeys) => tracing::error!(
                 "the connection ID keys of this node and of the site cannot decode each other's IDs, so it takes no traffic"
             ),
-            Some(Unfitness::ForeignSiteKeys) => tracing::error!(
-                "this node cannot read the heartbeats of the members in site.seeds, so it takes no traffic; copy the site's current keyring here and restart it"
-            ),
+            Some(Unfitness::ForeignSiteKeys) => self.log_foreign_seeds(),
             Some(Unfitness::RejectedKeys) => self.announce_own_death(now),
             Some(Unfitness::PossibleDuplicate(site_address)) => tracing::warn!(
                 %site_address,

@@ -510,13 +510,11 @@ impl Membership {
                 "no member in site.seeds answers; check that one is running, that its UDP port is open, and that it has the same keyring"
             );
         }
-        if self.has_foreign_keys()
-            || self.join_status == JoinStatus::Joined && !self.tick_count.is_multiple_of(3)
-        {
+        if self.join_status == JoinStatus::Joined && !self.tick_count.is_multiple_of(3) {
             return;
         }
         for &seed in &self.seeds {
-            if !self.peers.get(&seed).is_some_and(Peer::is_heard) {
+            if !self.peers.get(&seed).is_some_and(Peer::is_heard) && self.may_contact_seed(seed) {
                 self.requests.entry(seed).or_default().includes_discovery = true;
             }
         }

@@ -119,6 +119,10 @@ impl SiteSender {
         }
     }
 
+    pub(crate) fn get_active_key_id(&self) -> u8 {
+        self.keyring.active().id()
+    }
+
     /// Authenticates later datagrams with the active key of `keyring`.
     pub fn set_keyring(&mut self, keyring: Arc<SiteKeyring>) {
         self.keyring = keyring;

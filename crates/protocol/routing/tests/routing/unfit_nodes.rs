@@ -217,6 +217,66 @@ fn withheld_node_with_a_retired_site_key_lets_its_only_peer_restart() {
     });
 }
 
+/// Starts node 1 with the site key `local_id`, beside seeds that have `seed_id`.
+fn start_node_beside_foreign_seeds(node_count: usize, local_id: u8, seed_id: u8) -> VirtualSite {
+    let mut site = VirtualSite::start(node_count, 0, Duration::ZERO);
+    (site.members.iter_mut()).for_each(|it| it.set_keyring(create_site_keyring(seed_id, &[])));
+    site.run_for(3 * SECOND);
+    site.seed_count = node_count;
+    restart_node(&mut site, 1);
+    site.members[1].set_keyring(create_site_keyring(local_id, &[]));
+    site.run_until(SECOND, |site| site.members[1].local().is_withheld);
+    site.run_while_asserting(10 * SECOND, |site| site.members[1].local().is_withheld);
+    site
+}
+
+#[test]
+fn node_serves_once_its_seed_with_a_retired_site_key_has_stopped() {
+    for (local_id, seed_id) in [(1, 0), (0, 6), (5, 0)] {
+        let mut site = start_node_beside_foreign_seeds(2, local_id, seed_id);
+        site.stopped.insert(0);
+        site.run_until(4 * SECOND, |site| !site.members[1].local().is_withheld);
+        site.start_member(0, Role::Node(ServerId(0)));
+        site.members[0].set_keyring(create_site_keyring(seed_id, &[]));
+        site.run_while_asserting(10 * SECOND, |site| !site.members[1].local().is_withheld);
+        assert!(site.members[0].local().is_withheld);
+    }
+}
+
+#[test]
+fn node_that_has_missed_a_rotation_stays_withheld_while_its_only_peer_reboots() {
+    let mut site = start_node_beside_foreign_seeds(2, 0, 1);
+    site.stopped.insert(0);
+    site.run_while_asserting(30 * SECOND, |site| site.members[1].local().is_withheld);
+    site.start_member(0, Role::Node(ServerId(0)));
+    site.members[0].set_keyring(create_site_keyring(1, &[]));
+    site.run_while_asserting(10 * SECOND, |site| !site.members[0].local().is_withheld);
+}
+
+#[test]
+fn node_that_foreign_seeds_outnumber_is_withheld_again_after_their_outage() {
+    let mut site = start_node_beside_foreign_seeds(3, 0, 4);
+    site.stopped.extend([0, 2]);
+    site.run_until(4 * SECOND, |site| !site.members[1].local().is_withheld);
+    site.members[1].set_load(1);
+    site.stopped.clear();
+    site.run_until(SECOND, |site| site.members[1].local().is_withheld);
+}
+
+#[test]
+fn newer_site_key_serves_if_two_nodes_start_together() {
+    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+    site.seed_count = 2;
+    for index in 0..2 {
+        restart_node(&mut site, index);
+        site.members[index].set_keyring(create_site_keyring(index as u8, &[]));
+    }
+    site.run_for(5 * SECOND);
+    site.run_while_asserting(10 * SECOND, |site| {
+        site.members[0].local().is_withheld && !site.members[1].local().is_withheld
+    });
+}
+
 /// Otherwise the replacement of a site's only node would refuse every client.
 #[test]
 #[should_panic(expected = "the duplicate of the only node takes traffic")]
