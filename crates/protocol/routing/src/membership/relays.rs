@@ -11,7 +11,7 @@ use super::peer::Peer;
 use super::{MemberInfo, Membership, Role};
 use crate::MemberState;
 
-/// A suspect is a cut link once it has been named for this long, which the end of a pause does not take.
+/// A suspect is a cut link once it has been named without a gap for this long, which the end of a pause does not take.
 const MIN_CUT_TICKS: u64 = 3;
 /// The link works again once its member has not named the suspect for this long after a heartbeat was due.
 const CUT_EXPIRY_TICKS: u64 = 5;
@@ -31,9 +31,15 @@ impl Membership {
             return;
         };
         let lifetime = peer.compute_cut_lifetime();
+        let max_gap_ticks = 2 * u64::from(peer.interval_ticks());
         (peer.cut_links.0).retain(|_, (_, latest)| tick <= *latest + lifetime);
         for address in heard {
-            peer.cut_links.0.entry(address).or_insert((tick, tick)).1 = tick;
+            let (first, latest) = peer.cut_links.0.entry(address).or_insert((tick, tick));
+            // Each restart or pause of a node can end with one heartbeat that still names it.
+            if *latest < *first + MIN_CUT_TICKS && tick > *latest + max_gap_ticks {
+                *first = tick;
+            }
+            *latest = tick;
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quic_handoff_routing::MemberState;
 use quic_handoff_types::ServerId;
 
 use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_verdicts};
@@ -26,6 +27,33 @@ fn relay_of_a_cut_link_reaches_both_ends_and_is_replaced_when_it_stops() {
     site.run_until(SECOND / 2, |site| get_relay(site, 0, 4) == Some(5 - relay));
     site.cut_links.clear();
     site.run_until(2 * SECOND, |site| get_relay(site, 0, 4).is_none());
+}
+
+/// After each restart, node 0 hears node 1 before the router does.
+#[test]
+fn two_quick_restarts_of_a_node_are_no_cut_link() {
+    let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+    let is_independent = |site: &VirtualSite| site.members[0].find_dependent_link().is_none();
+    for downtime_ms in (250..500).step_by(10) {
+        site.run_while_asserting(SECOND, is_independent);
+        for _ in 0..2 {
+            site.members[1].set_state(MemberState::Drained);
+            site.run_while_asserting(SECOND / 100, is_independent);
+            site.stopped.insert(1);
+            site.run_while_asserting(Duration::from_millis(downtime_ms), is_independent);
+            site.cut_link(1, 2);
+            restart_node(&mut site, 1);
+            site.run_while_asserting(SECOND / 20, is_independent);
+            site.cut_links.clear();
+            site.run_until(SECOND, |site| {
+                let endpoint = site.members[1].local().endpoint;
+                site.get_entry(2, 1)
+                    .is_some_and(|it| it.endpoint == endpoint)
+            });
+        }
+    }
+    site.cut_link(1, 2);
+    site.run_until(SECOND, |site| !is_independent(site));
 }
 
 #[test]
