@@ -133,9 +133,21 @@ impl Enrollment {
             tracing::warn!(
                 ?silent_nodes,
                 absent_seeds = ?site.absent_seeds,
-                "this node takes no groups until each silent node answers or is proven dead; a new site also needs all of site.seeds"
+                waiting_nodes = ?self.list_waiting_nodes(),
+                "this node takes no groups until each silent node answers or is proven dead; a new site also needs all of site.seeds, and the silent nodes that the log of each waiting node names"
             );
         }
+    }
+
+    /// The server IDs of the nodes that answer without confirming the roster, as one with
+    /// [`Site::absent_nodes`] does. No node is asked to confirm while a member is silent.
+    fn list_waiting_nodes(&self) -> Vec<u16> {
+        let roster = &self.roster;
+        (self.list_peers().into_iter())
+            .filter(|_| roster.is_acknowledged_by_members())
+            .filter(|peer| roster.is_acknowledged_by(*peer) && !roster.is_confirmed_by(*peer))
+            .map(|peer| peer.server_id.0)
+            .collect()
     }
 
     /// The other live nodes.
@@ -173,5 +185,48 @@ impl Enrollment {
                 .map(|(index, _)| (Holder { process, index }, Message::Permit(self.permit))),
         );
         messages
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use quic_handoff_types::ServerId;
+
+    use super::*;
+    use crate::SiteNode;
+
+    #[test]
+    fn node_that_answers_without_a_confirmation_is_named() {
+        let get_address = |id| SocketAddr::from(([192, 0, 2, 1], id));
+        let nodes = [1, 2, 3].map(|id| SiteNode {
+            process: Process {
+                server_id: ServerId(id),
+                incarnation: id.into(),
+            },
+            is_leaving: false,
+            is_drained: false,
+        });
+        let site = Site {
+            local_address: get_address(1),
+            nodes: nodes.into(),
+            has_all_nodes: true,
+            silent_nodes: Vec::new(),
+            absent_nodes: Vec::new(),
+            absent_seeds: Vec::new(),
+        };
+        let mut seed = Enrollment::new(Instant::default(), nodes[0].process, 1, site);
+        seed.update_state(Instant::default());
+        for node in nodes[1..].iter().cycle().take(4) {
+            let id = node.process.server_id.0;
+            let mut peer = Roster::new(node.process, 1, get_address(id));
+            let mut welcome = peer.handle_hello(seed.local, &seed.roster.create_hello(true));
+            if id == 3 {
+                welcome.remove_comparison();
+            }
+            seed.roster.handle_welcome(node.process, &welcome);
+        }
+        assert_eq!(seed.list_waiting_nodes(), [3]);
     }
 }
