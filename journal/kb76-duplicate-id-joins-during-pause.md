@@ -10,10 +10,13 @@
 Whenever two joined processes with one ID hear each other, the younger announces its own death and exits. A first fix waited only 5 s, and
 after a pause of 8 s lost 71 of 500 new connections.
 
-**Still open.** After 5 s the node serves if no other node does, because the site would otherwise refuse every client.
+A second one served after 5 s if no other node did. Now it waits then too.
 
-**Tests.** `unfit_nodes::duplicate_takes_no_traffic_during_a_pause_of_over_5_seconds` and its neighbours.
-`known_issue_duplicate_takes_traffic_if_no_other_node_serves` shows what remains.
+**Still open.** A duplicate that hears no member which knows the paused node has the inputs of a new site's first node, and must serve. It also serves if
+the last other node drains, whose connections would otherwise be closed at once, and after an operator has [upgraded it in place](kb225-upgrade-withholds-replacement.md).
 
-**Cost.** A node that returns from a crash at another address takes no connections until `declare-dead`. It reports itself ready after 5 s, so that
-its supervisor keeps it, and passes packets on. Announcements have a new flag; earlier releases see such a node as cordoned.
+**Tests.** `unfit_nodes::duplicate_takes_no_traffic_during_a_pause_of_over_5_seconds`, `duplicate_takes_no_traffic_if_no_other_node_serves` and their neighbours.
+`known_issue_duplicate_takes_traffic_if_no_other_member_runs` shows what remains.
+
+**Cost.** A node that returns from a crash at another address takes no connections until `declare-dead`, even if the site then serves no new client. While
+another node serves, it reports itself ready after 5 s, and passes packets on. Announcements have a new flag; earlier releases see such a node as cordoned.

@@ -103,6 +103,11 @@ impl Site {
             node.start()?;
         }
         cluster.wait_until_serving()?;
+        if let Some((server_id, TargetDefect::ConnectionIdKey)) = plan.unfit_target
+            && topology.list_local_server_ids().contains(&server_id)
+        {
+            cluster.replace_connection_id_key(usize::from(server_id) - 1)?;
+        }
         Ok(Self {
             nodes: cluster.nodes.drain(..).map(Mutex::new).collect(),
             routers: cluster.routers.drain(..).map(Mutex::new).collect(),
@@ -179,8 +184,7 @@ fn misconfigure_node(config: &mut NodeConfig, defect: TargetDefect) -> Result<()
             config.service.addresses[0].set_ip(config.site.address.ip());
         }
         TargetDefect::ConnectionIdKey => {
-            let mut keyring = SiteKeyring::load(&config.keyring)?;
-            keyring.connection_id_keys.keys[0].secret[0] ^= 1;
+            let keyring = SiteKeyring::load(&config.keyring)?;
             config.keyring.set_extension("other");
             keyring.save(&config.keyring)?;
         }

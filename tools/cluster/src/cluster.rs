@@ -2,9 +2,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use quic_handoff_admin::{Client, DrainOptions, DrainProgress, NodeStatus, SiteTls};
-use quic_handoff_config::NodeConfig;
+use quic_handoff_config::{NodeConfig, RotationStep, SiteKeyring};
 use rustix::process::Signal;
 
 use crate::{
@@ -154,6 +154,33 @@ impl Cluster {
     /// Stops new connections and handoffs to a node. Returns once routers have applied that.
     pub fn cordon(&self, index: usize) -> Result<NodeStatus> {
         Ok(self.connect_admin(index)?.cordon()?)
+    }
+
+    /// Gives one running node another secret for the site's only connection ID key. A node that starts
+    /// with that exits, so this takes the node alone through two rotations. It needs a keyring file of
+    /// its own.
+    pub fn replace_connection_id_key(&self, index: usize) -> Result<()> {
+        let path = &self.layout.nodes[index].keyring;
+        let mut keyring = SiteKeyring::load(path)?;
+        let reload_keyring = |keyring: &SiteKeyring| -> Result<NodeStatus> {
+            keyring.save(path)?;
+            Ok(self.connect_admin(index)?.reload_config()?)
+        };
+        let site_key_id = keyring.connection_id_keys.active;
+        for new_id in [None, Some(site_key_id)] {
+            for step in [
+                RotationStep::Add,
+                RotationStep::Activate,
+                RotationStep::Retire,
+            ] {
+                (keyring.rotate_connection_id_keys(step)).map_err(|error| anyhow!(error))?;
+                if let (RotationStep::Add, Some(id)) = (step, new_id) {
+                    keyring.connection_id_keys.keys[1].id = id;
+                }
+                reload_keyring(&keyring)?;
+            }
+        }
+        Ok(())
     }
 
     /// The address that clients connect to.

@@ -104,12 +104,12 @@ fn target_with_another_service_address_is_refused() {
 #[test]
 fn target_with_another_connection_id_key_is_refused() {
     let site = start_direct_site(|layout| {
-        let mut keyring = SiteKeyring::load(&layout.nodes[1].keyring).unwrap();
-        keyring.connection_id_keys.keys[0].secret[0] ^= 1;
+        let keyring = SiteKeyring::load(&layout.nodes[1].keyring).unwrap();
         layout.nodes[1].keyring.set_extension("other");
         keyring.save(&layout.nodes[1].keyring).unwrap();
     });
     let clients = connect_to_first_node(&site, site.service_address(), None);
+    site.replace_connection_id_key(1).unwrap();
     assert_refusal(&site, "connection ID key");
     verify_clients(clients);
 }

@@ -16,9 +16,7 @@ const CHECK_TICKS: u64 = 20;
 /// Of members that start together, none alone shows which keys are the site's. One is *senior* if it is
 /// older and has connections, or has run for this much longer.
 const MIN_SENIORITY: Duration = Duration::from_secs(10);
-/// Nodes that start within this time start together, and none of them exits for the others' keys.
-const MAX_START_SKEW: Duration = Duration::from_millis(1_500);
-/// How long a node waits for a silent process with its server ID even if no other node serves.
+/// How long a node waits for a silent process with its server ID in every case.
 const DUPLICATE_WAIT_TICKS: u64 = 50;
 
 /// Why the local node takes no traffic.
@@ -32,6 +30,15 @@ pub(super) enum Unfitness {
     PossibleDuplicate(SocketAddr),
 }
 
+/// What the other members say about the local connection ID keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum KeyVerdict {
+    Compatible,
+    Incompatible,
+    /// Half of the members have other keys, and that half serves until a majority exists.
+    LostTie,
+}
+
 impl Membership {
     /// Whether the local node has started with connection ID keys that the site cannot use. It holds
     /// no connection, and must exit.
@@ -40,12 +47,17 @@ impl Membership {
     }
 
     /// Whether the local node has started, but takes no connections until a silent process with its
-    /// server ID is proven dead. It passes the packets that it gets to the serving nodes.
+    /// server ID is proven dead, and has a serving node to which it passes the packets that it gets.
     pub fn awaits_death_of_duplicate(&self) -> bool {
         matches!(self.unfitness, Some(Unfitness::PossibleDuplicate(_)))
             && self.tick_count > DUPLICATE_WAIT_TICKS
             && self.join_status == JoinStatus::Joined
             && self.local.state == MemberState::Serving
+            && self.has_node_in_state(MemberState::Serving)
+    }
+
+    fn has_node_in_state(&self, state: MemberState) -> bool {
+        (self.members()).any(|it| it.role != Role::Router && it.state == state)
     }
 
     /// Withholds the local node, or ends that.
@@ -63,20 +75,7 @@ impl Membership {
             .flatten())
         .filter(|_| self.tick_count <= DUPLICATE_WAIT_TICKS || self.can_wait_for_proof())
         .map(Unfitness::PossibleDuplicate);
-        let (mut has_all_votes, mut is_incompatible) = (false, false);
-        if !self.has_accepted_keys {
-            has_all_votes = self.join_status == JoinStatus::Joined
-                && self.has_member_list
-                && !self.awaits_node();
-            // Without a verdict, as during an outage, the check stays open.
-            let is_compatible = self.judge_keys(now);
-            self.has_accepted_keys = has_all_votes && is_compatible == Some(true);
-            is_incompatible = is_compatible == Some(false);
-        }
-        let keys = is_incompatible.then_some(match has_all_votes && self.local.load == 0 {
-            true => Unfitness::RejectedKeys,
-            false => Unfitness::IncompatibleKeys,
-        });
+        let keys = self.check_keys(now);
         // One newcomer with foreign keys must not take an established node out of service.
         let has_foreign_keys = match self.tick_count <= CHECK_TICKS || self.unfitness.is_some() {
             true => self.count_excess_foreign_seeds() > 0,
@@ -100,7 +99,7 @@ impl Membership {
             Some(Unfitness::RejectedKeys) => self.announce_own_death(now),
             Some(Unfitness::PossibleDuplicate(site_address)) => tracing::warn!(
                 %site_address,
-                "a silent process has this node's server ID and may only be paused, so this node takes no connections while another node serves; if that machine is off, run `quic-handoff declare-dead`"
+                "a silent process has this node's server ID and may only be paused, so this node takes no connections; if that machine is off, run `quic-handoff declare-dead`"
             ),
             None => tracing::info!("this node takes traffic again"),
         }
@@ -108,28 +107,47 @@ impl Membership {
         self.announce_change();
     }
 
-    /// Whether the site serves new clients without the local node. Neither process of an upgrade in
-    /// place waits, because that would never end.
+    /// Whether no connection needs the local node. Those of a draining node do if no other node serves.
+    /// Neither process of an upgrade in place waits, because that would never end.
     fn can_wait_for_proof(&self) -> bool {
-        let is_serving =
-            |it: &MemberInfo| it.role != Role::Router && it.state == MemberState::Serving;
         let is_upgrading = self
             .local
             .role
             .server_id()
             .is_some_and(|id| id.is_interim() || self.table.get_upgrade_peer(id).is_some());
-        !is_upgrading && self.members().any(is_serving)
+        !is_upgrading
+            && (self.has_node_in_state(MemberState::Serving)
+                || !self.has_node_in_state(MemberState::Draining))
+    }
+
+    /// Without a verdict, as during an outage, the check stays open.
+    fn check_keys(&mut self, now: Instant) -> Option<Unfitness> {
+        if self.has_accepted_keys {
+            return None;
+        }
+        let has_all_votes =
+            self.join_status == JoinStatus::Joined && self.has_member_list && !self.awaits_node();
+        match self.judge_keys(now)? {
+            KeyVerdict::Compatible => {
+                self.has_accepted_keys = has_all_votes;
+                None
+            }
+            KeyVerdict::Incompatible if has_all_votes && self.local.load == 0 => {
+                Some(Unfitness::RejectedKeys)
+            }
+            KeyVerdict::Incompatible | KeyVerdict::LostTie => Some(Unfitness::IncompatibleKeys),
+        }
     }
 
     /// Whether the local connection ID keys are compatible with the site's, if that is known. The senior
     /// nodes that take traffic decide by majority, and until one has answered, the senior routers do.
-    /// Without those, all members do if an earlier node has other keys.
-    fn judge_keys(&self, now: Instant) -> Option<bool> {
+    /// Without those, all members do.
+    fn judge_keys(&self, now: Instant) -> Option<KeyVerdict> {
         let local = (now - self.start_time, self.local.load);
         let peers = self.peers.values();
         let votes: Vec<_> = (peers.filter(|it| it.has_joined() && (it.is_heard() || it.is_live())))
             .map(|peer| &peer.info)
-            .filter(|it| !it.is_withheld && it.state != MemberState::Drained)
+            .filter(|it| it.state != MemberState::Drained)
             .filter_map(|it| {
                 let keys = &self.local.keyring_fingerprints;
                 Some((it, keys.is_compatible_with(&it.keyring_fingerprints)?))
@@ -142,24 +160,39 @@ impl Membership {
         };
         let sum_senior_votes = |is_router: bool| {
             sum_votes(&|it| {
-                (it.role == Role::Router) == is_router && is_senior((it.uptime, it.load), local)
+                (it.role == Role::Router) == is_router
+                    && !it.is_withheld
+                    && is_senior((it.uptime, it.load), local)
             })
         };
         if let Some(sum) = sum_senior_votes(false)
             .or_else(|| sum_senior_votes(true).filter(|_| self.awaits_node()))
         {
-            return Some(sum >= 0);
+            return Some(match sum >= 0 {
+                true => KeyVerdict::Compatible,
+                false => KeyVerdict::Incompatible,
+            });
         }
-        votes.iter().find(|vote| vote.0.role != Role::Router)?;
-        let is_opposing = |&(it, is_compatible): &(&MemberInfo, bool)| {
-            !is_compatible && it.role != Role::Router && it.uptime > local.0 + MAX_START_SKEW
-        };
-        if !votes.iter().any(is_opposing) {
-            return Some(true);
+        let nodes = || votes.iter().filter(|vote| vote.0.role != Role::Router);
+        nodes().find(|vote| !vote.0.is_withheld)?;
+        if votes.iter().all(|vote| vote.1) {
+            return Some(KeyVerdict::Compatible);
         }
-        // The local node counts too, and a tie decides nothing.
-        let sum = 1 + sum_votes(&|it| !is_senior(local, (it.uptime, it.load)))?;
-        (sum != 0).then_some(sum > 0)
+        // The local node counts too, and no junior takes it out of service.
+        let is_voter = |it: &MemberInfo| !is_senior(local, (it.uptime, it.load));
+        let voting_nodes = || nodes().filter(|vote| is_voter(vote.0));
+        voting_nodes().find(|vote| !vote.1)?;
+        match 1 + sum_votes(&is_voter)? {
+            ..0 => Some(KeyVerdict::Incompatible),
+            // Both halves must choose the same one, and their clocks differ.
+            0 => (voting_nodes().map(|vote| (vote.0.endpoint.site_address, vote.1)))
+                .min()
+                .filter(|&(address, is_compatible)| {
+                    !is_compatible && address < self.local.endpoint.site_address
+                })
+                .map(|_| KeyVerdict::LostTie),
+            1.. => None,
+        }
     }
 
     fn awaits_node(&self) -> bool {

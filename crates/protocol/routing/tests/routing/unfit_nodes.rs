@@ -65,7 +65,8 @@ fn replacement_serves_once_its_predecessor_is_declared_dead_or_no_other_node_ser
         if is_declared {
             site.members[0].declare_dead(site.now, ServerId(2)).unwrap();
         } else {
-            site.stopped.extend([0, 1]);
+            // Their connections have no other target.
+            (0..2).for_each(|index| site.members[index].set_state(MemberState::Draining));
         }
         site.run_until(2 * SECOND, is_duplicate_serving);
     }
@@ -175,14 +176,37 @@ fn node_with_connections_and_a_retired_key_exits_only_when_they_have_ended() {
 }
 
 #[test]
-#[should_panic(expected = "a node that started with the site keeps its incompatible key")]
-fn known_issue_members_that_start_together_accept_incompatible_keys() {
+fn members_that_start_together_reject_incompatible_keys() {
     let mut site = start_site_with_retired_key(Duration::ZERO);
     site.run_for(20 * SECOND);
     assert!(
         site.members[2].has_rejected_keys(),
         "a node that started with the site keeps its incompatible key"
     );
+}
+
+#[test]
+fn only_the_minority_exits_when_members_start_together_with_incompatible_keys() {
+    for (router_count, stale_index, interval_ms) in (0..2)
+        .flat_map(|count| (0..3).map(move |index| (count, index)))
+        .flat_map(|(count, index)| [0, 3, 150, 700].map(|interval| (count, index, interval)))
+    {
+        let mut site = VirtualSite::start(3, router_count, Duration::ZERO);
+        site.stopped.extend(0..3 + router_count);
+        for index in 0..3 + router_count {
+            site.start_member(index, site.members[index].local().role);
+            set_keys(&mut site, index, [1 + u32::from(index != stale_index), 0]);
+            site.run_for(Duration::from_millis(interval_ms));
+        }
+        site.run_for(3 * SECOND);
+        for (index, node) in site.members[..3].iter().enumerate() {
+            assert_eq!(
+                [node.has_rejected_keys(), node.local().is_withheld],
+                [index == stale_index; 2],
+                "node {index} of {router_count}, {stale_index}, {interval_ms}"
+            );
+        }
+    }
 }
 
 /// The site has never heard of the node, so no member contacts it unasked.
@@ -277,10 +301,8 @@ fn newer_site_key_serves_if_two_nodes_start_together() {
     });
 }
 
-/// Otherwise the replacement of a site's only node would refuse every client.
 #[test]
-#[should_panic(expected = "the duplicate of the only node takes traffic")]
-fn known_issue_duplicate_takes_traffic_if_no_other_node_serves() {
+fn duplicate_takes_no_traffic_if_no_other_node_serves() {
     let mut site = VirtualSite::start(3, 1, Duration::ZERO);
     (0..2).for_each(|index| site.members[index].set_state(MemberState::Cordoned));
     site.stopped.insert(2);
@@ -290,12 +312,29 @@ fn known_issue_duplicate_takes_traffic_if_no_other_node_serves() {
         !is_duplicate_serving(&site),
         "the duplicate of the only node takes traffic"
     );
+    site.stopped.extend([0, 1]);
+    site.run_while_asserting(60 * SECOND, |site| !is_duplicate_serving(site));
+    (site.members[DUPLICATE].declare_dead(site.now, ServerId(2))).unwrap();
+    site.run_until(SECOND, is_duplicate_serving);
 }
 
-/// Nothing shows which of the two has the site's keys.
+/// It has the same inputs as the first node of a new site.
 #[test]
-#[should_panic(expected = "two nodes with incompatible keys both serve")]
-fn known_issue_tie_of_two_new_nodes_with_incompatible_keys_withholds_neither() {
+#[should_panic(expected = "the duplicate of a paused node takes traffic")]
+fn known_issue_duplicate_takes_traffic_if_no_other_member_runs() {
+    let mut site = VirtualSite::start(1, 0, Duration::ZERO);
+    site.stopped.insert(0);
+    site.start_member(1, Role::Node(ServerId(0)));
+    site.run_for(7 * SECOND);
+    assert!(
+        site.members[1].local().is_withheld,
+        "the duplicate of a paused node takes traffic"
+    );
+}
+
+/// Nothing shows which of the two has the site's keys, so neither exits.
+#[test]
+fn tie_of_two_new_nodes_with_incompatible_keys_withholds_one() {
     let mut site = VirtualSite::start(2, 0, Duration::ZERO);
     restart_node(&mut site, 1);
     (0..2).for_each(|index| set_keys(&mut site, index, [index as u32 + 1, 0]));
@@ -304,4 +343,7 @@ fn known_issue_tie_of_two_new_nodes_with_incompatible_keys_withholds_neither() {
         site.members.iter().any(|it| it.local().is_withheld),
         "two nodes with incompatible keys both serve"
     );
+    assert!(!site.members[0].local().is_withheld && !site.members[1].has_rejected_keys());
+    site.stopped.insert(0);
+    site.run_until(2 * SECOND, |site| !site.members[1].local().is_withheld);
 }
