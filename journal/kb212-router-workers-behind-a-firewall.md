@@ -1,12 +1,15 @@
-# KB212: a router's upgrade to more workers is not checked against the firewall (open)
+# KB212: a router's upgrade to more workers is not checked against the firewall
 
 **Found by** a model testing the operator's tools.
 
 **Symptom.** In `relay` mode, an upgrade from 1 to 4 workers behind a firewall that passed only the first worker's ports exited with 0. Clients stalled for 2 to 3 s.
 
-**Cause.** The upgrade only binds the added ports, and nodes reply through every active worker that the router announces.
+**Cause.** The upgrade only bound the added ports, and nodes reply through every active worker that the router announces. The interim router's worker ports were untested too.
 
-**Why it is open.** No fix was written. A node sends only to ports of an announced endpoint, and the interim router has other ports than the new one. So a
-check before the old process leaves needs a new, negotiated message. The router could also keep a worker inactive until each node has reached it, which needs one too.
+**Fix.** Before the interim router starts, the new process listens to the site without joining it. In `relay` mode every node must then reach each of those
+tunnel ports. That needs no new message: every release answers a discovery message at the address that it names. The checks of the service addresses
+and of free ports run there too, so a refusal no longer leaves the nodes with a silent interim router.
 
-**Test.** `upgrade::routers::known_issue_upgrade_adds_a_router_worker_that_nodes_do_not_reach`, which is expected to fail.
+**Tests.** `upgrade::routers::upgrade_adds_no_router_worker_that_nodes_do_not_reach` and the two after it.
+
+**Cost.** Two datagrams for each node and port, and a few round trips before each upgrade of a router. A refusal takes 2 s.

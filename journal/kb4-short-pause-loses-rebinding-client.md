@@ -11,4 +11,8 @@ it has changed its address again. Its path is cut from 2.81 s to 3.83 s, and no 
 **No fix.** No member ever sees the client's new address. Until 2.74 s only the paused owner has the keys, and afterwards nothing can be
 sent to an unknown address. The checker has no new allowance.
 
+A second reading of the log agrees. The client's probes are due at 3.44 s, inside the cut, and at 6.1 s, after its timeout. The site can reach it only until 2.36 s, and
+only a new authentic packet restarts its idle timer. Node 4 has its address from 1.13 s on, but no keys. It would need packets that the owner had encrypted
+in advance, which makes a second sender of the connection and so breaks P3.
+
 **Test.** `regressions::known_issue_short_pause_loses_a_client_whose_new_address_is_never_seen`, which is expected to fail.

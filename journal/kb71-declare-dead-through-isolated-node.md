@@ -12,7 +12,8 @@ node that hears every process of that ID which any view has. A node that hears n
 router refuses too while the other silent nodes outnumber the other members that it hears, until the operator has declared those as well.
 
 **Still open.** Exactly half of a site without routers, such as one of two nodes, takes the operator's word if the operator reaches only that half.
-It has the same view after a real death, so no rule can refuse one and accept the other.
+It has the same view after a real death, so no rule can refuse one and accept the other. Nor can the declared process keep its connections when it returns:
+the census has let the other half reset them and create their groups again.
 
 **Tests.** `crashes::isolated_node_cannot_declare_a_live_one_dead`, `cut_links::isolated_node_declares_no_death` and
 `smaller_side_of_a_partition_declares_no_death_in_a_site_without_routers`. `known_issue_half_of_a_site_without_routers_takes_the_operators_word` shows what remains.

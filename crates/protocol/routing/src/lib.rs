@@ -24,7 +24,7 @@ pub use ingress::IngressId;
 pub use keyring::KeyringError;
 pub use membership::{
     Census, CensusProgress, DeathTable, Findings, HeartbeatCounters, JoinStatus, KeyFilter,
-    MAX_COMMITTED_KEYS, MemberInfo, Membership, MembershipConfig, Report, Role,
+    MAX_COMMITTED_KEYS, MemberInfo, Membership, MembershipConfig, PortProbe, Report, Role,
 };
 pub use site::{
     CaptureReader, DEFAULT_SITE_MTU, ForwardTag, GsoBatch, OpenError, RecordHeader, RecordKind,

@@ -38,6 +38,8 @@ pub enum Mutation {
     IgnoreDepartures,
     /// A census ends although a connection has arrived at a process that its first round lacked.
     IgnoreNewcomers,
+    /// A member records an older node before any member list has named that node's peers.
+    RecordUnlistedPeer,
     /// A census accepts a report from an earlier round.
     AcceptStaleReport,
     /// A snapshot names only the connection's latest owner.

@@ -134,24 +134,45 @@ fn forward_port(port: u16) -> Arc<UdpSocket> {
     socket
 }
 
-/// The router is behind a NAT that passes its upgrade ports, and the site ports of one worker.
-#[test]
-#[should_panic(expected = "the upgrade has added a worker whose ports no node reaches")]
-fn known_issue_upgrade_adds_a_router_worker_that_nodes_do_not_reach() {
+/// Upgrades a router from one worker to two, behind a NAT that passes `site_port_count` of its site
+/// ports and `upgrade_port_count` of its upgrade ports.
+fn add_worker_behind_nat(site_port_count: u16, upgrade_port_count: u16) -> Outcome {
     let mut forwarded_sockets = Vec::new();
     let edit_layout = |layout: &mut SiteLayout| {
         let router = &mut layout.routers[0];
         let (port, upgrade_port) = (router.site.address.port(), router.site.get_upgrade_port());
         router.workers = 1;
         router.site.advertised_address = Some(([127, 0, 0, 2], port).into());
-        let ports = (port..port + 3).chain(upgrade_port..upgrade_port + 5);
+        let upgrade_ports = upgrade_port..upgrade_port + upgrade_port_count;
+        let ports = (port..port + site_port_count).chain(upgrade_ports);
         forwarded_sockets.extend(ports.map(forward_port));
     };
-    let site = UpgradableSite::start_with(1, |options| options.router_workers = 2, edit_layout);
+    let mut site = UpgradableSite::start_with(1, |options| options.router_workers = 2, edit_layout);
     site.edit_router_config(|config| config.workers = 2);
     let outcome = start_router_upgrade(&site).wait_for_outcome();
+    if outcome.exit_code != Some(0) {
+        site.site.routers[0].check_running().unwrap();
+    }
+    verify_clients(site.site.connect_clients(10));
+    outcome
+}
+
+#[test]
+fn upgrade_adds_no_router_worker_that_nodes_do_not_reach() {
+    let outcome = add_worker_behind_nat(3, 5);
     assert!(
         outcome.exit_code != Some(0),
         "the upgrade has added a worker whose ports no node reaches"
     );
+    outcome.expect_failure(1, &["node 1 does not reach UDP address 127.0.0.2:"]);
+}
+
+#[test]
+fn upgrade_starts_no_interim_router_worker_that_nodes_do_not_reach() {
+    add_worker_behind_nat(5, 3).expect_failure(1, &["node 1 does not reach UDP address"]);
+}
+
+#[test]
+fn upgrade_adds_a_router_worker_that_nodes_reach_through_a_nat() {
+    add_worker_behind_nat(5, 5).expect_success();
 }

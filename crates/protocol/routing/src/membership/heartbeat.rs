@@ -84,7 +84,7 @@ impl Membership {
                 continue;
             }
             if is_discovery {
-                self.answer_discovery(&info);
+                self.answer_discovery(&info, heartbeat.requests_reply);
             } else if let Some(page) = heartbeat.feed_page {
                 self.handle_feed_page(info.endpoint, page);
             } else if heartbeat.probed_mtu > 0 {
@@ -98,8 +98,9 @@ impl Membership {
         Ok(())
     }
 
-    /// A discovery message may be a replay, so it changes no state.
-    fn answer_discovery(&mut self, info: &MemberInfo) {
+    /// A discovery message may be a replay, so it changes no state. The sender of a
+    /// [`PortProbe`](super::PortProbe) does not follow up on the answer.
+    fn answer_discovery(&mut self, info: &MemberInfo, is_port_probe: bool) {
         let address = info.endpoint.site_address;
         if self
             .peers
@@ -108,7 +109,9 @@ impl Membership {
         {
             self.requests.entry(address).or_default().requests_reply = true;
         } else {
-            self.count_unanswered_discovery(address);
+            if !is_port_probe {
+                self.count_unanswered_discovery(address);
+            }
             let heartbeat = Heartbeat {
                 requests_reply: true,
                 ..self.build_heartbeat()
@@ -129,17 +132,22 @@ impl Membership {
     ) {
         let follows_local_pause = self.was_tick_late || self.is_tick_late(now);
         let address = info.endpoint.site_address;
-        // The member list of a joining member lacks the silent nodes.
-        if heartbeat.requests_silent_nodes || heartbeat.requests_members && state_version == 0 {
+        // A member list lacks the silent nodes.
+        if heartbeat.requests_silent_nodes || heartbeat.requests_members {
             self.send_silent_nodes(now, vec![info.endpoint]);
         }
         self.check_duplicate(now, &info, state_version);
         self.unanswered_discoveries.remove(&address);
         let is_follower = self.local.is_follower();
+        // A follower requests no second list, because its feed names every node.
+        let is_introduced = info.uptime < now - self.start_time
+            || !heartbeat.members.is_empty()
+            || is_follower && self.has_member_list;
         let Some(peer) = self.admit_peer(&info, true) else {
             return;
         };
         let (summary, was_heard) = (peer.summarize(), peer.is_heard());
+        peer.is_introduced |= is_introduced;
         peer.record_heartbeat(
             heartbeat.interval_ticks,
             heartbeat.hears_receiver,
@@ -155,6 +163,7 @@ impl Membership {
             peer.ticks_until_heartbeat = peer.ticks_until_heartbeat.min(1);
         }
         peer.acknowledged_version = peer.acknowledged_version.max(heartbeat.applied_version);
+        let awaits_listing = peer.awaits_listing();
         self.is_table_stale |= peer.summarize() != summary;
 
         self.record_cut_links(address, &heartbeat.suspects);
@@ -162,7 +171,9 @@ impl Membership {
         let may_request_members = self.tick_count >= self.next_member_request_tick
             && !(self.local.is_follower() && self.has_member_list);
         let requests_members = may_request_members
-            && (heartbeat.member_digest != self.member_digest || !self.has_member_list);
+            && (heartbeat.member_digest != self.member_digest
+                || !self.has_member_list
+                || awaits_listing);
         if requests_members {
             self.next_member_request_tick = self.tick_count + MEMBER_REQUEST_INTERVAL_TICKS;
         }
@@ -220,7 +231,10 @@ impl Membership {
             if let Some(peer) = self.peers.get_mut(&info.endpoint.site_address)
                 && peer.info.endpoint == info.endpoint
             {
+                let summary = peer.summarize();
                 peer.listing = Some((now, info.uptime, state_version));
+                peer.is_introduced = true;
+                self.is_table_stale |= peer.summarize() != summary;
             }
         }
         self.next_member_request_tick += delay_ticks as u64;
@@ -373,7 +387,10 @@ impl Membership {
     fn list_members(&self) -> Vec<Announcement> {
         let heard = self.peers.values().filter(|peer| peer.is_heard());
         heard
-            .map(|peer| (&peer.info, peer.state_version))
+            .map(|peer| match peer.awaits_listing() {
+                true => (&peer.info, 0),
+                false => (&peer.info, peer.state_version),
+            })
             .chain([(&self.local, self.state_version)])
             .map(|(info, state_version)| Announcement::new_listed(info, state_version))
             .collect()
@@ -398,7 +415,7 @@ impl Membership {
         self.push_heartbeat(&destination, &self.build_heartbeat());
     }
 
-    fn push_heartbeat(&mut self, destination: &Destination, heartbeat: &Heartbeat) {
+    pub(super) fn push_heartbeat(&mut self, destination: &Destination, heartbeat: &Heartbeat) {
         self.sender.push(
             destination,
             RecordKind::Membership,

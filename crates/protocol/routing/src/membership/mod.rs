@@ -16,6 +16,7 @@ mod load;
 mod member;
 mod message;
 mod peer;
+mod port_probe;
 mod publication;
 mod relays;
 
@@ -38,6 +39,7 @@ use heartbeat::{Request, SuspectSelection};
 pub use member::{JoinStatus, MemberInfo, Role};
 pub(crate) use message::encode_address;
 use peer::Peer;
+pub use port_probe::PortProbe;
 use publication::PendingTable;
 
 const TICK: Duration = timing::HEARTBEAT_INTERVAL;
@@ -231,13 +233,6 @@ impl Membership {
             .values()
             .filter(|peer| peer.has_joined() && peer.is_live())
             .map(|peer| &peer.info)
-    }
-
-    /// The routers that have fallen silent within the last hour without announcing a stop.
-    pub fn list_silent_routers(&self) -> impl Iterator<Item = &MemberInfo> {
-        let silent = (self.peers.values()).filter(|peer| peer.has_joined() && !peer.is_live());
-        (silent.map(|peer| &peer.info))
-            .filter(|info| info.role == Role::Router && info.state == MemberState::Serving)
     }
 
     /// Whether [`members`](Self::members) included a router at the latest

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use quic_handoff_types::Instant;
+use quic_handoff_types::mutation::Mutation;
 
 use super::confirmer::Confirmer;
 use super::feed::Follower;
@@ -47,6 +48,9 @@ pub(super) struct Peer {
     /// When a member list named the peer as a node that may hold a connection, and its uptime and
     /// state version then.
     pub listing: Option<(Instant, Duration, u32)>,
+    /// Whether the peer started after the local member, or a member list has come from the peer or from
+    /// a member that has it on its roster.
+    pub is_introduced: bool,
     /// The digest of the peer's own roster, from its latest heartbeat.
     pub roster_digest: Option<u64>,
     /// The local state version in the peer's applied table.
@@ -74,7 +78,7 @@ pub(super) struct Peer {
     grace_ticks_left: u32,
 }
 
-/// The part of a peer's state that the member table depends on.
+/// The part of a peer's state that the member table and the roster depend on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct PeerSummary {
     incarnation: Incarnation,
@@ -87,6 +91,7 @@ pub(super) struct PeerSummary {
     is_live: bool,
     is_preferred_router: bool,
     follows_local: bool,
+    awaits_listing: bool,
 }
 
 impl Peer {
@@ -99,6 +104,7 @@ impl Peer {
             applied_version: 0,
             roster_version: 0,
             listing: None,
+            is_introduced: false,
             roster_digest: None,
             acknowledged_version: 0,
             is_monitored: false,
@@ -260,6 +266,11 @@ impl Peer {
         self.silent_ticks.is_some() || self.overdue_ticks >= FAILURE_TICKS
     }
 
+    /// Whether the link has failed in either direction for longer than a first contact takes.
+    pub(super) fn is_failed(&self) -> bool {
+        self.overdue_ticks >= FAILURE_TICKS || self.link_check.one_way_ticks >= FAILURE_TICKS as u32
+    }
+
     /// Whether the peer was heard recently enough to confirm it to another member.
     pub(super) fn is_confirmable(&self) -> bool {
         self.is_reachable() && self.silent_ticks.is_some_and(|ticks| ticks <= 1)
@@ -331,6 +342,23 @@ impl Peer {
             && self.overdue_ticks < ROUTER_FAILOVER_TICKS
     }
 
+    pub(super) fn count_ticks_until_expiry(&self) -> u32 {
+        (EXPIRY_TICKS - self.overdue_ticks).max(0) as u32
+    }
+
+    /// Whether the peer stays off the roster until a member list arrives. It may have moved connections
+    /// to nodes that the local member has never heard, and a census of its crash would miss those.
+    /// f22cd66 announces no roster, and marks no entry of a list.
+    pub(super) fn awaits_listing(&self) -> bool {
+        !self.is_introduced
+            && self.roster_version == 0
+            && self.roster_digest.is_some()
+            && self.has_joined()
+            && self.info.role != Role::Router
+            && self.info.state != MemberState::Drained
+            && !Mutation::RecordUnlistedPeer.is_active()
+    }
+
     pub(super) fn is_expired(&self) -> bool {
         self.overdue_ticks >= EXPIRY_TICKS && !self.is_live()
     }
@@ -347,6 +375,7 @@ impl Peer {
             is_live: self.is_live(),
             is_preferred_router: self.is_preferred_router(),
             follows_local: self.follower.is_some(),
+            awaits_listing: self.awaits_listing(),
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The model runs the production [`Census`]. Around it are nodes 1 to 3, and one connection that
 //! began on node 0, which is dead. Any node can be silent for any time, and a report can arrive
-//! in any later round. The coordinator starts out knowing only nodes 1 and 2.
+//! in any later round. The coordinator starts out knowing only nodes 1 and 2. If those have just
+//! started, the connection can be on node 3 before they know node 0.
 
 use std::collections::BTreeSet;
 
@@ -37,6 +38,8 @@ struct State {
     knows_last_node: [bool; 4],
     /// Whether each node has seen node 3 in a member list, without having heard it.
     has_listed_last_node: [bool; 4],
+    /// Whether no member has node 0 on its roster, so that no census can start.
+    is_subject_unknown: bool,
     dead_node: Option<usize>,
     /// Each node's report in flight: its round, its version, and whether it lists the connection
     /// and node 3.
@@ -58,6 +61,10 @@ enum Action {
     Tell(usize),
     /// Node 1 or 2 sends the other a member list with node 3, which may already be paused.
     List(usize),
+    /// The first heartbeat of node 0 arrives at a node that has just started.
+    HearSubject,
+    /// The member list of node 0 arrives at node 1 or 2.
+    ListBySubject(usize),
     /// The node dies and the coordinator gets the proof, or it has drained and stops.
     Kill(usize),
     SendReport(usize),
@@ -112,6 +119,13 @@ impl State {
                 (node != 3 && self.dead_node != Some(node)).then_some(())?;
                 let is_new = self.knows_last_node[node] && !self.knows_last_node[3 - node];
                 self.has_listed_last_node[3 - node] |= is_new;
+            }
+            Action::HearSubject => {
+                self.is_subject_unknown &= !Mutation::RecordUnlistedPeer.is_active();
+            }
+            Action::ListBySubject(node) => {
+                self.is_subject_unknown = false;
+                self.has_listed_last_node[node] = true;
             }
             Action::Kill(node) => {
                 self.dead_node.is_none().then_some(())?;
@@ -180,12 +194,19 @@ impl Model for Site {
             target,
             ..State::default()
         };
-        steps.map(create_state).into()
+        let newcomers = self.has_member_lists.then(|| State {
+            is_subject_unknown: true,
+            move_count: 1,
+            ..create_state((Some(3), None))
+        });
+        (steps.map(create_state).into_iter().chain(newcomers)).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        if !state.is_complete && state.census.round() < MAX_ROUND {
+        if state.is_subject_unknown {
+            actions.extend([HearSubject, ListBySubject(1), ListBySubject(2)]);
+        } else if !state.is_complete && state.census.round() < MAX_ROUND {
             actions.extend([Commit, Activate, Abort, Hear, Advance]);
             for node in NODES {
                 actions.extend(self.has_member_lists.then_some(List(node)));
@@ -260,6 +281,7 @@ fn each_shortcut_resets_a_live_connection() {
         Mutation::AcceptStaleReport,
         Mutation::IgnoreDepartures,
         Mutation::IgnoreNewcomers,
+        Mutation::RecordUnlistedPeer,
     ] {
         let site = Site {
             mutation: Some(mutation),

@@ -99,9 +99,7 @@ fn process_that_was_replaced_from_another_address_can_be_declared_dead() {
 
 /// The new router has the first heartbeat of node 0, but not yet its member list.
 #[test]
-#[should_panic(expected = "the census ended without the paused node")]
-fn known_issue_census_forgets_a_paused_node_whose_last_peer_crashes_before_it_sends_its_member_list()
- {
+fn census_spares_a_paused_node_whose_last_peer_crashes_before_it_sends_its_member_list() {
     for interval_ms in 1..10 {
         let mut site = VirtualSite::start(2, 1, Duration::ZERO);
         site.stopped.insert(1);
@@ -114,12 +112,31 @@ fn known_issue_census_forgets_a_paused_node_whose_last_peer_crashes_before_it_se
             0,
             "the census ended without the paused node"
         );
+        site.stopped.clear();
+        wait_for_verdicts(&mut site, dead, 2 * SECOND);
     }
 }
 
+/// The router has the same inputs as after a crash of a site's only node, whose clients must be reset.
 #[test]
-#[should_panic(expected = "no node remembers the silent router")]
-fn known_issue_rolling_restart_forgets_a_silent_router() {
+#[should_panic(expected = "the census ended without the paused node")]
+fn known_issue_census_misses_a_paused_node_that_no_survivor_could_hear_of() {
+    let mut site = VirtualSite::start(1, 1, Duration::ZERO);
+    site.stopped.insert(1);
+    site.start_member(2, Role::Node(ServerId(2)));
+    site.run_for(SECOND);
+    site.stopped = [2].into();
+    let dead = restart_node(&mut site, 0);
+    site.run_for(3 * SECOND);
+    assert_eq!(
+        count_verdicts(&site, dead).0,
+        0,
+        "the census ended without the paused node"
+    );
+}
+
+#[test]
+fn silent_router_is_remembered_after_a_rolling_restart() {
     let mut site = VirtualSite::start(2, 1, Duration::ZERO);
     let is_remembered = |site: &VirtualSite| {
         (site.members[..2].iter()).any(|node| node.list_silent_routers().next().is_some())
@@ -128,4 +145,42 @@ fn known_issue_rolling_restart_forgets_a_silent_router() {
     site.run_until(3 * SECOND, is_remembered);
     restart_in_turn(&mut site, &[0, 1]);
     assert!(is_remembered(&site), "no node remembers the silent router");
+}
+
+fn count_silent_routers(site: &VirtualSite) -> usize {
+    let nodes = site.members[..2].iter();
+    nodes.map(|node| node.list_silent_routers().count()).sum()
+}
+
+#[test]
+fn router_that_pauses_as_a_rolling_restart_begins_is_remembered_until_it_returns() {
+    let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+    site.seed_count = 2;
+    site.stopped.insert(2);
+    restart_in_turn(&mut site, &[0, 1, 0, 1]);
+    assert_eq!(count_silent_routers(&site), 2);
+    site.stopped.clear();
+    site.run_until(2 * SECOND, |site| count_silent_routers(site) == 0);
+    site.members[2].set_state(MemberState::Draining);
+    site.run_for(SECOND);
+    site.stopped.insert(2);
+    restart_in_turn(&mut site, &[0, 1]);
+    assert_eq!(count_silent_routers(&site), 0);
+}
+
+#[test]
+fn restarts_do_not_extend_the_hour_for_which_a_silent_router_is_remembered() {
+    let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+    site.stopped.insert(2);
+    site.run_for(60 * SECOND);
+    restart_in_turn(&mut site, &[0, 1]);
+    let mut elapsed = 62 * SECOND;
+    // Each iteration skips the idle steps of one tick.
+    while count_silent_routers(&site) > 0 {
+        site.now += SECOND / 10;
+        (0..2).for_each(|_| site.run_step());
+        elapsed += SECOND / 10;
+        assert!(elapsed < 3610 * SECOND);
+    }
+    assert!(elapsed > 3590 * SECOND, "{elapsed:?}");
 }

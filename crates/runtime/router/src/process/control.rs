@@ -9,13 +9,13 @@ use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings};
 use quic_handoff_fast_path::ForwardingTable;
 use quic_handoff_io::{Poller, ReceiveBatch, UdpSocket, Waker, notify_supervisor, read_clock};
 use quic_handoff_routing::{
-    Endpoint, JoinStatus, MemberInfo, MemberState, MemberTable, Membership, MembershipConfig, Role,
+    Endpoint, GsoBatch, JoinStatus, MemberInfo, MemberState, MemberTable, Membership,
+    MembershipConfig, Role,
 };
 use quic_handoff_types::{Instant, Random};
 use signal_hook::consts::SIGHUP;
 
 use super::shared::Shared;
-use super::takeover::{check_added_ports, check_service_addresses};
 use crate::Counter;
 use crate::active_workers::ActiveWorkers;
 
@@ -23,8 +23,6 @@ use crate::active_workers::ActiveWorkers;
 const STOP_QUIET_PERIOD: Duration = Duration::from_millis(300);
 /// It exits after this long in any case: traffic to a shared port never stops by itself.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long an interim router waits for a heartbeat of the old one, which may have died.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 const BATCH_SIZE: usize = 32;
 /// The most batches that one iteration reads, so that a flood cannot suppress heartbeats.
 const MAX_BATCHES: usize = 64;
@@ -43,7 +41,6 @@ pub(super) struct ControlThread<'a> {
     socket: UdpSocket,
     poller: Poller,
     batch: ReceiveBatch,
-    start_time: Instant,
     is_reload_requested: Arc<AtomicBool>,
     stop: Option<Stop>,
     active_workers: ActiveWorkers,
@@ -63,18 +60,6 @@ impl<'a> ControlThread<'a> {
     ) -> io::Result<Self> {
         let is_reload_requested = Arc::<AtomicBool>::default();
         signal_hook::flag::register(SIGHUP, is_reload_requested.clone())?;
-        let membership_config = MembershipConfig {
-            local: MemberInfo {
-                capacity: endpoint.worker_count.into(),
-                keyring_fingerprints: keyrings.fingerprints,
-                service_addresses: config.service.addresses.clone(),
-                ..MemberInfo::new(Role::Router, endpoint)
-            },
-            seeds: config.site.resolve_seeds()?,
-            keyring: keyrings.site.clone(),
-            site_mtu: config.site.mtu,
-            routing_lag: config.routing_lag,
-        };
         Ok(Self {
             config,
             active_workers: ActiveWorkers::new(read_clock(), endpoint.worker_count),
@@ -83,11 +68,10 @@ impl<'a> ControlThread<'a> {
                 .filter(|_| config.service.mode == ReplyMode::Direct)
                 .map(ForwardingTable::new),
             shared,
-            membership: Membership::new(membership_config, read_clock(), random),
+            membership: create_membership(config, keyrings, endpoint, random)?,
             socket,
             poller,
             batch: ReceiveBatch::new(BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
-            start_time: read_clock(),
             is_reload_requested,
             stop: None,
         })
@@ -124,13 +108,7 @@ impl<'a> ControlThread<'a> {
                 table.update(&self.membership)?;
             }
             self.update_active_workers(now, wakers);
-            self.membership.flush(now, |gso_batch| {
-                for datagram in gso_batch.datagrams() {
-                    if let Err(error) = self.socket.send_to(datagram, gso_batch.address) {
-                        tracing::debug!(destination = %gso_batch.address, %error, "cannot send a heartbeat");
-                    }
-                }
-            });
+            (self.membership).flush(now, |gso_batch| send_heartbeats(&self.socket, &gso_batch));
             if !has_joined && self.membership.join_status() == JoinStatus::Joined {
                 has_joined = true;
                 notify_supervisor("READY=1");
@@ -141,7 +119,6 @@ impl<'a> ControlThread<'a> {
                 && self.stop.is_none()
                 && !nodes.is_empty()
                 && self.membership.is_state_applied_by_nodes()
-                && self.check_predecessor(now)?
             {
                 (self.shared.lifecycle.is_receiving).store(true, Ordering::Relaxed);
             }
@@ -152,20 +129,6 @@ impl<'a> ControlThread<'a> {
             // The machine stays ready while another process takes this one's place.
             let is_ready = has_node && (self.stop.is_none() || self.shared.is_replaced());
             self.shared.is_ready.store(is_ready, Ordering::Relaxed);
-        }
-    }
-
-    /// Returns whether the router may receive. An interim router fails if the new one could not take
-    /// the old one's place.
-    fn check_predecessor(&self, now: Instant) -> io::Result<bool> {
-        let Some(address) = self.shared.lifecycle.predecessor_address else {
-            return Ok(true);
-        };
-        match (self.membership.members()).find(|it| it.endpoint.site_address == address) {
-            Some(predecessor) => check_service_addresses(self.config, predecessor)
-                .and_then(|()| check_added_ports(self.config, predecessor))
-                .map(|()| true),
-            None => Ok(now - self.start_time >= PREDECESSOR_TIMEOUT),
         }
     }
 
@@ -241,7 +204,7 @@ impl<'a> ControlThread<'a> {
         let stop = self.stop.get_or_insert_with(|| {
             tracing::info!("stopping: nodes will reply through other routers");
             // The old process may stay if the interim router stops.
-            if !self.shared.is_replaced() && lifecycle.predecessor_address.is_none() {
+            if !self.shared.is_replaced() && !lifecycle.is_interim {
                 notify_supervisor("STOPPING=1");
             }
             self.membership.set_state(MemberState::Draining);
@@ -268,6 +231,35 @@ impl<'a> ControlThread<'a> {
             || (now - stop.quiet_since >= STOP_QUIET_PERIOD
                 && self.membership.is_state_applied_by_nodes())
     }
+}
+
+pub(super) fn send_heartbeats(socket: &UdpSocket, gso_batch: &GsoBatch<'_>) {
+    for datagram in gso_batch.datagrams() {
+        if let Err(error) = socket.send_to(datagram, gso_batch.address) {
+            tracing::debug!(destination = %gso_batch.address, %error, "cannot send a heartbeat");
+        }
+    }
+}
+
+pub(super) fn create_membership(
+    config: &RouterConfig,
+    keyrings: &RoutingKeyrings,
+    endpoint: Endpoint,
+    random: &mut Random,
+) -> io::Result<Membership> {
+    let membership_config = MembershipConfig {
+        local: MemberInfo {
+            capacity: endpoint.worker_count.into(),
+            keyring_fingerprints: keyrings.fingerprints,
+            service_addresses: config.service.addresses.clone(),
+            ..MemberInfo::new(Role::Router, endpoint)
+        },
+        seeds: config.site.resolve_seeds()?,
+        keyring: keyrings.site.clone(),
+        site_mtu: config.site.mtu,
+        routing_lag: config.routing_lag,
+    };
+    Ok(Membership::new(membership_config, read_clock(), random))
 }
 
 fn log_changes(previous: &MemberTable, current: &MemberTable) {

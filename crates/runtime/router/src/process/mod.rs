@@ -2,6 +2,7 @@
 
 mod control;
 mod fair_queue;
+mod preflight;
 mod reply_queue;
 mod service_port;
 mod shared;

@@ -5,7 +5,6 @@
 //! The old process is asked to leave only after every check that is possible while it runs.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread::{self, JoinHandle, sleep};
@@ -16,9 +15,9 @@ use quic_handoff_config::RouterConfig;
 use quic_handoff_io::{
     SocketOptions, UdpSocket, WatchedProcess, bind_listener, is_supervised, notify_supervisor,
 };
-use quic_handoff_routing::{Channel, MemberInfo};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use super::preflight::run_preflight_checks;
 use super::run_instance;
 use super::shared::Shared;
 use super::upgrade_socket::{RunningRouter, start_listeners};
@@ -43,8 +42,7 @@ pub(super) struct Lifecycle {
     pub is_replaced: AtomicBool,
     /// Whether the process has had SIGTERM or SIGINT. Its routers share the flag.
     pub is_stop_requested: Arc<AtomicBool>,
-    /// For an interim router, the site address of the old one.
-    pub predecessor_address: Option<SocketAddr>,
+    pub is_interim: bool,
     /// The router's state, once it has started.
     pub shared: OnceLock<Weak<Shared>>,
     /// The ID of the process that has asked it to leave, and that process if it can be watched.
@@ -96,26 +94,6 @@ pub(super) fn register_stop_signals() -> io::Result<Arc<AtomicBool>> {
     Ok(flag)
 }
 
-/// Checks that the router of `config` gets every client packet that `predecessor` gets.
-pub(super) fn check_service_addresses(
-    config: &RouterConfig,
-    predecessor: &MemberInfo,
-) -> io::Result<()> {
-    let addresses = &config.service.addresses;
-    let is_covered = |old: &SocketAddr| {
-        let is_wildcard = |new: &SocketAddr| {
-            new.ip().is_unspecified() && (new.port(), new.is_ipv4()) == (old.port(), old.is_ipv4())
-        };
-        addresses.iter().any(|new| new == old || is_wildcard(new))
-    };
-    match (predecessor.service_addresses.iter()).find(|old| !is_covered(old)) {
-        Some(old) => Err(io::Error::other(format!(
-            "service.addresses = {addresses:?} lacks {old}, whose clients the running router serves; restart the router to remove it"
-        ))),
-        None => Ok(()),
-    }
-}
-
 /// Like [`run_router`](super::run_router), in place of the router that runs with the same site
 /// address. If that fails, the old one keeps running.
 pub fn take_over_router(config: &RouterConfig) -> Result<()> {
@@ -126,8 +104,8 @@ pub fn take_over_router(config: &RouterConfig) -> Result<()> {
         metrics_address: None,
         ..config.clone()
     };
-    let predecessor_address = Some(config.site.reachable_address());
-    let interim = Instance::start(interim_config, &stop_flag, predecessor_address)?;
+    run_preflight_checks(config, &interim_config)?;
+    let interim = Instance::start(interim_config, &stop_flag, true)?;
     let router = replace_predecessor(config, &interim);
     interim.stop()?;
     let Some(router) = router? else {
@@ -151,21 +129,6 @@ fn check_predecessor(config: &RouterConfig, predecessor: RunningRouter) -> Resul
         match bind_listener(address) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && may_have_port => {}
             result => drop(result?),
-        }
-    }
-    Ok(())
-}
-
-/// Checks that the router of `config` can bind the worker ports that `predecessor` does not release.
-pub(super) fn check_added_ports(config: &RouterConfig, predecessor: &MemberInfo) -> io::Result<()> {
-    // `config` is the interim router's, whose ports have a constant offset.
-    let offset = (config.site.address.port()).wrapping_sub(config.site.reachable_address().port());
-    let port = (predecessor.endpoint.site_address.port()).wrapping_add(offset);
-    let site_address = SocketAddr::new(config.site.address.ip(), port);
-    for worker_index in predecessor.endpoint.worker_count..config.workers as u8 {
-        for channel in [Channel::Handoff, Channel::Tunnel] {
-            let address = channel.get_address(site_address, worker_index);
-            UdpSocket::bind(address, &SocketOptions::default())?;
         }
     }
     Ok(())
@@ -200,7 +163,7 @@ fn replace_predecessor(config: &RouterConfig, interim: &Instance) -> Result<Opti
             // The old router is leaving or has gone, which the next attempt to bind shows.
             _ => {}
         }
-        match Instance::start(config.clone(), stop_flag, None) {
+        match Instance::start(config.clone(), stop_flag, false) {
             Ok(router) => return Ok(Some(router)),
             Err(error) if Instant::now() >= log_time => {
                 tracing::error!("the interim router stays for now: {error:#}");
@@ -224,14 +187,10 @@ struct Instance {
 
 impl Instance {
     /// Returns once the router receives on the service address.
-    fn start(
-        config: RouterConfig,
-        stop_flag: &Arc<AtomicBool>,
-        predecessor_address: Option<SocketAddr>,
-    ) -> Result<Self> {
+    fn start(config: RouterConfig, stop_flag: &Arc<AtomicBool>, is_interim: bool) -> Result<Self> {
         let lifecycle = Arc::new(Lifecycle {
             is_stop_requested: stop_flag.clone(),
-            predecessor_address,
+            is_interim,
             ..Lifecycle::default()
         });
         let (address, thread_lifecycle) = (config.site.address, lifecycle.clone());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
-use super::super::message::{decode_address, encode_address};
+use super::super::message::{Announcement, decode_address, encode_address};
 use super::roster::Process;
 use super::{Findings, KeyFilter};
 use crate::{Endpoint, Incarnation};
@@ -67,6 +67,19 @@ pub(super) struct Message {
     /// If set, the receiver only passes this on. A member of f22cd66 sees an empty notice.
     #[prost(message, optional, tag = "16")]
     pub relayed: Option<RelayedMessage>,
+    /// A member of f22cd66 sees an empty notice.
+    #[prost(message, repeated, tag = "17")]
+    pub silent_routers: Vec<SilentRouter>,
+}
+
+#[derive(Clone, prost::Message)]
+pub(super) struct SilentRouter {
+    /// Its latest announcement.
+    #[prost(message, optional, tag = "1")]
+    pub router: Option<Announcement>,
+    /// The ticks until it is forgotten.
+    #[prost(uint32, tag = "2")]
+    pub lifetime_ticks: u32,
 }
 
 #[derive(Clone, prost::Message)]

@@ -15,6 +15,7 @@ mod filter;
 mod message;
 mod newcomers;
 mod roster;
+mod silent_routers;
 mod subject;
 mod table;
 
@@ -52,6 +53,7 @@ pub(super) struct Deaths {
     /// Whether the local process never joins, and only proves its predecessors dead.
     pub is_reporter: bool,
     roster: Roster,
+    reported_routers: silent_routers::ReportedRouters,
     censuses: BTreeMap<Incarnation, CensusRecord>,
     /// The processes whose successors were told of them since the latest tick.
     notified_predecessors: Vec<Incarnation>,
@@ -222,6 +224,7 @@ impl Membership {
             self.record_unanswering_processes(now);
             self.report_silent_interim_nodes(now);
             self.spread_silent_processes(now);
+            self.spread_silent_routers();
         }
         if self.is_table_stale {
             self.observe_members(now);
@@ -254,6 +257,7 @@ impl Membership {
         for process in &mut processes {
             *process = self.merge_process(now, *process);
         }
+        self.record_silent_routers(&message.silent_routers);
         let deaths = &mut self.deaths;
         deaths.has_work = true;
         if kind == Kind::Predecessors {
@@ -349,26 +353,21 @@ impl Membership {
     }
 
     fn observe_members(&mut self, now: Instant) {
-        let changed_peers = self.peers.values_mut().filter_map(|peer| {
+        let roster = &self.deaths.roster;
+        let recorded_peers = self.peers.values_mut().filter(|peer| {
+            !peer.awaits_listing() || roster.get(peer.info.endpoint.incarnation).is_some()
+        });
+        let changed_peers = recorded_peers.filter_map(|peer| {
             let version = peer.state_version;
             (std::mem::replace(&mut peer.roster_version, version) != version)
                 .then_some((&peer.info, version))
         });
         let members = changed_peers.chain([(&self.local, self.state_version)]);
-        for (info, state_version) in members {
-            if let (Role::Node(server_id), 1..) = (info.role, state_version) {
-                let process = Process {
-                    server_id,
-                    endpoint: info.endpoint,
-                    uptime: (now, info.uptime),
-                    state_version,
-                    is_drained: info.state == MemberState::Drained,
-                    drained_id_limit: info.drained_id_limit,
-                    is_dead: false,
-                    proof_age: None,
-                };
-                self.deaths.roster.merge(now, process);
-            }
+        let processes: Vec<_> = members
+            .filter_map(|(info, state_version)| Process::from_member(now, info, state_version))
+            .collect();
+        for process in processes {
+            self.deaths.roster.merge(now, process);
         }
     }
 
@@ -480,9 +479,12 @@ impl Deaths {
         let disputed = self.roster.iter().filter(|it| {
             it.is_active() != is_listed(it) || it.is_drained && it.incarnation() == subject
         });
-        let unheard = (iter_listed_processes(peers).map(|(_, process)| process))
+        let unlisted = (peers.values().filter(|peer| peer.awaits_listing()))
+            .filter_map(|peer| Process::from_member(now, &peer.info, peer.state_version));
+        let unrecorded = (iter_listed_processes(peers).map(|(_, process)| process))
+            .chain(unlisted)
             .filter(|it| !is_listed(it) && self.roster.get(it.incarnation()).is_none());
-        let disputed: Vec<_> = disputed.copied().chain(unheard).collect();
+        let disputed: Vec<_> = disputed.copied().chain(unrecorded).collect();
         let message = Message {
             round: survey.round,
             version: report.version,

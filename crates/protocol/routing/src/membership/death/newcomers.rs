@@ -60,13 +60,18 @@ impl Membership {
             .collect()
     }
 
+    /// The monitored peers that are told of silent members in this tick.
+    pub(super) fn iter_due_neighbours(&self) -> impl Iterator<Item = &Peer> {
+        let is_repeat = self.tick_count.is_multiple_of(FAST_REPEAT_TICKS.into());
+        (self.peers.values())
+            .filter(|peer| peer.is_monitored && peer.is_heard())
+            .filter(move |peer| is_repeat || peer.info.uptime < NEWCOMER_UPTIME)
+    }
+
     /// Sends the unheard processes to the monitored peers whose roster differs from the local one.
     pub(super) fn spread_silent_processes(&mut self, now: Instant) {
-        let is_repeat = self.tick_count.is_multiple_of(FAST_REPEAT_TICKS.into());
-        let recipients: Vec<_> = (self.peers.values())
-            .filter(|peer| peer.is_monitored && peer.is_heard())
+        let recipients: Vec<_> = (self.iter_due_neighbours())
             .filter(|peer| peer.roster_digest != Some(self.roster_digest))
-            .filter(|peer| is_repeat || peer.info.uptime < NEWCOMER_UPTIME)
             .map(|peer| peer.info.endpoint)
             .collect();
         if !recipients.is_empty() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quic_handoff_types::{Instant, ServerId};
 
-use crate::{Endpoint, Incarnation};
+use crate::{Endpoint, Incarnation, MemberInfo, MemberState};
 
 /// How long a drained or dead process is remembered. Forgetting one can only withhold resets.
 const RETENTION: Duration = Duration::from_secs(3600);
@@ -30,6 +30,20 @@ pub(super) struct Process {
 }
 
 impl Process {
+    /// Returns `None` for a router, and for a node that is still joining.
+    pub(super) fn from_member(now: Instant, info: &MemberInfo, state_version: u32) -> Option<Self> {
+        Some(Self {
+            server_id: info.role.server_id().filter(|_| state_version > 0)?,
+            endpoint: info.endpoint,
+            uptime: (now, info.uptime),
+            state_version,
+            is_drained: info.state == MemberState::Drained,
+            drained_id_limit: info.drained_id_limit,
+            is_dead: false,
+            proof_age: None,
+        })
+    }
+
     pub(super) fn incarnation(&self) -> Incarnation {
         self.endpoint.incarnation
     }
