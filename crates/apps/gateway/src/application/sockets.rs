@@ -223,7 +223,10 @@ impl SocketNetwork {
                     break;
                 };
                 let packet = &mut self.buffer[..length];
-                match self.counters.open_packet(Some(&mut link.end), packet) {
+                match self
+                    .counters
+                    .open_packet(Some(&mut link.end), &link.datagram_socket, packet)
+                {
                     Some([]) => link.prober.handle_echo(None),
                     Some(frames) => {
                         read_frames(frames, |key, frame| match frame {

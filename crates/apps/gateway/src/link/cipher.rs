@@ -91,6 +91,11 @@ pub fn get_link_id(packet: &[u8]) -> Option<u64> {
     packet.first_chunk().copied().map(u64::from_be_bytes)
 }
 
+pub fn is_probe(packet: &[u8]) -> bool {
+    let counter = packet.get(..HEADER_SIZE).and_then(|it| it.last_chunk());
+    counter.is_some_and(|counter| u64::from_be_bytes(*counter) & PROBE_COUNTER_BIT != 0)
+}
+
 /// If `counter` is new, returns how many counters it skips. They start at 1.
 fn record_counter(window: &mut ReplayWindow, counter: u64) -> Option<u64> {
     let skipped_count = counter.saturating_sub(window.end().max(1));
@@ -135,15 +140,20 @@ impl PacketCipher {
         &self.buffer
     }
 
+    /// It grows with the highest counter of the packets that are no probes.
+    pub fn get_counter_end(&self) -> u64 {
+        self.windows[0].end()
+    }
+
     /// The frames of a packet that is authentic and not a replay, and the number of earlier packets
     /// that it shows to be missing.
     pub fn open<'a>(&mut self, packet: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
+        let is_probe = is_probe(packet);
         let (header, ciphertext) = packet.split_at_mut_checked(HEADER_SIZE)?;
         let counter = u64::from_be_bytes(*header.last_chunk()?);
         let frames = (self.opening_secret.get_key(None))
             .open_in_place(build_nonce(counter), Aad::empty(), ciphertext)
             .ok()?;
-        let is_probe = counter & PROBE_COUNTER_BIT != 0;
         let missing_count = record_counter(
             &mut self.windows[usize::from(is_probe)],
             counter & !PROBE_COUNTER_BIT,

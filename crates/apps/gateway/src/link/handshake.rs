@@ -206,12 +206,7 @@ fn create_link_end(
     } else {
         Protection::Tls(Box::new(tls))
     };
-    Ok(LinkEnd {
-        stream: LinkStream::new(protection),
-        cipher,
-        packet_size: 0,
-        datagram_address: None,
-    })
+    Ok(LinkEnd::new(LinkStream::new(protection), cipher))
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {

@@ -5,6 +5,7 @@
 //! retransmission. A datagram that UDP cannot carry takes the TCP connection.
 
 mod cipher;
+mod congestion;
 mod connect;
 mod epoll;
 mod handshake;
@@ -19,12 +20,14 @@ use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Once;
 
 use quic_handoff_application::Metrics;
+use quic_handoff_io::{count_receive_drops, read_clock};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 
 pub use self::cipher::get_link_id;
-use self::cipher::{PACKET_OVERHEAD, PacketCipher};
+use self::cipher::{PACKET_OVERHEAD, PacketCipher, is_probe};
+use self::congestion::{LossMeter, LossReport, RateLimit};
 pub use self::epoll::{Epoll, Mailbox, MailboxSender};
 pub use self::handshake::{
     ADMIN_PROTOCOL, DialedLink, Identity, accept_link, accept_tls, connect_tls, dial_link,
@@ -32,7 +35,7 @@ pub use self::handshake::{
 pub use self::path::{MIN_MTU, PathProber};
 use self::stream::LinkStream;
 pub use self::tls_records::TrafficSecrets;
-use crate::protocol::{DropCounts, DropReason, Frame, NO_SESSION, Output};
+use crate::protocol::{DropCounts, DropReason, Frame, NO_SESSION, Output, read_frames};
 pub(crate) use handshake::{LINK_TIMEOUT, REDIAL_TIME};
 
 /// The size of a buffer that holds any UDP packet.
@@ -51,6 +54,10 @@ pub struct LinkEnd {
     pub packet_size: usize,
     /// The other end's UDP address.
     pub datagram_address: Option<SocketAddr>,
+    #[serde(skip)]
+    loss_meter: LossMeter,
+    #[serde(skip)]
+    rate_limit: Option<RateLimit>,
 }
 
 /// What has happened on a worker's links.
@@ -64,6 +71,17 @@ pub struct LinkCounters {
 }
 
 impl LinkEnd {
+    fn new(stream: LinkStream, cipher: PacketCipher) -> Self {
+        Self {
+            stream,
+            cipher,
+            packet_size: 0,
+            datagram_address: None,
+            loss_meter: LossMeter::default(),
+            rate_limit: None,
+        }
+    }
+
     /// Sends `output`. The datagrams leave first, so that neither a close nor a ping's echo overtakes them.
     pub fn transmit(
         &mut self,
@@ -73,10 +91,12 @@ impl LinkEnd {
         counters: &mut LinkCounters,
     ) -> io::Result<()> {
         let capacity = self.packet_size.saturating_sub(PACKET_OVERHEAD);
-        let (mut start, mut ends) = (0, &output.unreliable_ends[..]);
+        let admitted = self.apply_rate_limit(output, counters);
+        let datagrams = admitted.as_ref().unwrap_or(output);
+        let (mut start, mut ends) = (0, &datagrams.unreliable_ends[..]);
         while !ends.is_empty() {
             let count = ends.partition_point(|end| end - start <= capacity).max(1);
-            let frames = &output.unreliable[start..ends[count - 1]];
+            let frames = &datagrams.unreliable[start..ends[count - 1]];
             (start, ends) = (ends[count - 1], &ends[count..]);
             if frames.len() <= capacity && self.send_packet(datagram_socket, frames, false) {
                 continue;
@@ -92,6 +112,50 @@ impl LinkEnd {
             self.stream.queue_frames(&output.reliable)?;
         }
         self.stream.send_queued(socket, epoll)
+    }
+
+    /// While the link has a rate limit, returns the unreliable frames of `output` that are within it.
+    fn apply_rate_limit(&mut self, output: &Output, counters: &mut LinkCounters) -> Option<Output> {
+        let limit = self.rate_limit.as_mut()?;
+        let (now, mut admitted) = (read_clock(), Output::default());
+        read_frames(&output.unreliable, |key, frame| match frame {
+            Frame::Datagram(payload)
+                if !limit.admit_datagram(now, key, Frame::HEADER_SIZE + payload.len()) =>
+            {
+                counters.drops.add(DropReason::LinkCongestion, 1);
+            }
+            frame => admitted.push(key, frame),
+        });
+        self.rate_limit.take_if(|limit| limit.has_expired(now));
+        Some(admitted)
+    }
+
+    /// Records a packet's frames, and reports lasting loss to the other end.
+    fn measure_loss(&mut self, socket: &UdpSocket, size: usize, counter_increase: u64) {
+        let count_overflows = || count_receive_drops(socket).unwrap_or_default();
+        let report =
+            (self.loss_meter).record_packet(read_clock(), size, counter_increase, count_overflows);
+        if let Some(LossReport { rate, loss_percent }) = report {
+            let mut frames = Vec::new();
+            Frame::Congestion(rate, loss_percent).encode(NO_SESSION, &mut frames);
+            self.send_packet(socket, &frames, true);
+        }
+    }
+
+    /// Returns whether `frames` are a report of the other end.
+    fn handle_loss_report(&mut self, frames: &[u8]) -> bool {
+        let mut is_report = false;
+        read_frames(frames, |_, frame| {
+            if let Frame::Congestion(rate, loss_percent) = frame {
+                let (now, report) = (read_clock(), LossReport { rate, loss_percent });
+                (self
+                    .rate_limit
+                    .get_or_insert_with(|| RateLimit::new(now, report)))
+                .handle_report(now, report);
+                is_report = true;
+            }
+        });
+        is_report
     }
 
     /// Returns whether the kernel took the packet.
@@ -117,17 +181,29 @@ impl LinkEnd {
 
 impl LinkCounters {
     /// The frames of a packet that is authentic and not a replay. `link` is the one that it names.
+    /// It handles a report of congestion itself.
     pub fn open_packet<'a>(
         &mut self,
         link: Option<&mut LinkEnd>,
+        socket: &UdpSocket,
         packet: &'a mut [u8],
     ) -> Option<&'a [u8]> {
-        let opened = link.and_then(|link| link.cipher.open(packet));
-        match opened {
-            Some((_, missing_count)) => self.missing_packet_count += missing_count,
-            None => self.invalid_packet_count += 1,
+        let is_probe = is_probe(packet);
+        let opened = link.and_then(|link| {
+            let previous_end = link.cipher.get_counter_end();
+            Some((link.cipher.open(packet)?, link, previous_end))
+        });
+        let Some(((frames, missing_count), link, previous_end)) = opened else {
+            self.invalid_packet_count += 1;
+            return None;
+        };
+        self.missing_packet_count += missing_count;
+        if is_probe {
+            return (!link.handle_loss_report(frames)).then_some(frames);
         }
-        Some(opened?.0)
+        let counter_increase = link.cipher.get_counter_end() - previous_end;
+        link.measure_loss(socket, frames.len(), counter_increase);
+        Some(frames)
     }
 
     pub fn report_metrics(&self, metrics: &mut Metrics) {

@@ -10,10 +10,12 @@ use crate::protocol::read_frames;
 
 fn create_link_end(datagram_address: Option<SocketAddr>) -> LinkEnd {
     LinkEnd {
-        stream: LinkStream::new(Protection::Records(Box::new(create_cipher()))),
-        cipher: create_packet_cipher(),
         packet_size: 1200,
         datagram_address,
+        ..LinkEnd::new(
+            LinkStream::new(Protection::Records(Box::new(create_cipher()))),
+            create_packet_cipher(),
+        )
     }
 }
 
@@ -40,28 +42,35 @@ fn datagrams_that_take_tcp_precede_the_close_of_their_session() {
     assert_eq!(close_flags, [false, true]);
 }
 
-/// On a slow path, such datagrams take the capacity for which TCP backs off.
+/// On a slow path, datagrams would otherwise take the capacity for which TCP backs off.
 #[test]
-#[should_panic(expected = "the link's UDP has no congestion control")]
-fn known_issue_datagrams_keep_their_rate_while_the_link_delivers_nothing() {
-    const DATAGRAM_COUNT: usize = 10_000;
+fn datagrams_lose_their_rate_while_the_path_drops_half_of_them() {
+    const DATAGRAM_COUNT: u64 = 30_000;
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    socket.set_nonblocking(true).unwrap();
-    let [datagram_socket, peer] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-    let mut end = create_link_end(peer.local_addr().ok());
+    let sockets = [(); 2].map(|()| bind_datagram_socket(([127, 0, 0, 1], 0).into()).unwrap());
+    let mut ends = [1, 0].map(|index| create_link_end(sockets[index].local_addr().ok()));
     let (epoll, mut counters) = (Epoll::new().unwrap(), LinkCounters::default());
-    end.stream.register(&socket, &epoll, 0).unwrap();
-    let (mut output, key) = (Output::default(), ConnectionKey::from_bits(1));
-    output.push(key, Frame::Datagram(&[0; 1000]));
-    output.push(key, Frame::Ping);
-    for _ in 0..DATAGRAM_COUNT {
-        (end.transmit((&socket, &datagram_socket), &epoll, &output, &mut counters)).unwrap();
+    let (mut output, mut buffer) = (Output::default(), [0; 2000]);
+    output.push(ConnectionKey::from_bits(1), Frame::Datagram(&[0; 1000]));
+    let (mut offered_count, mut packet_count) = (0, 0);
+    // Loopback delivers a packet long before the next 100 are sent.
+    while offered_count < DATAGRAM_COUNT && offered_count < packet_count + 100 {
+        (ends[0].transmit((&socket, &sockets[0]), &epoll, &output, &mut counters)).unwrap();
+        offered_count += 1;
+        while let Ok(length) = sockets[1].recv(&mut buffer) {
+            packet_count += 1;
+            if packet_count % 2 == 0 {
+                counters.open_packet(Some(&mut ends[1]), &sockets[1], &mut buffer[..length]);
+            }
+        }
+        while let Ok(length) = sockets[0].recv(&mut buffer) {
+            counters.open_packet(Some(&mut ends[0]), &sockets[0], &mut buffer[..length]);
+        }
+        std::thread::sleep(std::time::Duration::from_micros(500));
     }
-    // A packet's counter follows the link's ID, and starts at 1.
-    let counter = u64::from_be_bytes(*end.cipher.seal(&[], false)[8..].first_chunk().unwrap());
     assert!(
-        counter <= DATAGRAM_COUNT as u64,
+        offered_count < DATAGRAM_COUNT,
         "the link's UDP has no congestion control"
     );
 }

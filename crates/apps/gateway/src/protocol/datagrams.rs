@@ -58,16 +58,18 @@ pub enum DropReason {
     QueueFull,
     LinkDown,
     LinkBacklog,
+    LinkCongestion,
     TooLong,
     BackendError,
     BackendOverflow,
 }
 
-const LABELS: [&str; 7] = [
+const LABELS: [&str; 8] = [
     "no_session",
     "queue_full",
     "link_down",
     "link_backlog",
+    "link_congestion",
     "too_long",
     "backend_error",
     "backend_overflow",

@@ -78,6 +78,9 @@ pub enum Frame<'a> {
     Origin(u64, u64),
     /// Node: the ID of the worker that a connection has been committed to. [`Detach`](Self::Detach) follows.
     NextOwner(u64),
+    /// Either side, in a probe's packet: the bytes a second that arrive by UDP, and the percentage of
+    /// packets that are lost.
+    Congestion(u64, u64),
 }
 
 impl<'a> Frame<'a> {
@@ -122,6 +125,7 @@ impl<'a> Frame<'a> {
             Self::SupportsClosing(is_supported) => put(22, &[is_supported.into()], &[]),
             Self::Origin(worker, instance) => put(23, &[worker, instance], &[]),
             Self::NextOwner(worker) => put(24, &[worker], &[]),
+            Self::Congestion(rate, loss_percent) => put(25, &[rate, loss_percent], &[]),
         }
     }
 
@@ -171,6 +175,7 @@ impl<'a> Frame<'a> {
             22 => Self::SupportsClosing(get()? != 0),
             23 => Self::Origin(get()?, get()?),
             24 => Self::NextOwner(get()?),
+            25 => Self::Congestion(get()?, get()?),
             _ => return None,
         };
         Some((key, frame))

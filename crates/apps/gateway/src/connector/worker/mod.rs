@@ -318,7 +318,9 @@ impl Worker {
         let packet = &mut self.buffer[..length];
         let id = get_link_id(packet).unwrap_or(0) | LINK_TOKEN_BIT;
         let mut end = self.links.get_mut(&id).map(|link| &mut link.end);
-        let frames = self.counters.open_packet(end.as_deref_mut(), packet);
+        let frames = self
+            .counters
+            .open_packet(end.as_deref_mut(), &self.socket, packet);
         let (Some(frames), Some(end)) = (frames, end) else {
             return Some(length);
         };
