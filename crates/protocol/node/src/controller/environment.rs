@@ -6,6 +6,7 @@ use quic_handoff_application::Descriptor;
 use quic_handoff_routing::IdKeyring;
 use serde::{Deserialize, Serialize};
 
+use crate::worker::ENROLLMENT_ERROR;
 use crate::{ReplyMode, Usage};
 
 /// The part of a node's configuration that its connections depend on.
@@ -38,7 +39,11 @@ pub(super) struct Mismatch {
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Scope {
     All,
-    Family { is_ipv6: bool },
+    /// Those that need a dependency of the application, which only it can tell apart.
+    Dependency,
+    Family {
+        is_ipv6: bool,
+    },
     Protocol(Vec<u8>),
 }
 
@@ -110,18 +115,22 @@ impl Environment {
 }
 
 impl Mismatch {
-    /// A dependency that the target's application cannot meet. Only the application knows which
-    /// connections need it, and its `restore` may refuse those. The alternative is to close them all.
+    /// A dependency that the target's application cannot meet.
     pub(super) fn new_for_application(reason: &str) -> Self {
         Self {
-            scope: Scope::All,
+            // A node that is not enrolled refuses each group itself.
+            scope: match reason == ENROLLMENT_ERROR {
+                true => Scope::All,
+                false => Scope::Dependency,
+            },
             reason: format!("its application cannot serve this node's connections: {reason}"),
             is_checked_by_target: true,
         }
     }
 
-    pub(super) fn is_checked_by_target(&self) -> bool {
+    pub(super) fn is_checked_by_target(&self, usage: &Usage) -> bool {
         self.is_checked_by_target
+            && (self.scope != Scope::Dependency || usage.checks_dependencies_in_restore)
     }
 
     /// Whether a connection of this address family must not be offered to the target.
@@ -132,7 +141,7 @@ impl Mismatch {
     /// Describes the mismatch, if it affects a connection in `usage`.
     pub(super) fn describe(&self, usage: &Usage) -> Option<String> {
         let count = match &self.scope {
-            Scope::All => return Some(self.reason.clone()),
+            Scope::All | Scope::Dependency => return Some(self.reason.clone()),
             Scope::Family { is_ipv6: false } => usage.ipv4_count,
             Scope::Family { is_ipv6: true } => usage.ipv6_count,
             Scope::Protocol(protocol) => usage.protocol_counts.get(protocol).copied().unwrap_or(0),
@@ -159,6 +168,7 @@ mod tests {
             id_keys: vec![1, 2],
         };
         let usage = Usage {
+            checks_dependencies_in_restore: false,
             ipv4_count: 0,
             ipv6_count: 3,
             protocol_counts: [(b"h3".to_vec(), 3)].into(),

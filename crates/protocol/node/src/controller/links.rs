@@ -153,7 +153,7 @@ impl Links {
             mismatches.retain(|mismatch| mismatch.describe(usage).is_some());
             let reasons = mismatches.iter().filter_map(|m| m.describe(usage));
             let reason = reasons.collect::<Vec<_>>().join(", and ");
-            let is_partial = mismatches.iter().all(Mismatch::is_checked_by_target);
+            let is_partial = mismatches.iter().all(|it| it.is_checked_by_target(usage));
             *state = match mismatches.is_empty() {
                 true => DialState::Ready,
                 false => DialState::new_unusable(now, peer, reason, is_partial),

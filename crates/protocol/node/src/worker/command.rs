@@ -16,7 +16,7 @@ use super::{Command, ConnectionSummary, Status, Worker};
 
 /// What a node with groups needs from a target, besides its application's dependencies.
 const ENROLLMENT_DEPENDENCY: &str = "quic-handoff/enrollment";
-const ENROLLMENT_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
+pub(crate) const ENROLLMENT_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
     its log names them, for `declare-dead`";
 
 impl<A: Application> Worker<A> {
@@ -116,7 +116,12 @@ impl<A: Application> Worker<A> {
             Command::ReconfirmClients => self.handoff.reconfirm_clients(now),
             Command::MoveStranded(target) => self.handoff.move_stranded_connections(target),
             Command::Survey => {
-                self.usage = Default::default();
+                let query =
+                    AssertUnwindSafe(|| self.core.application.checks_dependencies_in_restore());
+                self.usage = super::Usage {
+                    checks_dependencies_in_restore: catch_unwind(query).unwrap_or(false),
+                    ..Default::default()
+                };
                 for (_, entry) in self.core.table.iter() {
                     if let Phase::Running(connection, _) = &entry.phase
                         && !connection.is_closed()

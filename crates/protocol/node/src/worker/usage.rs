@@ -13,6 +13,8 @@ pub struct Usage {
     pub ipv6_count: u64,
     /// The established ones, by ALPN protocol.
     pub protocol_counts: BTreeMap<Vec<u8>, u64>,
+    /// Whether a target's application refuses those whose dependency it lacks.
+    pub checks_dependencies_in_restore: bool,
 }
 
 impl Usage {
@@ -28,6 +30,7 @@ impl Usage {
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
+        self.checks_dependencies_in_restore |= other.checks_dependencies_in_restore;
         self.ipv4_count += other.ipv4_count;
         self.ipv6_count += other.ipv6_count;
         for (protocol, count) in &other.protocol_counts {

@@ -52,15 +52,29 @@ fn connections_that_move_after_the_deadline_do_not_count_as_closed() {
 }
 
 #[test]
-#[should_panic(expected = "connections have moved to a node that lacks their dependency")]
-fn known_issue_drain_that_closes_uses_a_node_that_fails_check_dependency() {
-    let mut site = Site::create(&[10, 0], |_, _| {});
-    site.nodes[0].status.dependencies = vec!["database".into()];
-    site.nodes[1].dependency_errors = vec!["no database".into()];
-    site.run_for(Duration::from_secs(2));
-    let progress = site.run_drain(create_timeout_options(TimeoutAction::Close));
+fn drain_that_closes_uses_no_node_that_fails_check_dependency() {
     assert_eq!(
-        progress.moved, 0,
+        count_moves_to_an_unfit_node("no database", false),
+        0,
         "connections have moved to a node that lacks their dependency"
     );
+}
+
+#[test]
+fn drain_that_closes_uses_a_node_that_itself_refuses_what_it_cannot_serve() {
+    assert_eq!(count_moves_to_an_unfit_node("no database", true), 10);
+    assert_eq!(
+        count_moves_to_an_unfit_node(crate::worker::ENROLLMENT_ERROR, false),
+        10
+    );
+}
+
+fn count_moves_to_an_unfit_node(dependency_error: &str, checks_in_restore: bool) -> u64 {
+    let mut site = Site::create(&[10, 0], |_, _| {});
+    site.nodes[0].status.dependencies = vec!["database".into()];
+    site.nodes[0].status.usage.checks_dependencies_in_restore = checks_in_restore;
+    site.nodes[1].dependency_errors = vec![dependency_error.into()];
+    site.run_for(Duration::from_secs(2));
+    site.run_drain(create_timeout_options(TimeoutAction::Close))
+        .moved
 }
