@@ -245,10 +245,10 @@ fn open_senders(
             ((index, sender), receiver)
         })
         .unzip();
-    let (name, open_count) = (interface.name.clone(), Arc::downgrade(open_count));
+    let (name, weak_count) = (interface.name.clone(), Arc::downgrade(open_count));
     // Returns whether any queue is still busy.
     let mut open_queues = move || {
-        let Some(open_count) = open_count.upgrade() else {
+        let Some(open_count) = weak_count.upgrade() else {
             return false;
         };
         waiting.retain(|(index, sender)| match XdpSender::try_open(&name, *index) {
@@ -273,7 +273,9 @@ fn open_senders(
                 }
             })?;
     }
-    let create_sender =
-        |socket| FastSender::new(socket, Gateway::Resolved(NextHops::new(resolver.clone())));
+    let create_sender = |socket| {
+        let gateway = Gateway::Resolved(NextHops::new(resolver.clone()));
+        FastSender::new(socket, gateway, open_count.clone())
+    };
     Ok(receivers.into_iter().map(create_sender).collect())
 }

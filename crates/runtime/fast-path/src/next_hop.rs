@@ -14,8 +14,8 @@ use std::collections::HashMap;
 
 use crate::netlink::{MacAddress, Netlink};
 
-/// How late a change of a route or a neighbour takes effect.
-const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// How late a change of a route, a neighbour or the interface's address takes effect.
+pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PENDING_REQUESTS: usize = 4096;
 /// Each neighbour costs a request at every refresh. A site has a few gateways and up to 400 nodes.
 const MAX_NEIGHBOURS: usize = 512;

@@ -1,13 +1,15 @@
 //! Sends replies through `AF_XDP`, where that is possible and cheaper than a socket.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver};
 
-use quic_handoff_io::XdpSender;
-use quic_handoff_types::Ecn;
+use quic_handoff_io::{XdpSender, read_clock};
+use quic_handoff_types::{Ecn, Instant};
 
 use crate::netlink::MacAddress;
-use crate::next_hop::NextHops;
+use crate::next_hop::{NextHops, REFRESH_INTERVAL};
 
 /// A longer datagram usually starts a GSO batch, which a socket sends in one GSO message for a tenth of
 /// the cost. A shorter one also fits every path's MTU.
@@ -25,8 +27,14 @@ pub(crate) enum Gateway {
 /// datagrams that it declines, and a destination's datagrams keep their order.
 pub struct FastSender {
     socket: Option<XdpSender>,
-    /// Delivers `socket` when its queue is free, which during an upgrade the old process has.
+    /// Delivers `socket` when its queue is free, which during an upgrade the old process has, or when
+    /// its device is up again.
     pending_socket: Receiver<XdpSender>,
+    /// The process's open sockets.
+    open_count: Arc<AtomicUsize>,
+    /// When the device's address is next read, and whether the next datagram is a batch's first.
+    refresh_time: Instant,
+    is_flushed: bool,
     latest_mark: u64,
     gateway: Gateway,
     /// The destination of the latest declined datagram since the last flush.
@@ -35,10 +43,17 @@ pub struct FastSender {
 }
 
 impl FastSender {
-    pub(crate) fn new(pending_socket: Receiver<XdpSender>, gateway: Gateway) -> Self {
+    pub(crate) fn new(
+        pending_socket: Receiver<XdpSender>,
+        gateway: Gateway,
+        open_count: Arc<AtomicUsize>,
+    ) -> Self {
         Self {
             socket: pending_socket.try_recv().ok(),
             pending_socket,
+            open_count,
+            refresh_time: Instant::default(),
+            is_flushed: true,
             latest_mark: 0,
             gateway,
             declined_destination: None,
@@ -50,7 +65,11 @@ impl FastSender {
     pub fn with_gateway(socket: XdpSender, gateway_mac: [u8; 6]) -> Self {
         Self {
             socket: Some(socket),
-            ..Self::new(mpsc::channel().1, Gateway::Fixed(gateway_mac))
+            ..Self::new(
+                mpsc::channel().1,
+                Gateway::Fixed(gateway_mac),
+                Arc::new(1.into()),
+            )
         }
     }
 
@@ -66,6 +85,13 @@ impl FastSender {
         let Some(socket) = &mut self.socket else {
             return false;
         };
+        if std::mem::take(&mut self.is_flushed) {
+            let now = read_clock();
+            if now >= self.refresh_time {
+                self.refresh_time = now + REFRESH_INTERVAL;
+                socket.refresh_device();
+            }
+        }
         let mac = match &mut self.gateway {
             _ if self.declined_destination == Some(destination) => None,
             Gateway::Fixed(mac) => Some(*mac),
@@ -86,7 +112,10 @@ impl FastSender {
     /// Returns whether the device took every datagram.
     #[inline]
     pub fn flush(&mut self) -> bool {
-        self.declined_destination = None;
+        (self.declined_destination, self.is_flushed) = (None, true);
+        if let Some(socket) = self.socket.take_if(|socket| socket.is_disabled()) {
+            self.start_reopening(socket);
+        }
         if let Gateway::Resolved(next_hops) = &mut self.gateway {
             next_hops.poll_answers();
         }
@@ -95,6 +124,30 @@ impl FastSender {
             self.mark_output(self.latest_mark);
         }
         self.socket.as_mut().is_none_or(XdpSender::transmit)
+    }
+
+    /// Closing and opening a socket can wait for the kernel, so another thread does both.
+    #[cold]
+    fn start_reopening(&mut self, socket: XdpSender) {
+        tracing::warn!(
+            "the AF_XDP device is down or removed, so this worker sends through sockets"
+        );
+        self.open_count.fetch_sub(1, Ordering::Relaxed);
+        let (sender, receiver) = mpsc::channel();
+        self.pending_socket = receiver;
+        let open_count = Arc::downgrade(&self.open_count);
+        let reopen = move || {
+            if let Some(socket) = socket.reopen(|| open_count.strong_count() > 0)
+                && let Some(open_count) = open_count.upgrade()
+            {
+                open_count.fetch_add(1, Ordering::Relaxed);
+                let _ = sender.send(socket);
+            }
+        };
+        let thread = std::thread::Builder::new().name("xdp-queues".into());
+        if let Err(error) = thread.spawn(reopen) {
+            tracing::warn!(%error, "cannot start the thread that opens AF_XDP again");
+        }
     }
 
     /// Records a mark that covers every datagram so far. Marks must increase.

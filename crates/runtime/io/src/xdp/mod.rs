@@ -1,5 +1,6 @@
 //! Sends UDP datagrams through an `AF_XDP` socket, past the kernel's UDP, routing and qdisc layers.
 
+mod device;
 mod frame;
 mod ring;
 
@@ -14,6 +15,7 @@ use quic_handoff_types::Ecn;
 use socket2::{Domain, Socket, Type};
 
 use crate::system::{check_result, explain_error, set_socket_option};
+use device::Device;
 use frame::{ETHERNET_HEADER_LENGTH, MacAddresses, write_frame};
 use ring::{Mapping, Ring};
 
@@ -23,6 +25,7 @@ const FRAME_COUNT: usize = 512;
 /// The kernel releases a previous process's queue in the background, so a restart must wait for it.
 const BIND_ATTEMPT_COUNT: usize = 100;
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(20);
+const REOPEN_DELAY: Duration = Duration::from_millis(200);
 
 /// A transmit-only `AF_XDP` socket in copy mode, which every driver supports. It needs
 /// `CAP_NET_RAW` and no XDP program, and leaves received packets to the kernel.
@@ -39,6 +42,9 @@ pub struct XdpSender {
     generation: u64,
     mac_addresses: MacAddresses,
     max_frame_length: usize,
+    device_index: u32,
+    queue_index: u32,
+    is_disabled: bool,
 }
 
 impl XdpSender {
@@ -72,6 +78,41 @@ impl XdpSender {
         })
     }
 
+    /// Whether the device was down or had been removed at a transmission. The socket then sends
+    /// nothing more, not even the frames that it has queued.
+    pub fn is_disabled(&self) -> bool {
+        self.is_disabled
+    }
+
+    /// Closes the socket, and opens its queue again once the device is up. Returns `None` if the
+    /// device is gone, or once `is_needed` returns false.
+    pub fn reopen(self, is_needed: impl Fn() -> bool) -> Option<Self> {
+        let (device_index, queue_index) = (self.device_index, self.queue_index);
+        drop(self);
+        while is_needed() {
+            let device = Device::query_by_index(device_index).ok()?;
+            if device.is_up
+                && let Ok(sender) = Self::create(&device.name, queue_index)
+            {
+                return Some(sender);
+            }
+            thread::sleep(REOPEN_DELAY);
+        }
+        None
+    }
+
+    /// Uses the device's current MAC address and MTU for later datagrams.
+    pub fn refresh_device(&mut self) {
+        if let Ok(device) = Device::query_by_index(self.device_index) {
+            self.set_device(&device);
+        }
+    }
+
+    fn set_device(&mut self, device: &Device) {
+        self.mac_addresses[6..].copy_from_slice(&device.mac);
+        self.max_frame_length = FRAME_SIZE.min(ETHERNET_HEADER_LENGTH + device.mtu);
+    }
+
     /// How many datagrams have not left the device yet.
     pub fn count_unsent_datagrams(&mut self) -> usize {
         self.transmit();
@@ -85,10 +126,11 @@ impl XdpSender {
 
     /// Whether a datagram of a lower generation had not left the device at the last flush.
     pub fn has_unsent_datagram_before(&self, generation: u64) -> bool {
-        self.frame_generations.iter().any(|&own| own < generation)
+        !self.is_disabled && self.frame_generations.iter().any(|&own| own < generation)
     }
 
-    /// Queues a datagram for `next_hop`. Returns `false` if it exceeds the MTU, or if no frame is free.
+    /// Queues a datagram for `next_hop`. Returns `false` if it exceeds the MTU, if no frame is free,
+    /// or if the socket is disabled.
     #[inline]
     pub fn push(
         &mut self,
@@ -102,7 +144,7 @@ impl XdpSender {
             self.transmit();
         }
         self.mac_addresses[..6].copy_from_slice(&next_hop);
-        let Some(&offset) = self.free_offsets.last() else {
+        let Some(&offset) = self.free_offsets.last().filter(|_| !self.is_disabled) else {
             return false;
         };
         // SAFETY: a free frame is inside the mapping, and the kernel does not access it.
@@ -140,16 +182,22 @@ impl XdpSender {
     }
 
     /// Hands the queued frames to the device, and takes back those that it has sent. Returns
-    /// `false` if the device is busy or down; call it again a little later.
+    /// `false` if the device is busy; call it again a little later.
     pub fn transmit(&mut self) -> bool {
         self.transmit
             .producer()
             .store(self.produced_count, Ordering::Release);
         let mut consumed_count = self.transmit.consumer().load(Ordering::Acquire);
-        while consumed_count != self.produced_count {
+        while consumed_count != self.produced_count && !self.is_disabled {
             // One call sends at most 32 frames and then fails, so only the counter shows progress.
             // SAFETY: an empty message has no buffer.
-            unsafe { libc::send(self.socket.as_raw_fd(), ptr::null(), 0, libc::MSG_DONTWAIT) };
+            let result =
+                unsafe { libc::send(self.socket.as_raw_fd(), ptr::null(), 0, libc::MSG_DONTWAIT) };
+            self.is_disabled = result < 0
+                && matches!(
+                    io::Error::last_os_error().raw_os_error(),
+                    Some(libc::ENETDOWN | libc::ENXIO)
+                );
             let previous_count = mem::replace(
                 &mut consumed_count,
                 self.transmit.consumer().load(Ordering::Acquire),
@@ -168,7 +216,7 @@ impl XdpSender {
             position = position.wrapping_add(1);
         }
         self.completion.consumer().store(end, Ordering::Release);
-        consumed_count == self.produced_count
+        consumed_count == self.produced_count || self.is_disabled
     }
 
     fn create(interface: &str, queue_index: u32) -> io::Result<Self> {
@@ -179,9 +227,7 @@ impl XdpSender {
         let frames = Mapping::new(None, FRAME_COUNT * FRAME_SIZE)?;
         let offsets = register_frames(descriptor, &frames)?;
         bind_queue(descriptor, device.index, queue_index)?;
-        let mut mac_addresses = [0; 12];
-        mac_addresses[6..].copy_from_slice(&device.mac);
-        Ok(Self {
+        let mut sender = Self {
             transmit: Ring::map(descriptor, libc::XDP_PGOFF_TX_RING, offsets.tx)?,
             completion: Ring::map(
                 descriptor,
@@ -196,9 +242,14 @@ impl XdpSender {
             produced_count: 0,
             frame_generations: Box::new([u64::MAX; FRAME_COUNT]),
             generation: 0,
-            mac_addresses,
-            max_frame_length: FRAME_SIZE.min(ETHERNET_HEADER_LENGTH + device.mtu),
-        })
+            mac_addresses: [0; 12],
+            max_frame_length: 0,
+            device_index: device.index,
+            queue_index,
+            is_disabled: false,
+        };
+        sender.set_device(&device);
+        Ok(sender)
     }
 }
 
@@ -250,46 +301,4 @@ fn bind_queue(socket: RawFd, device_index: u32, queue_index: u32) -> io::Result<
         )
     })
     .map(drop)
-}
-
-struct Device {
-    index: u32,
-    mac: [u8; 6],
-    mtu: usize,
-}
-
-impl Device {
-    fn query(name: &str) -> io::Result<Self> {
-        if name.len() >= libc::IFNAMSIZ || name.contains('\0') {
-            return Err(io::Error::from_raw_os_error(libc::ENODEV));
-        }
-        let socket = Socket::new(Domain::UNIX, Type::DGRAM, None)?;
-        // SAFETY: zero is valid for the request, each call gets a whole request with a terminated
-        // name, and the variant that is read is the one that the call wrote.
-        unsafe {
-            let mut request: libc::ifreq = mem::zeroed();
-            request
-                .ifr_name
-                .iter_mut()
-                .zip(name.bytes())
-                .for_each(|(slot, byte)| *slot = byte as _);
-            let mut query = |operation: libc::c_ulong| {
-                check_result(libc::ioctl(
-                    socket.as_raw_fd(),
-                    operation as _,
-                    &raw mut request,
-                ))
-                .map(|_| request.ifr_ifru)
-            };
-            let address = query(libc::SIOCGIFHWADDR)?.ifru_hwaddr;
-            if address.sa_family != libc::ARPHRD_ETHER {
-                return Err(io::Error::other("it is not an Ethernet device"));
-            }
-            Ok(Self {
-                index: query(libc::SIOCGIFINDEX)?.ifru_ifindex as u32,
-                mac: std::array::from_fn(|index| address.sa_data[index] as u8),
-                mtu: query(libc::SIOCGIFMTU)?.ifru_mtu as usize,
-            })
-        }
-    }
 }
