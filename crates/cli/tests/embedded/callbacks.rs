@@ -1,10 +1,14 @@
 //! Which of the application's methods a node calls, and what their panics do.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use quic_handoff::admin::{DrainPhase, Request, Response};
+use quic_handoff::admin::{DrainPhase, NodeState, Request, Response};
+use quic_handoff::{Error, take_over_node};
+use quic_handoff_cluster::PortRange;
+use quic_handoff_probe::Probe;
 
-use crate::support::Site;
+use crate::support::{ControlledProbe, Controls, Site, wait_until};
 
 #[test]
 fn inspection_neither_freezes_nor_activates() {
@@ -63,6 +67,60 @@ fn panic_in_a_status_method_drains_the_node_before_it_stops() {
 #[test]
 fn panic_in_a_planning_method_drains_the_node_before_it_stops() {
     check_drain_after_panic(&["list_dependencies", "next_batch_time"]);
+}
+
+#[test]
+fn panic_in_wake_descriptor_drains_the_node_before_it_stops() {
+    check_drain_after_panic(&["wake_descriptor"]);
+}
+
+#[test]
+fn panic_in_a_reload_fails_only_that_reload() {
+    for method in ["reload", "settings_reloader"] {
+        let site = Site::start(1, 1, |_| {});
+        let (node, controls) = &site.nodes[0];
+        *controls.panicking_method.lock().unwrap() = Some(method);
+        let error = node.handle().reload_config().unwrap_err();
+        assert!(error.to_string().contains("panicked"), "{method}: {error}");
+        node.handle().reload_config().unwrap();
+        let status = site.get_status(0);
+        assert_eq!(status.counters["failed_reloads"], 1, "{method}");
+        assert!(status.drain.is_none(), "{method}");
+    }
+}
+
+#[test]
+fn upgrade_to_a_build_that_panics_with_connections_is_undone() {
+    for (method, state) in [
+        ("poll", NodeState::Serving),
+        ("report_metrics", NodeState::Cordoned),
+    ] {
+        let mut site = Site::start(1, 1, |_| {});
+        let clients = site.connect_clients(0, 5);
+        if state == NodeState::Cordoned {
+            site.cluster.cordon(0).unwrap();
+        }
+        let mut ports = PortRange::reserve(16).unwrap();
+        let layout = &mut site.cluster.layout;
+        layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
+        layout.write_configs().unwrap();
+        let config_path = layout.node_config_path(0);
+        let controls = Arc::new(Controls {
+            panicking_method_after_restore: Some(method),
+            ..Controls::default()
+        });
+        let create = move |_| Ok(ControlledProbe(Probe::default(), controls.clone()));
+        let upgrade = std::thread::spawn(move || take_over_node(&config_path, create));
+        wait_until(|| upgrade.is_finished());
+        let result = upgrade.join().unwrap();
+        assert!(
+            matches!(&result, Err(Error::Takeover(reason)) if reason.contains("panicked")),
+            "{method}: {result:?}"
+        );
+        wait_until(|| site.get_status(0).state == state);
+        assert_eq!(site.get_status(0).connections, 5, "{method}");
+        clients.stop().unwrap().check_connections().unwrap();
+    }
 }
 
 fn check_drain_after_panic(methods: &[&'static str]) {

@@ -24,6 +24,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Controls {
     /// The next call of this method panics.
     pub panicking_method: Mutex<Option<&'static str>>,
+    /// Each call of `restore` makes this the `panicking_method`.
+    pub panicking_method_after_restore: Option<&'static str>,
     /// The calls of `can_freeze`, `save` and `activate`.
     pub handoff_call_count: AtomicU64,
     pub closes_on_activation: AtomicBool,
@@ -57,7 +59,7 @@ impl Controls {
     }
 }
 
-struct ControlledProbe(Probe, Arc<Controls>);
+pub struct ControlledProbe(pub Probe, pub Arc<Controls>);
 
 impl Application for ControlledProbe {
     type State = ProbeState;
@@ -135,6 +137,9 @@ impl Application for ControlledProbe {
 
     fn restore(&self, version: u32, bytes: &[u8]) -> Result<ProbeState, RestoreError> {
         self.1.enter("restore");
+        if let Some(method) = self.1.panicking_method_after_restore {
+            *self.1.panicking_method.lock().unwrap() = Some(method);
+        }
         self.0.restore(version, bytes)
     }
 
@@ -165,6 +170,20 @@ impl Application for ControlledProbe {
     fn is_idle(&self) -> bool {
         self.1.enter("is_idle");
         true
+    }
+
+    fn wake_descriptor(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+        self.1.enter("wake_descriptor");
+        None
+    }
+
+    fn settings_reloader(&self) -> Option<quic_handoff::SettingsReloader> {
+        self.1.enter("settings_reloader");
+        let controls = self.1.clone();
+        Some(Arc::new(move |_| {
+            controls.enter("reload");
+            Ok(())
+        }))
     }
 
     fn next_batch_time(&self) -> quic_handoff::Instant {

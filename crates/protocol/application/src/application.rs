@@ -256,8 +256,8 @@ impl Descriptor {
 }
 
 /// Gets the TOML text of `[application.settings]` at each reload, once the rest of the file is
-/// known to be valid. It runs outside the workers, and may block. An error fails the whole reload,
-/// so it must leave the previous settings in force.
+/// known to be valid. It runs outside the workers, and may block. An error or a panic fails the whole
+/// reload, so it must leave the previous settings in force.
 pub type SettingsReloader = Arc<dyn Fn(&str) -> Result<(), String> + Send + Sync>;
 
 /// Why an application refuses a saved state.

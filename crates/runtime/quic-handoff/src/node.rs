@@ -148,6 +148,7 @@ impl Node {
             is_accepting: false.into(),
             oldest_sample_time: read_clock().as_micros().into(),
             failed_reload_count: 0.into(),
+            has_application_panicked: false.into(),
         });
 
         let control_thread = ControlThread::new(
@@ -189,6 +190,11 @@ impl Node {
         let create_event = |reply| Event::Request(request, Requester::Takeover, reply);
         let response = self.handle.0.control.call(Duration::MAX, create_event);
         takeover::expect_success(response.ok_or_else(|| Error::Stopped.to_string())?)
+    }
+
+    /// Whether the application has panicked outside any connection, as of the latest status.
+    pub(crate) fn has_application_panicked(&self) -> bool {
+        (self.handle.0.has_application_panicked).load(std::sync::atomic::Ordering::Relaxed)
     }
 
     pub(crate) fn has_stopped(&self) -> bool {

@@ -1,6 +1,7 @@
 //! A node as a whole process, under signals and a supervisor.
 
 use std::path::Path;
+use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
 use quic_handoff_application::{Application, WorkerContext};
@@ -66,21 +67,31 @@ fn run_process(start_node: impl FnOnce(&mut Signals) -> Result<Node, Error>) -> 
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let signals_handle = signals.handle();
     let node = start_node(&mut signals)?;
+    let reload_requests = start_reloader(node.handle())?;
     let handle = node.handle();
     thread::Builder::new()
         .name("signals".into())
-        .spawn(move || handle_signals(&mut signals, &handle))?;
+        .spawn(move || handle_signals(&mut signals, &handle, &reload_requests))?;
     let result = node.wait();
     signals_handle.close();
     result
 }
 
-fn handle_signals(signals: &mut Signals, node: &NodeHandle) {
+/// Reloads once for each request. A reload can block, which must not delay a shutdown.
+fn start_reloader(node: NodeHandle) -> std::io::Result<SyncSender<()>> {
+    let (sender, requests) = mpsc::sync_channel(1);
+    // A failed reload is logged and counted, and the node carries on.
+    let serve = move || requests.iter().for_each(|()| drop(node.reload_config()));
+    thread::Builder::new().name("reload".into()).spawn(serve)?;
+    Ok(sender)
+}
+
+fn handle_signals(signals: &mut Signals, node: &NodeHandle, reload_requests: &SyncSender<()>) {
     let mut was_interrupted = false;
     for signal in signals {
         match signal {
-            // A failed reload is logged and counted, and the node carries on.
-            SIGHUP => drop(node.reload_config()),
+            // If a request is waiting, its reload reads the same files.
+            SIGHUP => drop(reload_requests.try_send(())),
             SIGINT if std::mem::replace(&mut was_interrupted, true) => node.abort(),
             _ => node.start_shutdown(),
         }

@@ -1,5 +1,6 @@
 //! The state that a node's threads share.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -38,6 +39,8 @@ pub(crate) struct Shared {
     /// The time, in microseconds, since which the control thread has heard from every worker.
     pub(crate) oldest_sample_time: AtomicU64,
     pub(crate) failed_reload_count: AtomicU64,
+    /// The application has panicked outside any connection, so the node drains and then fails.
+    pub(crate) has_application_panicked: AtomicBool,
 }
 
 impl Shared {
@@ -110,9 +113,13 @@ impl Shared {
     /// The last step of a reload that can fail.
     fn reload_application(&self, config: &NodeConfig) -> Result<(), Error> {
         let reloader = self.workers[0].call(THREAD_TIMEOUT, worker::Message::GetSettingsReloader);
-        match reloader.ok_or(Error::Stopped)? {
+        let describe_panic =
+            |_| Error::ApplicationSettings("the settings reloader panicked".into());
+        match reloader.ok_or(Error::Stopped)?.map_err(describe_panic)? {
             Some(reload) => {
-                reload(&config.application.settings.to_string()).map_err(Error::ApplicationSettings)
+                let settings = config.application.settings.to_string();
+                let result = catch_unwind(AssertUnwindSafe(|| reload(&settings)));
+                (result.map_err(describe_panic)?).map_err(Error::ApplicationSettings)
             }
             None if config.application == self.get_settings().config.application => Ok(()),
             None => Err(Error::NeedsRestart("application")),

@@ -2,6 +2,7 @@
 //! the worker goes on with a default value, so that its connections can move before the node stops.
 
 use std::cell::Cell;
+use std::os::fd::BorrowedFd;
 
 use quic_handoff_application::{Application, Metrics};
 use quic_handoff_types::Instant;
@@ -16,6 +17,7 @@ pub(crate) struct QueryPanics {
     is_idle: Cell<u64>,
     report_metrics: Cell<u64>,
     next_batch_time: Cell<u64>,
+    wake_descriptor: Cell<u64>,
 }
 
 impl QueryPanics {
@@ -24,6 +26,7 @@ impl QueryPanics {
             + self.is_idle.get()
             + self.report_metrics.get()
             + self.next_batch_time.get()
+            + self.wake_descriptor.get()
     }
 }
 
@@ -57,6 +60,13 @@ impl<A: Application> Worker<A> {
             metrics
         };
         run_query(&self.core.query_panics.report_metrics, method).unwrap_or_default()
+    }
+
+    /// See [`Application::wake_descriptor`].
+    #[inline]
+    pub fn get_wake_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        let method = || self.core.application.wake_descriptor();
+        run_query(&self.core.query_panics.wake_descriptor, method).flatten()
     }
 
     /// See [`Application::next_batch_time`].

@@ -88,8 +88,6 @@ pub(crate) struct ControlThread {
     rejected_heartbeat_count: u64,
     start_time: Instant,
     is_shutting_down: bool,
-    /// The application has panicked outside any connection, so the node drains and then fails.
-    has_application_panicked: bool,
     /// Each worker's count of connections whose input it has discarded.
     abandoned_counts: Vec<u64>,
     /// The sum of those before the shutdown.
@@ -143,7 +141,6 @@ impl ControlThread {
             rejected_heartbeat_count: 0,
             start_time: read_clock(),
             is_shutting_down: false,
-            has_application_panicked: false,
             next_extension_time: Instant::default(),
             reservation: None,
             interim_prover: InterimProver::default(),
@@ -203,7 +200,7 @@ impl ControlThread {
                     .is_some_and(DrainPhase::is_finished)
             {
                 tracing::info!("stopping");
-                if self.has_application_panicked {
+                if self.shared.has_application_panicked.load(Ordering::Relaxed) {
                     return Err(Error::Panic("worker"));
                 }
                 return match self.count_discarded_inputs(now) {
@@ -242,10 +239,13 @@ impl ControlThread {
             Event::Status(report) => {
                 let counters = &report.status.counters;
                 if counters.poll_panics + counters.flush_panics + counters.query_panics > 0
-                    && !std::mem::replace(&mut self.has_application_panicked, true)
+                    && !(self.shared.has_application_panicked).swap(true, Ordering::Relaxed)
                 {
                     tracing::error!("the application panicked outside any connection");
-                    self.start_shutdown(now);
+                    // The takeover empties an interim node, and chooses the target.
+                    if !self.shared.is_interim {
+                        self.start_shutdown(now);
+                    }
                 }
                 self.abandoned_counts[report.worker_index] = counters.abandoned_inputs;
                 if !self.is_shutting_down {

@@ -44,6 +44,9 @@ impl Takeover<'_> {
             self.is_cordoned = status.state == NodeState::Cordoned;
         }
         let result = match self.step {
+            Step::HandingOver if is_drained && self.interim.has_application_panicked() => {
+                return self.restore_predecessor();
+            }
             Step::HandingOver if is_drained && !self.interim.node.has_stopped() => {
                 self.request_exit()
             }
@@ -140,6 +143,17 @@ impl Takeover<'_> {
             self.step = Step::CheckingTarget;
         }
         Ok(())
+    }
+
+    /// Undoes the handover, because the new node would panic as the interim node has.
+    fn restore_predecessor(&mut self) -> Progress {
+        self.failure = Some("the new process's application panicked outside any connection".into());
+        let request = match self.is_cordoned {
+            true => Request::Cordon,
+            false => Request::Undrain,
+        };
+        self.predecessor.change_state(&request)?;
+        Ok(ControlFlow::Continue(()))
     }
 
     /// The old process refuses unless it was the handover that drained it.

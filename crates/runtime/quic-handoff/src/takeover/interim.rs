@@ -73,6 +73,13 @@ impl InterimNode {
         }
     }
 
+    /// Whether the application has panicked outside any connection, with those that it has now.
+    pub(super) fn has_application_panicked(&self) -> bool {
+        // A panic in a reporting method shows only in the following status.
+        (0..2).all(|_| self.node.send_takeover_request(Request::GetStatus).is_ok())
+            && self.node.has_application_panicked()
+    }
+
     /// The connections that have arrived by handoff.
     pub(super) fn count_arrivals(&self) -> u64 {
         match self.node.handle().handle_request(Request::GetIdRotation) {

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::ControlFlow;
 use std::os::fd::AsFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -217,7 +218,7 @@ impl<A: Application> EventLoop<A> {
         let ring = self.sockets.fast_receiver.as_ref();
         let sources = (0..self.sockets.count_sockets())
             .map(|index| self.sockets.get_socket(index).as_fd())
-            .chain(self.worker.application().wake_descriptor());
+            .chain(self.worker.get_wake_descriptor());
         let reported_count = sources.size_hint().0;
         let sources = sources
             .chain(should_block.then(|| self.timer.as_fd()))
@@ -264,7 +265,8 @@ impl<A: Application> EventLoop<A> {
                     let _ = reply.send(self.worker.get_id_rotation());
                 }
                 Message::GetSettingsReloader(reply) => {
-                    let _ = reply.send(self.worker.application().settings_reloader());
+                    let method = || self.worker.application().settings_reloader();
+                    let _ = reply.send(catch_unwind(AssertUnwindSafe(method)));
                 }
                 Message::Stop => return ControlFlow::Break(()),
             }

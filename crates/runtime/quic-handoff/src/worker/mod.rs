@@ -52,7 +52,7 @@ pub(crate) enum Message {
     /// Sets whether the sockets on the service addresses receive.
     SetReceiving(bool),
     GetIdRotation(Sender<IdRotationStatus>),
-    GetSettingsReloader(Sender<Option<crate::SettingsReloader>>),
+    GetSettingsReloader(Sender<std::thread::Result<Option<crate::SettingsReloader>>>),
     Stop,
 }
 
