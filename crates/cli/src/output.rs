@@ -1,18 +1,15 @@
 //! Results go to standard output, and progress to standard error.
 
 use std::fmt::Display;
-use std::io::{self, Write};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use comfy_table::{Table, presets};
+pub use quic_handoff_history::print_progress;
 use serde::Serialize;
 
 /// Prints one line. A reader that has closed the pipe is not an error.
 pub fn print_result(text: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to standard output"),
-    }
+    Ok(quic_handoff_history::print_result(text)?)
 }
 
 /// Prints one JSON value on one line.
@@ -30,11 +27,6 @@ pub fn print_table<const WIDTH: usize>(
         column.set_padding((0, 2));
     }
     print_result(table.trim_fmt())
-}
-
-/// Prints one line of progress. A closed standard error never interrupts the work.
-pub fn print_progress(text: impl Display) {
-    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
 }
 
 /// Formats `items` with commas between them.

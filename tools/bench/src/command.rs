@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use quic_handoff_cluster::VethNetwork;
 use quic_handoff_config::ReplyMode;
 use quic_handoff_gateway_tools::{ProbeBackendArguments, run_probe_backend};
+use quic_handoff_history::{print_progress, print_result, write_result};
 use quic_handoff_load::{Workload, count_cores};
 
 use crate::crash::{CrashReport, run_crash};
@@ -192,7 +193,7 @@ enum Part {
 /// Runs the command. It fails if a byte was wrong, or a connection was lost without a fault.
 pub fn run_bench(arguments: Arguments) -> Result<()> {
     if let Some(Subcommand::QuinnServer(arguments)) = &arguments.subcommand {
-        println!("{}", start_quinn_server(arguments)?);
+        print_result(start_quinn_server(arguments)?)?;
         loop {
             std::thread::park();
         }
@@ -220,28 +221,28 @@ pub fn run_bench(arguments: Arguments) -> Result<()> {
         settings: describe_settings(&arguments, &scenario),
         ..Results::default()
     };
-    eprintln!("{}", results.settings);
+    print_progress(&results.settings);
     let outcome = (0..arguments.repeats).try_for_each(|repetition| {
         let scenario = Scenario {
             seed: arguments.seed.wrapping_add(repetition.into()),
             ..scenario.clone()
         };
         arguments.parts.iter().try_for_each(|&part| {
-            eprintln!(
+            print_progress(format_args!(
                 "repetition {} of {}: {part:?}",
                 repetition + 1,
                 arguments.repeats
-            );
+            ));
             run_part(part, &arguments, &scenario, &mut results)
                 .with_context(|| format!("{part:?} failed with seed {}", scenario.seed))
         })
     });
     // The results so far are printed after a failure too.
     if arguments.json {
-        eprint!("{results}");
-        println!("{}", serde_json::to_string(&results)?);
+        print_progress(results.to_string().trim_end());
+        print_result(serde_json::to_string(&results)?)?;
     } else {
-        print!("{results}");
+        write_result(&results)?;
     }
     outcome?;
     if let Some(path) = &arguments.plot {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use anyhow::{Context, Result, bail};
+use quic_handoff_history::print_progress;
 use serde::Serialize;
 
 use crate::Scenario;
@@ -52,7 +53,7 @@ impl<T> Comparison<T> {
             match measure(options) {
                 Ok(result) => self.runs.entry(options).or_default().push(result),
                 Err(error) => {
-                    eprintln!("{options} did not complete: {error:#}");
+                    print_progress(format_args!("{options} did not complete: {error:#}"));
                     self.errors.push((options, format!("{error:#}")));
                 }
             }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use quic_handoff_cluster::{VethNetwork, run_script};
+use quic_handoff_history::print_progress;
 use quic_handoff_load::Workload;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -121,7 +122,7 @@ impl Drop for DelayLine {
         self.is_stopped.store(true, Ordering::Relaxed);
         for thread in self.threads.drain(..) {
             if let Ok(Err(error)) = thread.join() {
-                eprintln!("the delay between the nodes failed: {error}");
+                print_progress(format_args!("the delay between the nodes failed: {error}"));
             }
         }
     }

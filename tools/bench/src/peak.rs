@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use quic_handoff_history::print_progress;
 use quic_handoff_load::{Generator, GeneratorOptions, Workload};
 use serde::Serialize;
 
@@ -157,7 +158,9 @@ fn measure_delay(scenario: &Scenario, connection_count: usize) -> Result<f64> {
     let load = list_node_loads(&cluster)[0].map_or(String::new(), |it| format!(", load {it}%"));
     sleep(WINDOW / 8);
     let delay_ms = generator.stop()?.delay.compute_quantile_ms(0.999);
-    eprintln!("capacity: {connection_count} connections{load}, p99.9 delay {delay_ms:.1} ms");
+    print_progress(format_args!(
+        "capacity: {connection_count} connections{load}, p99.9 delay {delay_ms:.1} ms"
+    ));
     Ok(delay_ms)
 }
 

@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use quic_handoff_checker::Report;
 use quic_handoff_cluster::spawn_dependent_process;
+use quic_handoff_history::print_progress;
 use serde::Serialize;
 
 use crate::scenarios::{Load, Scenario};
@@ -75,7 +76,7 @@ impl Campaign<'_> {
             .entry(scenario.name)
             .or_default() += 1;
         let counts = &result.report.counts;
-        eprintln!(
+        print_progress(format_args!(
             "[{}/{}] {} {} --seed {seed}: {} handoffs, {} lost with a node, stall {:.1} ms, \
              longest wait for a core {} ms",
             summary.trial_count,
@@ -86,25 +87,28 @@ impl Campaign<'_> {
             counts.lost_with_owner + counts.lost_in_doubt + counts.lost_joining,
             counts.max_stall_us as f64 / 1000.0,
             result.max_cpu_wait_ms
-        );
+        ));
         for verdict in &result.report.verdicts {
             if let Some(first) = &verdict.first_violation {
                 let (promise, count) = (verdict.promise, verdict.violation_count);
-                eprintln!(
+                print_progress(format_args!(
                     "  {promise:?}, first of {count} at {} us: {}",
                     first.time_us, first.description
-                );
+                ));
             }
         }
         for problem in &result.problems {
-            eprintln!("  {problem}");
+            print_progress(format_args!("  {problem}"));
         }
         if !result.is_passed() {
             summary.failed_trials.push(directory.display().to_string());
         } else if !self.keeps_passed_trials
             && let Err(error) = fs::remove_dir_all(&directory)
         {
-            eprintln!("  cannot remove {}: {error}", directory.display());
+            print_progress(format_args!(
+                "  cannot remove {}: {error}",
+                directory.display()
+            ));
         }
         summary.report.merge(result.report);
     }

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use quic_handoff_config::SiteFiles;
+use quic_handoff_history::{print_progress, print_result, write_result};
 
 use crate::campaign::{Campaign, RESULT_FILE_NAME};
 use crate::network::start_loopback;
@@ -115,7 +116,7 @@ pub fn run_chaos(arguments: Arguments) -> Result<ExitCode> {
     match arguments.command {
         None => return run_campaign(arguments.campaign),
         Some(Command::Machine(arguments)) => return run_machine(arguments),
-        Some(Command::List) => SCENARIOS.iter().for_each(print_scenario),
+        Some(Command::List) => SCENARIOS.iter().try_for_each(print_scenario)?,
         Some(Command::Credentials { directory }) => {
             SiteFiles::check_no_credentials(&directory)?;
             let plan = SCENARIOS[0].create_plan(0, arguments.campaign.load);
@@ -149,7 +150,7 @@ fn require_support(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-fn print_scenario(scenario: &Scenario) {
+fn print_scenario(scenario: &Scenario) -> Result<()> {
     let note = if scenario.is_supported() {
         ""
     } else {
@@ -161,7 +162,10 @@ fn print_scenario(scenario: &Scenario) {
         description,
         ..
     } = scenario;
-    println!("{name:28} {variant_count:3}  {description}{note}");
+    print_result(format_args!(
+        "{name:28} {variant_count:3}  {description}{note}"
+    ))?;
+    Ok(())
 }
 
 fn run_campaign(arguments: CampaignArguments) -> Result<ExitCode> {
@@ -192,18 +196,17 @@ fn run_campaign(arguments: CampaignArguments) -> Result<ExitCode> {
         fs::remove_dir(&directory).ok();
     }
     if arguments.json {
-        println!("{}", serde_json::to_string(&summary)?);
+        print_result(serde_json::to_string(&summary)?)?;
     } else {
-        print!("{}", summary.report);
+        write_result(&summary.report)?;
         let (trial_count, drain_count) = (summary.trial_count, summary.drain_count);
-        println!(
+        print_result(format_args!(
             "{trial_count} trials with {drain_count} drains, {} failed",
             summary.failed_trials.len()
-        );
-        summary
-            .failed_trials
-            .iter()
-            .for_each(|directory| println!("  {directory}"));
+        ))?;
+        for directory in &summary.failed_trials {
+            print_result(format_args!("  {directory}"))?;
+        }
     }
     Ok(ExitCode::from(u8::from(!summary.failed_trials.is_empty())))
 }
@@ -260,11 +263,11 @@ fn run_machine(arguments: MachineArguments) -> Result<ExitCode> {
     let problems = record_trial(&plan, &topology, &directory)?.problems;
     problems
         .iter()
-        .for_each(|problem| eprintln!("error: {problem}"));
-    println!(
+        .for_each(|problem| print_progress(format_args!("error: {problem}")));
+    print_result(format_args!(
         "Copy {} from each machine to one, and pass the copies to `quic-handoff check`.",
         get_history_directory(&directory).display()
-    );
+    ))?;
     Ok(ExitCode::from(u8::from(!problems.is_empty())))
 }
 

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use quic_handoff_cluster::ProcessThread;
-use quic_handoff_history::read_wall_clock;
+use quic_handoff_history::{print_progress, read_wall_clock};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LOGGED_WAIT: Duration = Duration::from_millis(100);
@@ -65,7 +65,9 @@ impl Sampler {
         self.max_wait = self.max_wait.max(wait);
         if wait >= MIN_LOGGED_WAIT {
             let (time_us, thread) = (read_wall_clock(), describe_thread());
-            println!("{time_us} {thread} waited {wait:.0?} for a core");
+            print_progress(format_args!(
+                "{time_us} {thread} waited {wait:.0?} for a core"
+            ));
         }
     }
 }

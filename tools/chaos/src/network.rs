@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use quic_handoff_history::print_progress;
 
 use crate::topology::{NODE_BASE_PORT, Topology};
 
@@ -36,7 +37,7 @@ pub(crate) struct Rule {
 impl Drop for Rule {
     fn drop(&mut self) {
         if let Err(error) = run_command(&self.undo_command) {
-            eprintln!("{error:#}");
+            print_progress(format_args!("{error:#}"));
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use quic_handoff_history::print_progress;
 
 use crate::plan::{DrainOutcome, NodeAction, Plan, Script};
 use crate::site::Site;
@@ -109,7 +110,9 @@ pub(crate) fn fill_site(
             std::thread::sleep(MEASUREMENT_DELAY);
             let (count, utilization) = site.read_load(server_id)?;
             if utilization > 0.95 * expected || step == MAX_STEP_COUNT {
-                println!("node {server_id}: {count} connections, utilization {utilization:.2}");
+                print_progress(format_args!(
+                    "node {server_id}: {count} connections, utilization {utilization:.2}"
+                ));
                 break;
             }
             // A few connections say little about the cost of many.

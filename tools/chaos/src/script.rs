@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_admin::{DrainOptions, DrainPhase, DrainProgress};
 use quic_handoff_checker::{Drain, Fault, FaultKind, Run};
 use quic_handoff_cluster::Member;
-use quic_handoff_history::read_wall_clock;
+use quic_handoff_history::{print_progress, read_wall_clock};
 use quic_handoff_load::Generator;
 use quic_handoff_ownership::Step;
 use quic_handoff_types::ServerId;
@@ -438,7 +438,7 @@ impl NodeScript<'_> {
                 .connect_admin(server_id)
                 .and_then(|mut admin| Ok(admin.wait_for_drain(DETECTION_TIME)?));
         }
-        println!("node {server_id}: {result:?}");
+        print_progress(format_args!("node {server_id}: {result:?}"));
         result
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use quic_handoff_checker::{RUN_FILE_NAME, Report, Run, check_directories};
 use quic_handoff_cluster::SERVER_NAME;
+use quic_handoff_history::print_progress;
 use quic_handoff_load::{Generator, GeneratorOptions, TlsOptions, Workload, count_cores};
 use serde::{Deserialize, Serialize};
 
@@ -234,7 +235,7 @@ fn load_site(
         if topology.machine.is_none()
             && let Err(error) = generator.wait_until_connected(CONNECT_TIMEOUT)
         {
-            println!("{error:#}");
+            print_progress(format_args!("{error:#}"));
         }
         generators.push(generator);
         Ok(())
@@ -302,7 +303,7 @@ fn print_counters(topology: &Topology, site: &Site) {
         {
             let mut counters = status.counters;
             counters.retain(|_, count| *count > 0);
-            println!("node {server_id}: {counters:?}");
+            print_progress(format_args!("node {server_id}: {counters:?}"));
         }
     }
 }

@@ -1,13 +1,12 @@
 //! The `check` command, which reads the histories from a directory.
 
 use std::fs;
-use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use quic_handoff_history::{KEY_LOG_FILE_NAME, Record, decode_records};
+use quic_handoff_history::{KEY_LOG_FILE_NAME, Record, decode_records, print_result, write_result};
 use serde::Deserialize;
 
 use crate::{Histories, Report, Run, check_histories, format_timeline, parallel};
@@ -44,14 +43,14 @@ pub fn run_check(arguments: Arguments) -> Result<ExitCode> {
         })?;
         let timeline =
             timeline.with_context(|| format!("the histories have no connection {number}"))?;
-        io::stdout().write_all(timeline.as_bytes())?;
+        write_result(timeline)?;
         return Ok(ExitCode::SUCCESS);
     }
     let report = check_directories(&arguments.directories, thread_count)?;
     if arguments.json {
-        println!("{}", serde_json::to_string(&report)?);
+        print_result(serde_json::to_string(&report)?)?;
     } else {
-        print!("{report}");
+        write_result(&report)?;
     }
     Ok(ExitCode::from(u8::from(!report.is_passed())))
 }

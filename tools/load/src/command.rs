@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use quic_handoff_history::{print_progress, print_result, write_result};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -93,9 +94,9 @@ pub fn run_load(arguments: Arguments) -> Result<()> {
         report.merge(&read_json(path)?);
     }
     if arguments.json {
-        println!("{}", serde_json::to_string(&report)?);
+        print_result(serde_json::to_string(&report)?)?;
     } else {
-        print!("{report}");
+        write_result(&report)?;
     }
     report.check_connections()
 }
@@ -175,10 +176,10 @@ fn generate_load(arguments: &Arguments) -> Result<Report> {
         anyhow::bail!("--window-start is {:.0} s in the past", age.as_secs_f64());
     }
     let options = build_options(arguments)?;
-    eprintln!(
+    print_progress(format_args!(
         "connecting to {} with seed {}",
         options.server_address, options.seed
-    );
+    ));
     let mut generator = Generator::start(options)?;
     if let Some(start) = scheduled_start {
         generator.schedule_window(start, duration);
@@ -206,14 +207,14 @@ fn show_progress_until(generator: &Generator, is_done: impl Fn() -> bool) {
         let elapsed = last_time.elapsed();
         if elapsed >= PROGRESS_INTERVAL {
             let progress = generator.get_progress();
-            eprintln!(
+            print_progress(format_args!(
                 "{} open, {} moved, {} failed, {:.0} replies/s, {:.0} Mbit/s",
                 progress.open_count,
                 progress.moved_count,
                 progress.failed_count,
                 (progress.reply_count - last.reply_count) as f64 / elapsed.as_secs_f64(),
                 (progress.byte_count - last.byte_count) as f64 * 8e-6 / elapsed.as_secs_f64()
-            );
+            ));
             (last_time, last) = (Instant::now(), progress);
         }
     }

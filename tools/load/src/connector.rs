@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use quic_handoff_history::print_progress;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ClientConfig, EndpointConfig, TransportConfig};
 use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
@@ -150,7 +151,7 @@ impl rustls::KeyLog for KeyLogFile {
         let [client_random, secret] = [client_random, secret].map(hex::encode);
         let line = format!("{label} {client_random} {secret}\n");
         if let Err(error) = (&self.0).write_all(line.as_bytes()) {
-            eprintln!("cannot write to the key log: {error}");
+            print_progress(format_args!("cannot write to the key log: {error}"));
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The `simulate` command.
 
-use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::panic;
 use std::process::ExitCode;
@@ -11,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use quic_handoff_checker::Report;
+use quic_handoff_history::{print_progress, print_result, write_result};
 
 use crate::{Coverage, Outcome, Scenario, generate_scenario, run_scenario};
 
@@ -71,9 +71,7 @@ pub fn run_simulate(arguments: &Arguments) -> Result<ExitCode> {
 
 fn replay_scenario(scenario: &Scenario) -> Result<bool> {
     let seed = scenario.seed;
-    let mut stdout = io::stdout().lock();
-    writeln!(
-        stdout,
+    print_result(format_args!(
         "seed {seed}: {} nodes of {} workers, {} routers, {:?} ingress, {:?} routing lag, {} clients",
         scenario.node_count,
         scenario.worker_count,
@@ -81,25 +79,24 @@ fn replay_scenario(scenario: &Scenario) -> Result<bool> {
         scenario.ingress,
         scenario.routing_lag,
         scenario.client_count
-    )?;
+    ))?;
     for (trigger, action) in &scenario.actions {
-        writeln!(stdout, "  {trigger:?}: {action:?}")?;
+        print_result(format_args!("  {trigger:?}: {action:?}"))?;
     }
     let outcome = run_scenario(scenario);
-    write!(stdout, "{}", outcome.log)?;
+    write_result(&outcome.log)?;
     let profiles = scenario.workload.plan_clients(scenario.client_count, seed);
     for (index, client) in outcome.clients.iter().enumerate() {
         let class = profiles
             .get(index)
             .map_or("late", |profile| &profile.class.name);
         let stall = client.stall.unwrap_or_default();
-        writeln!(
-            stdout,
+        print_result(format_args!(
             "client {index} ({class}): {:?}, owners {:?}, stall {stall:?}",
             client.outcome, client.owners
-        )?;
+        ))?;
     }
-    write!(stdout, "{outcome}")?;
+    write_result(&outcome)?;
     Ok(outcome.is_passed())
 }
 
@@ -156,7 +153,7 @@ fn report_outcomes(
             .map_or(Some("panicked".into()), describe_failure);
         if let Some(description) = failure {
             failure_count += 1;
-            writeln!(io::stdout(), "seed {seed}: {description}")?;
+            print_result(format_args!("seed {seed}: {description}"))?;
         }
         if let Some(outcome) = outcome {
             coverage.add_outcome(&outcome);
@@ -164,28 +161,23 @@ fn report_outcomes(
         }
         if Instant::now() >= next_progress {
             next_progress += PROGRESS_INTERVAL;
-            writeln!(
-                io::stderr(),
+            print_progress(format_args!(
                 "{} of {seed_count} seeds, {failure_count} failed",
                 index + 1
-            )?;
+            ));
         }
     }
-    let mut stdout = io::stdout().lock();
-    write!(
-        stdout,
+    write_result(format_args!(
         "Faults injected at each protocol step:\n{coverage}\n{total}"
-    )?;
-    writeln!(
-        stdout,
+    ))?;
+    print_result(format_args!(
         "{seed_count} seeds in {:.1?}, {failure_count} failed",
         start.elapsed()
-    )?;
+    ))?;
     if failure_count > 0 {
-        writeln!(
-            stdout,
+        print_result(format_args!(
             "Replay a failure with `quic-handoff simulate --seed SEED` and the same --application."
-        )?;
+        ))?;
     }
     Ok(failure_count == 0)
 }

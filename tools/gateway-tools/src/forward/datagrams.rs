@@ -8,13 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
+use quic_handoff_history::print_progress;
 use quinn::Connection;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::time::sleep;
 
+use super::RETRY_DELAY;
 use super::tunnel::Tunnel;
-use super::{RETRY_DELAY, print_event};
 
 const MAX_CLIENT_COUNT: usize = 1024;
 /// The datagrams of one client that wait for its connection.
@@ -33,7 +34,7 @@ fn report_drops(client: SocketAddr, count: usize, cause: impl Display) {
     let previous_total = DROPPED_COUNT.fetch_add(count as u64, Ordering::Relaxed);
     let total = previous_total + count as u64;
     if total.checked_ilog2() != previous_total.checked_ilog2() {
-        print_event(format_args!(
+        print_progress(format_args!(
             "UDP client {client}: dropped a datagram, {total} so far: {cause}"
         ));
     }
@@ -46,7 +47,7 @@ pub(super) async fn forward_datagrams(socket: Arc<UdpSocket>, tunnel: Arc<Tunnel
         let (length, client) = match socket.recv_from(&mut buffer).await {
             Ok(received) => received,
             Err(error) => {
-                print_event(format_args!("cannot receive a datagram: {error}"));
+                print_progress(format_args!("cannot receive a datagram: {error}"));
                 sleep(RETRY_DELAY).await;
                 continue;
             }
@@ -85,7 +86,7 @@ async fn serve_client(
     while !queue.is_empty() {
         let reconnect_delay = sleep(RECONNECT_DELAY);
         if let Err(error) = use_connection(&socket, &tunnel, client, &mut queue).await {
-            print_event(format_args!("UDP client {client}: {error:#}"));
+            print_progress(format_args!("UDP client {client}: {error:#}"));
             let count = std::iter::from_fn(|| queue.try_recv().ok()).count();
             report_drops(client, count, "it has no connection");
         }

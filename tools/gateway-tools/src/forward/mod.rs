@@ -4,8 +4,7 @@ mod datagrams;
 mod stream;
 mod tunnel;
 
-use std::fmt;
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use quic_handoff_config::HostAddress;
 use quic_handoff_gateway::connector::raise_open_file_limit;
+use quic_handoff_history::print_progress;
 use socket2::SockRef;
 use tokio::net::{TcpListener, UdpSocket};
 
@@ -58,7 +58,7 @@ pub fn run_forward(arguments: &ForwardArguments) -> Result<()> {
         let (listener, socket) =
             (bind_sockets(listen).await).with_context(|| format!("cannot listen on {listen}"))?;
         let tunnel = Arc::new(Tunnel::start(arguments.clone()).await?);
-        print_event(format_args!(
+        print_progress(format_args!(
             "forwarding {} to {server}",
             listener.local_addr()?
         ));
@@ -69,12 +69,12 @@ pub fn run_forward(arguments: &ForwardArguments) -> Result<()> {
                     let tunnel = tunnel.clone();
                     tokio::spawn(async move {
                         if let Err(error) = forward_stream(socket, &tunnel).await {
-                            print_event(format_args!("TCP client {address}: {error:#}"));
+                            print_progress(format_args!("TCP client {address}: {error:#}"));
                         }
                     });
                 }
                 Err(error) => {
-                    print_event(format_args!("cannot accept a TCP connection: {error}"));
+                    print_progress(format_args!("cannot accept a TCP connection: {error}"));
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
             }
@@ -87,9 +87,4 @@ async fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket
     let socket = UdpSocket::bind(listener.local_addr()?).await?;
     SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
     Ok((listener, socket))
-}
-
-/// Unlike `eprintln!`, it survives a closed terminal.
-fn print_event(text: fmt::Arguments<'_>) {
-    let _ = writeln!(io::stderr(), "{text}");
 }

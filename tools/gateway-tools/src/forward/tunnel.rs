@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use quic_handoff_config::HostAddress;
 use quic_handoff_gateway::protocol::ErrorCode;
+use quic_handoff_history::print_progress;
 use quinn::{Connection, ConnectionError, Endpoint, RecvStream, SendStream, VarInt};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::{ForwardArguments, print_event};
+use super::ForwardArguments;
 use crate::create_client_endpoint;
 
 /// How long a local client waits for a connection. It exceeds the handshake's own timeout.
@@ -107,7 +108,7 @@ impl Tunnel {
                 ),
                 error => error.to_string().escape_debug().to_string(),
             };
-            print_event(format_args!("a connection to {server} has ended: {cause}"));
+            print_progress(format_args!("a connection to {server} has ended: {cause}"));
         });
         Ok(connection)
     }
