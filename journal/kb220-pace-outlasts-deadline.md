@@ -10,6 +10,6 @@
 under 10 s. A shutdown that changes the deadline changes that time too. Spare capacity still limits the pace.
 
 **Tests.** `load::drain_with_a_long_duration_ends_by_its_pace_deadline` in the ownership crate, and the controller's
-`pace_of_a_drain_ends_before_its_deadline_also_after_a_shutdown_has_advanced_that`.
+`pace_of_a_drain_ends_before_its_deadline_also_after_a_shutdown_has_advanced_that`. `pace_deadline_shortens_a_drain_with_a_long_duration` covers the worker between them.
 
 **Cost.** A drain with a short timeout is faster than `handoff.drain_duration` or the application's `min_drain_duration`.

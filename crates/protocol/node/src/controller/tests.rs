@@ -1,6 +1,7 @@
 //! Controllers on a perfect network with virtual time. Each has one stub worker, which moves
 //! all its connections at once unless it is told to refuse.
 
+mod duplicates;
 mod groups;
 mod link_keys;
 mod load;
@@ -35,6 +36,8 @@ struct TestNode {
     refuses_handoffs: bool,
     /// Whether its drains make no progress.
     is_stalled: bool,
+    /// Whether it neither runs nor receives.
+    is_paused: bool,
     /// Its application takes the input of one closed connection until this time.
     input_end_time: Option<Instant>,
     commands: Vec<Command>,
@@ -108,6 +111,7 @@ impl Site {
                     },
                     refuses_handoffs: false,
                     is_stalled: false,
+                    is_paused: false,
                     input_end_time: None,
                     commands: Vec::new(),
                     dependency_errors: Vec::new(),
@@ -164,6 +168,9 @@ impl Site {
             )
         };
         for index in 0..self.nodes.len() {
+            if self.nodes[index].is_paused {
+                continue;
+            }
             self.nodes[index].controller.make_due_decisions(now);
             while let Some(action) = self.nodes[index].controller.poll_action() {
                 self.perform_action(index, action);
@@ -175,6 +182,7 @@ impl Site {
         self.router.flush(now, &mut collect);
         for (address, mut bytes) in datagrams {
             match (0..self.nodes.len()).find(|&index| get_address(index) == address) {
+                Some(index) if self.nodes[index].is_paused => continue,
                 Some(index) => self.nodes[index]
                     .controller
                     .handle_datagram(now, &mut bytes),

@@ -1,5 +1,7 @@
 //! What a worker does around a handoff, and on which sockets.
 
+use std::time::Duration;
+
 use quic_handoff_node::Command;
 use quic_handoff_ownership::Step;
 use quic_handoff_routing::{
@@ -164,6 +166,24 @@ fn application_is_flushed_before_a_snapshot_is_offered() {
     source.run_for(STEP);
     let expected = [Step::Frozen, Step::OfferSent].map(|step| (step, 1));
     assert_eq!(source.network.steps[1..], expected);
+}
+
+#[test]
+fn pace_deadline_shortens_a_drain_with_a_long_duration() {
+    for (deadline_ms, expected) in [(50, true), (60_000, false)] {
+        let [mut source, mut target] = create_linked_workers(HANDSHAKE_FEATURE);
+        source.send_spoofed_initials("192.0.2.100", 40);
+        let now = source.network.now;
+        for command in [
+            Command::SetDrainDuration(Duration::from_secs(30)),
+            Command::SetPaceDeadline(now + Duration::from_millis(deadline_ms)),
+        ] {
+            source.worker.handle_command(now, command);
+        }
+        run_drain(&mut source, &mut target, 100);
+        let moved_count = target.worker.get_status().handshake_count;
+        assert_eq!(moved_count == 40, expected, "{moved_count} have moved");
+    }
 }
 
 #[test]
