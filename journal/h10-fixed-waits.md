@@ -10,4 +10,6 @@
 | The interop suite's moved handshakes | 150 ms for the client to answer the server's flight | Until it uses the server's connection ID, and then 150 ms for the rest of its answer |
 | The interop suite's resets | 5 s, which included the node's restart | 5 s from the end of the restart |
 
+On a starved machine, two `load-keys` steps of the audit ran at once and shared one temporary file, which ended the run. They now take a lock.
+
 **Not changed.** The `quick::` trials still assert 300 ms, because that is the promise. Run one at a time on 3 cores beside compilers, their largest stall was 56 ms.

@@ -287,11 +287,22 @@ def check_stall(history: History, counts: Counts) -> Iterator[str]:
         if len(ids) > MAX_IN_DOUBT:
             yield f"a failed target stalled {len(ids)} connections of the drain at {start_us}"
     for drain in history.select_events("drain", "sigterm"):
-        if not find_overlapping(outages, drain["start_us"], drain["end_us"]):
-            duration_us = drain["end_us"] - drain["start_us"]
+        causes = find_overlapping(outages, drain["start_us"], drain["end_us"])
+        duration_us = drain["end_us"] - drain["start_us"]
+        if not causes:
             counts["max_drain_ms"] = max(counts["max_drain_ms"], duration_us // 1000)
-            if duration_us > MAX_DRAIN_US and drain not in list_full_shutdowns(history):
-                yield f"a planned drain took {duration_us} us: {drain}"
+        elif drain["exit_status"] != 0 or any(
+            each["kind"] == "crash" and each["member"].startswith("node")
+            for each in causes
+        ):
+            # `check_commands` examines a failure. A node's crash lasts until its death is proven.
+            continue
+        # An outage extends the bound by the time for which it affects the drain.
+        bound_us = MAX_DRAIN_US + sum(
+            each["end_us"] - max(each["start_us"], drain["start_us"]) for each in causes
+        )
+        if duration_us > bound_us and drain not in list_full_shutdowns(history):
+            yield f"a planned drain took {duration_us} us: {drain}"
 
 
 def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
@@ -367,7 +378,7 @@ def check_commands(history: History, counts: Counts) -> Iterator[str]:
         faulty = {
             each["member"] for each in find_overlapping(outages, start_us, end_us)
         }
-        if drain["member"] in faulty or faulty and drain["kind"] == "sigterm":
+        if drain["member"] in faulty:
             continue
         # `check_capacity` examines a refusal.
         expected = {0, 3}

@@ -54,6 +54,7 @@ class Member:
             self.environment["RUNTIME_DIRECTORY"] = self.runtime_directory.name
         self.table_numbers = itertools.count()
         self.is_finished = threading.Event()
+        self.keyring_lock = threading.Lock()
         self.signalled_pids: set[int] = set()
         self.process = self.start_process()
 
@@ -267,9 +268,11 @@ class Member:
 
     def load_keys(self, keyring_directory: Path) -> None:
         with self.events.record_period("load-keys", self.name):
-            for path in keyring_directory.iterdir():
-                copy = shutil.copy(path, self.directory / "keyring.new")
-                Path(copy).replace(self.directory / path.name)
+            # Steps that start late run at once, and would share the temporary file.
+            with self.keyring_lock:
+                for path in keyring_directory.iterdir():
+                    copy = shutil.copy(path, self.directory / "keyring.new")
+                    Path(copy).replace(self.directory / path.name)
             if self.role == "router":
                 self.process.send_signal(signal.SIGHUP)
                 return

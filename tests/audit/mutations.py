@@ -7,8 +7,9 @@ from pathlib import Path
 
 from check import CHECKS
 from events import Record
-from exemptions import FAULTS, SHUTDOWN_TIMEOUT_US
+from exemptions import DETECTION_US, FAULTS, SHUTDOWN_TIMEOUT_US
 from features import MAX_HANDSHAKE_US, MAX_VOICE_INTERVAL_US
+from guarantees import MAX_DRAIN_US
 from history import History, load_history
 from plan import NODES
 
@@ -238,6 +239,21 @@ def fail_drain_during_router_outage(history: History) -> None:
     history.events = [drain, create_outage("pause", "router-1", drain["start_us"])]
 
 
+def fail_sigterm_during_router_outage(history: History) -> None:
+    fail_drain_during_router_outage(history)
+    history.events[0] |= {"kind": "sigterm", "exit_status": 1, "report": None}
+
+
+def prolong_drain_during_router_outage(history: History) -> None:
+    drain = history.select_events("drain")[0]
+    end_us = drain["start_us"] + MAX_DRAIN_US + DETECTION_US + 1
+    history.connections = []
+    history.events = [
+        drain | {"end_us": end_us, "exit_status": 0},
+        create_outage("pause", "router-1", drain["start_us"]),
+    ]
+
+
 def delay_echo_while_node_waits_for_a_core(history: History) -> None:
     delay_echo(history)
     history.is_peak = True
@@ -313,6 +329,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
         delay_echo,
         delay_echo_during_unrelated_crash,
         delay_echo_while_node_waits_for_a_core,
+        prolong_drain_during_router_outage,
     ],
     "P6": [drop_datagram, send_reset],
     "reports": [overstate_confirmed, hide_muted_target],
@@ -326,7 +343,11 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
         drop_voice_frame,
         fail_join_during_router_outage,
     ],
-    "commands": [leave_connection, fail_drain_during_router_outage],
+    "commands": [
+        leave_connection,
+        fail_drain_during_router_outage,
+        fail_sigterm_during_router_outage,
+    ],
     "gateway": [truncate_backend_stream, reopen_backend_socket],
     "evidence": [omit_capture],
 }
