@@ -11,4 +11,7 @@ client had continued, whose keys are known. A node that had passed an Initial pa
 
 **Test.** `undecryptable_packet_of_the_continued_handshake_violates_p6_at_a_node_that_got_the_initial`.
 
+**A second gap.** After a drain had begun on a node that got the Initial packet, any node could send such a packet. But a draining node gets every Initial packet
+that it passes on. The packet's source ID must now be one that the draining node issued: `drain_of_a_node_that_only_passed_the_initial_on_permits_no_keyless_packet`.
+
 **Limit.** The packet numbers of a keyless handshake cannot be read, so P2 is not checked for it.

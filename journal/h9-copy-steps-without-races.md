@@ -8,4 +8,5 @@
 
 **Fix.** In the seeds from 10,000 to 15,999 that have a copy, every action that waits for a step waits for that of the copy. All other seeds keep their scenarios.
 
-**Test.** The same test, unchanged. `former-owner-crashes` now has one too: `crash_of_a_former_owner_breaks_no_promise`.
+**Test.** The same test, unchanged. CI runs 20 of those seeds in `seeds_with_races_against_a_copy_keep_every_promise`.
+`former-owner-crashes` now has one too: `crash_of_a_former_owner_breaks_no_promise`.

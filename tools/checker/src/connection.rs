@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use aws_lc_rs::cipher::{AES_128, DecryptingKey, DecryptionContext, UnboundCipherKey};
 use quic_handoff_history::ApplicationRecord;
 use rustc_hash::FxHashMap;
 
 use crate::clients::{Client, End};
+use crate::connection_id::IdDecoder;
 use crate::wire::Trace;
 use crate::{Histories, Promise, Report};
 
@@ -51,9 +51,7 @@ pub(crate) fn join_histories<'a>(
         | ApplicationRecord::Finished { connection_key, .. }) = *record;
         deliveries.entry(connection_key).or_default().push(record);
     }
-    let cipher = UnboundCipherKey::new(&AES_128, &histories.run.connection_id_key)
-        .and_then(DecryptingKey::ecb)
-        .expect("any 16 bytes are an AES-128 key");
+    let id_decoder = IdDecoder::new(&histories.run.connection_id_key);
 
     let history_end_us = (histories.wire.iter()).fold(0, |end_us, it| end_us.max(it.time_us));
     let mut connections = Vec::new();
@@ -61,7 +59,7 @@ pub(crate) fn join_histories<'a>(
         let trace = traces.remove(client.initial_destination_id);
         let trace = trace.unwrap_or(&EMPTY_TRACE);
         let key = trace.accepted_source_id.as_ref();
-        let key = key.and_then(|id| decode_connection_key(&cipher, id));
+        let key = key.and_then(|id| id_decoder.decode_connection_key(id));
         let deliveries = key.and_then(|key| deliveries.remove(&key));
         let Some(end) = client.end else {
             let description = format!("connection {} has no Ended record", client.number);
@@ -87,13 +85,4 @@ pub(crate) fn join_histories<'a>(
         report.add_violation(Promise::Evidence, u64::MAX, description);
     }
     connections
-}
-
-/// Reads the connection key from a single-block QUIC-LB connection ID, whose plaintext starts with
-/// a 2-byte server ID, a 1-byte worker index and the 7-byte key.
-fn decode_connection_key(cipher: &DecryptingKey, id: &[u8]) -> Option<u64> {
-    let mut block: [u8; 16] = id.get(1..17)?.try_into().ok()?;
-    cipher.decrypt(&mut block, DecryptionContext::None).ok()?;
-    let key = &block[3..10];
-    Some(key.iter().fold(0, |key, &byte| key << 8 | u64::from(byte)))
 }

@@ -6,6 +6,7 @@
 mod clients;
 mod command;
 mod connection;
+mod connection_id;
 mod guarantees;
 mod parallel;
 mod report;

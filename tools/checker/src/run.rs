@@ -19,6 +19,10 @@ pub struct Run {
     /// 512 connections in doubt with it, and otherwise 128.
     #[serde(default)]
     pub has_slow_target: bool,
+    /// Whether the site is known to have routers. Without them, a drain waits for its targets' clients
+    /// to answer through the balancer, and a target's outage can fail that check.
+    #[serde(default)]
+    pub has_routers: bool,
     /// The changes of owner, in the order of time. Without them, the last sender counts as the owner.
     #[serde(skip)]
     pub activations: Vec<OwnerChange>,
@@ -53,7 +57,7 @@ pub struct Drain {
     /// Whether the run left the peers too little capacity, or cancelled the drain.
     pub may_be_refused: bool,
     /// Whether a target with enough capacity is known to have had no fault. A fault then permits a delay,
-    /// but a refusal only if it hit the source or a target that had sent READY.
+    /// but a refusal only if it hit the source, or was the outage of a used target in a site without routers.
     #[serde(default)]
     pub has_healthy_target: bool,
     /// When the node was undrained or started again.
@@ -109,6 +113,7 @@ impl Run {
         self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
         self.capture_drop_count += other.capture_drop_count;
         self.has_slow_target |= other.has_slow_target;
+        self.has_routers |= other.has_routers;
         self.drains.extend(other.drains);
         self.faults.extend(other.faults);
     }

@@ -19,6 +19,9 @@ const MAX_HARMLESS_LINK_DELAY: Duration = Duration::from_millis(200);
 /// The longest stall of a connection that tries a target whose replies are dropped, until it has moved
 /// back or on.
 const MAX_RECALL_STALL: Duration = Duration::from_millis(1000);
+/// The longest stall of a connection on a target whose tunnel is blocked. The path check fails after 2 s
+/// and the recall takes up to 1 s. The client's backoff can double that sum, and 1 s is for detection.
+const MAX_BLOCKED_TUNNEL_STALL: Duration = Duration::from_secs(7);
 /// Clients start no key update later than this after a node's. quinn's forced update does not wait
 /// for an acknowledgment in the current key phase, which
 /// [RFC 9001 §6.1](https://www.rfc-editor.org/rfc/rfc9001#section-6.1) requires, so during an outage
@@ -121,11 +124,9 @@ impl Simulation<'_> {
                 (simulation.blocked_tunnels).push((sender, receiver, first_worker));
                 // Like dropped replies, it explains a stall but no loss.
                 if let Member::Node(node) = receiver {
-                    (simulation.recorder).record_fault(
-                        FaultKind::Degradation(node),
-                        now,
-                        DRAIN_TIMEOUT,
-                    );
+                    let kind = FaultKind::Degradation(node);
+                    let fault = simulation.recorder.record_fault(kind, now, DRAIN_TIMEOUT);
+                    fault.max_stall_us = Some(MAX_BLOCKED_TUNNEL_STALL.as_micros() as u64);
                 }
             }
             Action::ActivateNewIdConfig(node) => {

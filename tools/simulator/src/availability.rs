@@ -27,13 +27,6 @@ impl SimulationState<'_> {
         start_us: u64,
         end_us: u64,
     ) -> Vec<u16> {
-        let is_absent = |server_id| {
-            self.recorder.absences.iter().any(|absence| {
-                absence.server_id == server_id
-                    && absence.start_us <= end_us
-                    && (absence.end_us).is_none_or(|time_us| start_us <= time_us + ANNOUNCEMENT_US)
-            })
-        };
         let is_blocked = |server_id| {
             self.muted_nodes.contains(&server_id)
                 || self.blocked_service_nodes.contains(&server_id)
@@ -44,10 +37,19 @@ impl SimulationState<'_> {
             server_id != source
                 && !scenario.allows_refusal
                 && get_capacity(scenario, server_id) as usize >= 2 * scenario.client_count
-                && !is_absent(server_id)
+                && !self.is_absent(server_id, start_us, end_us)
                 && !is_blocked(server_id)
         };
         (1..=scenario.node_count).filter(is_available).collect()
+    }
+
+    /// Whether node `server_id` was out of service at any time from `start_us` to `end_us`.
+    fn is_absent(&self, server_id: u16, start_us: u64, end_us: u64) -> bool {
+        self.recorder.absences.iter().any(|absence| {
+            absence.server_id == server_id
+                && absence.start_us <= end_us
+                && (absence.end_us).is_none_or(|time_us| start_us <= time_us + ANNOUNCEMENT_US)
+        })
     }
 
     /// Whether neither node `server_id` nor one of its links had a fault from `start_us` to `end_us`.
@@ -65,17 +67,22 @@ impl SimulationState<'_> {
         (targets.into_iter()).any(|target| self.is_healthy(target, start_us, end_us))
     }
 
-    /// Whether node `server_id` started during a fault of a seed that still affects `time_us`. It may
-    /// then know no peer.
+    /// Whether node `server_id` may know no peer at `time_us`, because since its start every other seed
+    /// has been absent or affected by a fault, and at least one had a fault. One live seed is enough to join.
     fn may_be_joining(&self, server_id: u16, time_us: u64) -> bool {
         let mut starts = self.recorder.start_times.iter();
         let latest = starts.rfind(|it| it.0 == server_id && it.1.as_micros() <= time_us);
         let start_us = latest.map_or(0, |it| it.1.as_micros());
-        self.recorder.faults.iter().any(|fault| {
-            SEED_NODES.iter().any(|&seed| fault.involves_node(seed))
-                && fault.start_us <= start_us
-                && fault.affects_period(time_us, time_us)
-        })
+        let has_fault = |seed| {
+            self.recorder.faults.iter().any(|fault| {
+                fault.involves_node(seed)
+                    && fault.start_us <= start_us
+                    && fault.affects_period(time_us, time_us)
+            })
+        };
+        let mut seeds = SEED_NODES.into_iter().filter(|&seed| seed != server_id);
+        seeds.clone().any(has_fault)
+            && seeds.all(|seed| has_fault(seed) || self.is_absent(seed, start_us, time_us))
     }
 
     /// Records for each drain whether it had a target. The run must have ended.

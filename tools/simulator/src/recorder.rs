@@ -308,6 +308,7 @@ impl Recorder {
                 drains: self.drains.clone(),
                 faults,
                 has_slow_target,
+                has_routers: scenario.router_count > 0,
                 activations: self.activations.clone(),
                 commits: Some(self.commits.clone()),
                 ..Run::default()

@@ -170,7 +170,8 @@ fn measure_restart_burst(trace: &Trace) -> u64 {
 }
 
 /// A fault extends the bound by the time for which it affects the drain. The drain may also fail if its
-/// own node or a target that had sent READY has a fault, or if no target is known to have had none.
+/// own node has a fault, if no target is known to have had none, or if the site has no routers and a
+/// target that had sent READY has an outage.
 pub(super) fn check_drain_times(run: &Run, report: &mut Report) {
     for drain in run.drains.iter().filter(|drain| !drain.may_be_refused) {
         let duration_us = drain.end_us.saturating_sub(drain.start_us);
@@ -179,8 +180,12 @@ pub(super) fn check_drain_times(run: &Run, report: &mut Report) {
                 && fault.affects_period(drain.start_us, drain.end_us)
         });
         let may_fail = faults.clone().any(|fault| {
-            let is_involved = |server_id| server_id == drain.server_id || !fault.is_before_ready;
-            !drain.has_healthy_target || fault.get_faulty_node().is_some_and(is_involved)
+            let may_fail_balancer_check = !run.has_routers
+                && matches!(fault.kind, FaultKind::Outage(_))
+                && !fault.is_before_ready;
+            !drain.has_healthy_target
+                || fault.get_faulty_node() == Some(drain.server_id)
+                || may_fail_balancer_check
         });
         if may_fail && !drain.is_safe_to_stop {
             continue;

@@ -8,11 +8,13 @@ use super::keys::{Decrypted, Decryptor};
 use super::tls::{CryptoPrefix, KeyLog};
 use super::trace::{KeyId, ReceivedPacket, SentPacket, StreamFrame, Trace};
 use crate::Drain;
+use crate::connection_id::IdDecoder;
 
 /// What decoders of one thread share.
 pub(super) struct Context<'a> {
     pub key_log: &'a KeyLog<'a>,
     pub drains: &'a [Drain],
+    pub id_decoder: IdDecoder,
     pub scratch: Vec<u8>,
     /// Connection IDs found in the last datagram, with the direction of the packets that use them.
     pub new_ids: Vec<(Direction, Vec<u8>)>,
@@ -178,8 +180,7 @@ impl Decoder {
                 let is_unaccepted = record.direction == Direction::ToClient
                     && self.trace.accepted_source_id.as_deref() != Some(packet.source_id)
                     && self.answers.iter().any(|(_, id)| id == packet.source_id);
-                is_unaccepted
-                    || self.accept_keyless_packet(record, packet.source_id, context.drains)
+                is_unaccepted || self.accept_keyless_packet(record, packet.source_id, context)
             }
         }
     }
@@ -223,11 +224,14 @@ impl Decoder {
         &mut self,
         record: &WireRecord,
         source_id: &[u8],
-        drains: &[Drain],
+        context: &Context,
     ) -> bool {
+        // A draining node also gets Initial packets that it only passes on. Those have no ID of its own.
+        let issuer = context.id_decoder.decode_server_id(source_id);
         let is_moved = self.keyless_senders.iter().all(|(id, _)| id == source_id)
-            && drains.iter().any(|drain| {
-                drain.start_us <= record.time_us
+            && context.drains.iter().any(|drain| {
+                issuer == Some(drain.server_id)
+                    && drain.start_us <= record.time_us
                     && self.is_first_flight_missing(drain.server_id, drain.end_us)
             });
         let senders = self

@@ -18,8 +18,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use quic_handoff_history::{Direction, WireRecord};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use crate::connection_id::IdDecoder;
 use crate::parallel::map_shards;
-use crate::{Drain, Histories};
+use crate::{Histories, Run};
 use decoder::{Context, Decoder};
 use header::{LongPacket, LongType, has_long_header, parse_long_packet};
 use tls::KeyLog;
@@ -39,7 +40,7 @@ pub(crate) fn decode_wire<'a>(histories: &Histories<'a>, thread_count: usize) ->
         entries.filter(|(_, is_claimed)| !is_claimed.load(Ordering::Relaxed))
     };
     let shards = map_shards(0..thread_count, |index| {
-        let mut shard = Shard::new(index, thread_count, &key_log, &histories.run.drains);
+        let mut shard = Shard::new(index, thread_count, &key_log, &histories.run);
         shard.claim_records(list_unclaimed());
         shard
     });
@@ -88,13 +89,14 @@ struct Shard<'a> {
 }
 
 impl<'a> Shard<'a> {
-    fn new(index: usize, shard_count: usize, key_log: &'a KeyLog<'a>, drains: &'a [Drain]) -> Self {
+    fn new(index: usize, shard_count: usize, key_log: &'a KeyLog<'a>, run: &'a Run) -> Self {
         Self {
             index,
             shard_count,
             context: Context {
                 key_log,
-                drains,
+                drains: &run.drains,
+                id_decoder: IdDecoder::new(&run.connection_id_key),
                 scratch: Vec::new(),
                 new_ids: Vec::new(),
             },

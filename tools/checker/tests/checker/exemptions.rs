@@ -5,7 +5,8 @@ use quic_handoff_checker::{Drain, Fault, FaultKind, Histories, OwnerChange, chec
 use quic_handoff_history::{ClientRecord, Direction, Outcome, WireRecord};
 
 use crate::mutated_histories::{
-    add_fault, assert_violates, edit_reply, fail_handshake, skip_initial_packet,
+    add_fault, assert_violates, edit_reply, fail_handshake, remove_server_hello,
+    skip_initial_packet,
 };
 use crate::recording::{CONNECTION_KEY, HANDOFF_US, Options, record_histories};
 
@@ -62,6 +63,39 @@ fn fault_of_a_target_after_ready_permits_a_failed_drain() {
         add_fault(histories, FaultKind::Outage(2), HANDOFF_US, false);
         let drain = &mut histories.run.drains[0];
         (drain.is_safe_to_stop, drain.has_healthy_target) = (false, true);
+    });
+}
+
+#[test]
+fn used_target_permits_no_failed_drain_behind_routers_or_without_an_outage() {
+    for (kind, has_routers) in [
+        (FaultKind::Outage(2), true),
+        (FaultKind::Degradation(2), false),
+        (FaultKind::Crash(3), false),
+    ] {
+        assert_violates(&[P5], "is_safe_to_stop = false", |histories| {
+            add_fault(histories, kind, HANDOFF_US, false);
+            histories.run.has_routers = has_routers;
+            let drain = &mut histories.run.drains[0];
+            (drain.is_safe_to_stop, drain.has_healthy_target) = (false, true);
+        });
+    }
+}
+
+#[test]
+fn drain_of_a_node_that_only_passed_the_initial_on_permits_no_keyless_packet() {
+    assert_violates(&[P6, Evidence], "no key decrypts", |histories| {
+        // The packet's source ID is node 1's, which has not drained.
+        remove_server_hello(histories, 3);
+        histories.wire.insert(
+            0,
+            WireRecord {
+                server_id: 2,
+                ..histories.wire[0]
+            },
+        );
+        let drain = &mut histories.run.drains[0];
+        (drain.server_id, drain.start_us) = (2, 0);
     });
 }
 

@@ -490,7 +490,7 @@ fn handshake_without_server_hello_may_move_only_in_a_drain_of_the_node_that_got_
 }
 
 /// Leaves one reply: a Handshake packet from node `server_id`.
-fn remove_server_hello(histories: &mut Histories, server_id: u16) {
+pub fn remove_server_hello(histories: &mut Histories, server_id: u16) {
     let replies = (histories.wire.iter()).filter(|record| record.direction == Direction::ToClient);
     let mut remainders = replies.map(|record| skip_initial_packet(record.datagram));
     let handshake_packet = remainders.find(|bytes| !bytes.is_empty()).unwrap();

@@ -62,6 +62,7 @@ impl ConnectionIdGenerator for QuicLbGenerator {
     fn generate_cid(&mut self) -> ConnectionId {
         self.0 += 1;
         let mut id = [7; 17];
+        id[1..3].copy_from_slice(&1_u16.to_be_bytes());
         id[16] = self.0;
         let key = UnboundCipherKey::new(&AES_128, &CONNECTION_ID_KEY).unwrap();
         EncryptingKey::ecb(key)

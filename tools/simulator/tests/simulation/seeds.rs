@@ -11,6 +11,14 @@ fn first_seeds_keep_every_promise() {
     }
 }
 
+/// Only seeds from 10,000 on race the clients' and the operator's actions against a copy.
+#[test]
+fn seeds_with_races_against_a_copy_keep_every_promise() {
+    for seed in (10_000..10_360).filter(|seed| seed % 18 == 17) {
+        run_passing(&generate_scenario(seed));
+    }
+}
+
 #[test]
 fn seed_replays_the_same_packets_at_the_same_times() {
     for seed in 0..30 {
