@@ -16,6 +16,10 @@ const SESSION_WINDOW_SIZE: usize = 2 * WINDOW_SIZE;
 /// It exceeds the connector's confirmation threshold, so a channel at this limit gets a frame.
 const RESERVED_WINDOW_SIZE: usize = 8 << 10;
 
+/// A client that reads nothing until its write ends gets a deferred failure after this many checks,
+/// which take 5 s.
+const MAX_IDLE_CHECK_COUNT: u32 = 50;
+
 /// The link's output, or `None` while nothing can be sent. A later attachment sends it all.
 pub(super) type Sink<'a> = Option<&'a mut Output>;
 
@@ -29,6 +33,21 @@ struct Channel {
     /// It is not saved, because the connector repeats a failure for each attachment.
     #[serde(skip)]
     pending_reset: Option<PendingReset>,
+    /// It is not saved either.
+    #[serde(skip)]
+    deferred_failure: Option<Box<DeferredFailure>>,
+}
+
+/// Firefox also fails its read at a STOP_SENDING, so a WebTransport stream's failure waits behind the
+/// backend's last bytes. The channel does not change meanwhile, so it can move to any release.
+#[derive(Debug)]
+struct DeferredFailure {
+    code: u64,
+    /// See [`PendingReset::is_due`].
+    is_due: bool,
+    /// The reply's delivered bytes, and the checks since they changed.
+    delivered_offset: u64,
+    idle_check_count: u32,
 }
 
 /// A reset discards what the client has not read, so it waits behind the backend's last bytes.
@@ -132,6 +151,7 @@ impl GatewaySession {
                 pipe,
                 is_stopped: false,
                 pending_reset: None,
+                deferred_failure: None,
             });
             if let Some(output) = &mut sink {
                 output.push(connection.key(), Frame::OpenChannel(number, stream));
@@ -238,11 +258,36 @@ impl GatewaySession {
         connection: &mut dyn Connection,
         number: u64,
         code: u64,
-        mut sink: Sink<'_>,
+        sink: Sink<'_>,
     ) {
         let Some(index) = self.find_channel(number) else {
             return;
         };
+        let channel = &mut self.channels[index];
+        if let Some(failure) = &mut channel.deferred_failure {
+            failure.code = code;
+        } else if connection.request_path().is_some()
+            && !channel.pipe.is_finished()
+            && !channel.has_whole_reply(connection, code)
+        {
+            channel.deferred_failure = Some(Box::new(DeferredFailure {
+                code,
+                is_due: false,
+                delivered_offset: channel.pipe.get_delivered_offset(),
+                idle_check_count: 0,
+            }));
+        } else {
+            self.apply_failure(connection, index, code, sink);
+        }
+    }
+
+    fn apply_failure(
+        &mut self,
+        connection: &mut dyn Connection,
+        index: usize,
+        code: u64,
+        mut sink: Sink<'_>,
+    ) {
         // What the backend wrote before it closed or reset still reaches the client.
         let channel = &mut self.channels[index];
         connection.stop(StreamId(channel.stream), code);
@@ -259,13 +304,19 @@ impl GatewaySession {
     }
 
     pub fn has_pending_reset(&self) -> bool {
-        self.channels.iter().any(|it| it.pending_reset.is_some())
+        self.channels
+            .iter()
+            .any(|it| it.pending_reset.is_some() || it.deferred_failure.is_some())
     }
 
-    /// Resets the streams whose last bytes the client had acknowledged at the previous call.
+    /// Stops or resets the streams whose last bytes the client had acknowledged at the previous call.
     pub fn check_pending_resets(&mut self, connection: &mut dyn Connection, mut sink: Sink<'_>) {
         for index in (0..self.channels.len()).rev() {
             let channel = &mut self.channels[index];
+            if let Some(code) = channel.poll_deferred_failure(connection) {
+                self.apply_failure(connection, index, code, sink.as_deref_mut());
+                continue;
+            }
             let is_acknowledged = channel.is_reply_acknowledged(connection);
             if let Some(PendingReset { code, is_due }) = &mut channel.pending_reset
                 && std::mem::replace(is_due, is_acknowledged)
@@ -353,6 +404,30 @@ impl Channel {
     fn is_reply_acknowledged(&self, connection: &dyn Connection) -> bool {
         self.pipe.count_undelivered_bytes() == 0
             && connection.count_unacknowledged_bytes(StreamId(self.stream)) == 0
+    }
+
+    /// Whether the client has all that precedes the failure `code`, or reads no more. A reset follows
+    /// the reply on the link, and the news of a closed socket can precede it.
+    fn has_whole_reply(&self, connection: &dyn Connection, code: u64) -> bool {
+        let is_complete = code != ErrorCode::BackendClosed.to_u64() || self.pipe.is_end_delivered();
+        self.is_stopped
+            || !StreamId(self.stream).is_bidirectional()
+            || is_complete && self.is_reply_acknowledged(connection)
+    }
+
+    /// Takes the code of a deferred failure that is due.
+    fn poll_deferred_failure(&mut self, connection: &dyn Connection) -> Option<u64> {
+        let has_reply = self.has_whole_reply(connection, self.deferred_failure.as_ref()?.code);
+        let offset = self.pipe.get_delivered_offset();
+        let is_due = |failure: &mut Box<DeferredFailure>| {
+            if std::mem::replace(&mut failure.delivered_offset, offset) != offset {
+                failure.idle_check_count = 0;
+            }
+            failure.idle_check_count += 1;
+            std::mem::replace(&mut failure.is_due, has_reply)
+                || failure.idle_check_count > MAX_IDLE_CHECK_COUNT
+        };
+        Some(self.deferred_failure.take_if(is_due)?.code)
     }
 
     /// Takes the client's bytes until `window_size` are unconfirmed, and returns whether more wait.

@@ -39,6 +39,7 @@ pub struct FakeConnection {
     pub datagrams: Vec<Vec<u8>>,
     pub close_code: Option<u64>,
     pub is_closed: bool,
+    pub is_webtransport: bool,
 }
 
 impl FakeConnection {
@@ -52,6 +53,7 @@ impl FakeConnection {
             datagrams: Vec::new(),
             close_code: None,
             is_closed: false,
+            is_webtransport: false,
         }
     }
 
@@ -87,6 +89,10 @@ impl Connection for FakeConnection {
 
     fn client_certificate(&self) -> Option<&[u8]> {
         None
+    }
+
+    fn request_path(&self) -> Option<&str> {
+        self.is_webtransport.then_some("/")
     }
 
     fn round_trip_time(&self) -> Duration {

@@ -31,3 +31,41 @@ fn reset_follows_the_whole_reply_on_whichever_node_the_client_reads_it() {
         );
     }
 }
+
+#[test]
+fn browser_is_stopped_only_when_it_has_the_reply_or_reads_none_of_it() {
+    for (seed, is_reading) in (0..10).map(|seed| (seed, seed % 2 == 0)) {
+        let mut simulation = Simulation::start_traffic(seed);
+        simulation.clients[0].connection.is_webtransport = true;
+        let (key, stream) = (ConnectionKey::from_bits(0), StreamId(0));
+        let channel = Some(0);
+        let id = SocketId { key, channel };
+        simulation.grant_credit(0, stream, 0);
+        simulation.send_on_stream(0, stream, &[1; 100_000], None);
+        simulation.exchange_frames(0);
+        (0..2).for_each(|_| simulation.run_backend(id, 1 << 30));
+        simulation.backend.0.borrow()[&id].borrow_mut().has_failed = true;
+        simulation.run_backend(id, 0);
+        let run_checks = |simulation: &mut Simulation, count| {
+            for _ in 0..count {
+                simulation.now += Duration::from_millis(100);
+                for node in 0..GATEWAY_COUNT {
+                    simulation.poll_node(node);
+                    simulation.exchange_frames(node);
+                }
+            }
+            let stream = &simulation.clients[0].connection.streams[&stream];
+            (stream.received.len(), stream.sent_end.is_some())
+        };
+        for _ in 0..4 {
+            assert_eq!(run_checks(&mut simulation, 5), (5, false));
+            simulation.advance_handoff(0);
+        }
+        if is_reading {
+            simulation.grant_credit(0, stream, 1 << 30);
+            assert_eq!(run_checks(&mut simulation, 5), (100_005, true));
+        } else {
+            assert_eq!(run_checks(&mut simulation, 60), (5, true));
+        }
+    }
+}
