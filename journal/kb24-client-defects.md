@@ -19,8 +19,10 @@ Six s2n-quic clients sent datagrams for 20 s through a proxy with 12 ms of jitte
   ID's serial, and neither is in a later ID. A token that depends only on the connection key could be sent in a second reset. But `f22cd66` would then compute a
   wrong token for every client's first ID, so crashes in a mixed site would go unreported to all clients. It was not built.
 - quic-go with an empty connection ID checks no token. No packet that a node can build without the connection's keys ends its connection.
+  In 0.46, `Transport.handlePacket` gives every short-header packet to the connection of the empty ID, and `maybeHandleStatelessReset` refuses a long header.
 
 **Tests.** `key_update::client_that_briefly_returns_to_its_previous_keys_survives_reordering` and `client_that_stays_with_its_previous_keys_gets_one_packet_with_the_current_ones`.
 The interoperability suite runs both ignored resets with the real clients, and records them as known failures.
+`known_issue_reset_after_a_handoff_lacks_the_only_token_that_quiche_checks` shows quiche's cause without it.
 
 **Cost.** A departure from RFC 9001 §6.4, which `docs/transport.md` lists. The dropped packets' DATAGRAM frames are lost.

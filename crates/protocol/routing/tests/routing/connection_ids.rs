@@ -157,3 +157,18 @@ fn token_depends_on_the_issuer_and_on_every_field_of_the_id() {
         );
     }
 }
+
+/// quiche compares a reset only with the token of the handshake's ID.
+#[test]
+#[should_panic(expected = "the reset after a handoff lacks the handshake's token")]
+fn known_issue_reset_after_a_handoff_lacks_the_only_token_that_quiche_checks() {
+    let (_, handshake_token) = create_issuer(IdFormat::Encrypted, 1).issue_id(KEY);
+    let keyring = create_id_keyring(IdFormat::Encrypted);
+    let mut target = IdIssuer::new(keyring.clone(), create_worker_id(2, 0), Incarnation(2));
+    let id = keyring.decode(&target.issue_id(KEY).0).unwrap();
+    let tokens = [1, 2].map(|issuer| keyring.compute_reset_token(Incarnation(issuer), &id));
+    assert!(
+        tokens.contains(&Some(handshake_token)),
+        "the reset after a handoff lacks the handshake's token"
+    );
+}
