@@ -1,6 +1,7 @@
 //! Nodes inside the test process, with real clients and an application that the test controls.
 
 mod callbacks;
+mod clock_step;
 mod limits;
 mod messages;
 #[path = "../quinn_endpoint/mod.rs"]

@@ -271,9 +271,7 @@ fn create_transport_config(
             .collect::<Vec<_>>(),
     );
     let mut transport = ServerConfig::new(tls, &token_keys)?;
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    transport.clock_origin =
-        unix_time.saturating_sub(Duration::from_micros(read_clock().as_micros()));
+    transport.clock_origin = read_clock_origin();
 
     let overrides = &config.transport;
     apply_override(&mut transport.idle_timeout, overrides.idle_timeout);
@@ -326,6 +324,12 @@ fn create_transport_config(
         .initial_connection_window
         .min(streams.max_connection_window);
     Ok(transport)
+}
+
+/// The Unix time at which the monotonic clock read 0. It changes when the wall clock is stepped.
+pub(crate) fn read_clock_origin() -> Duration {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    unix_time.saturating_sub(Duration::from_micros(read_clock().as_micros()))
 }
 
 fn apply_override<T>(setting: &mut T, value: Option<T>) {

@@ -26,6 +26,11 @@ impl<A: Application> Worker<A> {
         self.handoff.set_input_watermark(watermark);
     }
 
+    /// Follows a step of the wall clock, by which the nodes judge each other's address tokens.
+    pub fn set_clock_origin(&mut self, origin: std::time::Duration) {
+        self.core.transport.config.clock_origin = origin;
+    }
+
     /// Applies an instruction from the controller. Its output leaves in the next [`Self::poll`].
     pub fn handle_command(&mut self, now: Instant, command: Command) {
         self.command_count += 1;

@@ -245,7 +245,11 @@ impl<A: Application> EventLoop<A> {
         while let Ok(message) = self.messages.try_recv() {
             match message {
                 Message::Command(command) => self.worker.handle_command(now, command),
-                Message::ReportStatus => self.is_status_requested = true,
+                Message::ReportStatus => {
+                    self.is_status_requested = true;
+                    self.worker
+                        .set_clock_origin(crate::settings::read_clock_origin());
+                }
                 Message::ListConnections { limit, reply } => {
                     let connections = self.worker.list_connections(now).take(limit);
                     let _ = reply.send(connections.map(|connection| connection.key).collect());
