@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::crypto::LongHeaderKeys;
 use crate::error::{ErrorCode, TransportError};
 use crate::parameters::{ClientParameters, HandshakeIds, encode_server_parameters};
-use crate::recovery::{INITIAL_NUMBER_RANGE, REQUESTED_ACK_DELAY, Space};
+use crate::recovery::{REQUESTED_ACK_DELAY, Space};
 use crate::tls::{TlsOutput, TlsSession};
 use crate::token::create_new_token;
 
@@ -333,8 +333,7 @@ impl Connection {
             self.session.protocol = handshake.tls.alpn_protocol().unwrap_or_default().into();
             // If routing changed within the ClientHello, another node has acknowledged a part of it.
             if self.recovery.has_sent_initial_packet() {
-                self.recovery
-                    .skip_initial_numbers(INITIAL_NUMBER_RANGE, context.random);
+                self.recovery.record_split_client_hello(context.random);
             }
             self.idle.limit_timeout(idle_timeout);
             self.recovery.set_peer_parameters(

@@ -180,6 +180,9 @@ impl Connection {
                 PacketKind::Handshake if is_from_client => Some(Space::Handshake),
                 _ => None,
             };
+            let is_node_chosen = space == Some(Space::Initial)
+                && (self.handshake.as_ref())
+                    .is_some_and(|handshake| *handshake.ids.server == *header.destination_id);
             let (packet, rest) = packets.split_at_mut(protected.end);
             packets = rest;
             if let Some(space) = space
@@ -196,7 +199,12 @@ impl Connection {
                     &level.keys,
                     largest,
                 ) {
-                    Some(packet) => is_processed |= self.handle_packet(context, arrival, packet)?,
+                    Some(packet) => {
+                        is_processed |= self.handle_packet(context, arrival, packet)?;
+                        if is_node_chosen {
+                            self.recovery.record_choice_of_node(context.random);
+                        }
+                    }
                     None => level.failure_count += 1,
                 }
             }

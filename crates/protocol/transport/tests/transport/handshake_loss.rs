@@ -104,15 +104,21 @@ fn client_that_withholds_its_finished_gets_three_handshake_timeouts() {
     );
 }
 
+/// A pair whose ClientHello takes two datagrams, and the server of another node.
+fn create_post_quantum_pair_and_server(seed: u64) -> (Pair, Server) {
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519MLKEM768];
+    let client_config = create_client_config(create_client_tls(provider, None));
+    let pair = Pair::new(create_server_config(), client_config, seed);
+    let mut other_server = Server::new(create_server_config(), seed);
+    other_server.node.issuer.node_index = 9;
+    (pair, other_server)
+}
+
 #[test]
 fn handshake_completes_when_two_nodes_each_get_half_of_the_client_hello() {
     for seed in 0..20 {
-        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-        provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519MLKEM768];
-        let client_config = create_client_config(create_client_tls(provider, None));
-        let mut pair = Pair::new(create_server_config(), client_config, seed);
-        let mut other_server = Server::new(create_server_config(), seed);
-        other_server.node.issuer.node_index = 9;
+        let (mut pair, mut other_server) = create_post_quantum_pair_and_server(seed);
         let acks = [&mut pair.server, &mut other_server].map(|server| {
             let mut bytes = Vec::new();
             assert!(
@@ -125,6 +131,41 @@ fn handshake_completes_when_two_nodes_each_get_half_of_the_client_hello() {
         });
         acks.into_iter().for_each(|ack| pair.send_to_client(ack));
         pair.connect();
+        pair.check_echo(b"hello");
+    }
+}
+
+/// The client answers the first node. The other one gets a part again, as from a retransmission,
+/// and sends a ServerHello too.
+#[test]
+fn handshake_completes_when_a_second_node_gets_the_whole_client_hello() {
+    // Each delivery is the index of a node and that of a part.
+    let orders = [
+        &[(0, 0), (1, 1), (1, 0)][..],
+        &[(0, 1), (1, 0), (1, 1)],
+        &[(0, 0), (1, 1), (1, 0), (0, 1)],
+    ];
+    for (deliveries, seed) in iproduct!(orders, 0..20) {
+        let (mut pair, mut other_server) = create_post_quantum_pair_and_server(seed);
+        let parts = [(); 2].map(|()| {
+            let mut bytes = Vec::new();
+            let transmit = pair.client.poll_transmit(pair.origin, 1, &mut bytes);
+            assert!(transmit.is_some());
+            bytes
+        });
+        for &(node_index, part_index) in deliveries {
+            let server = match node_index {
+                0 => &mut pair.server,
+                _ => &mut other_server,
+            };
+            let mut bytes = parts[part_index].clone();
+            server.handle_datagram(Duration::ZERO, CLIENT_ADDRESS, Ecn::NotEct, &mut bytes);
+            let replies =
+                Vec::from_iter(std::iter::from_fn(|| server.poll_transmit(Duration::ZERO)));
+            (replies.into_iter()).for_each(|(_, bytes)| pair.send_to_client(bytes));
+        }
+        pair.connect();
+        assert!(pair.elapsed < Duration::from_secs(1), "{:?}", pair.elapsed);
         pair.check_echo(b"hello");
     }
 }
