@@ -1,8 +1,8 @@
-# KB1, KB15 and KB26: losses and stalls on overloaded machines
+# KB1: connections are lost in rollouts of overloaded machines (open)
 
-**Found by** models running [rollouts of 400 machines and a soak](fleet-rollout.md), and gateway drains at the reference rate.
+**Found by** models running [rollouts of 400 machines](fleet-rollout.md#400-machines), which lost 48 to 4,780 connections, 335 of them by a reset.
 
-## KB1: connections are lost in rollouts (no loss was the drain's)
+## Overload loses as many without a drain
 
 A model ran `201427c` as 24 processes on 2 cores, with 6,000 connections that lived for 20 s on average and had an idle timeout of 5 s. Each condition ran once with
 a rollout and once without, for 24 to 30 s, beside other work on the machine. Each cell is "with / without".
@@ -24,13 +24,19 @@ A single starved source among healthy nodes did lose connections and frames by i
 
 **Test.** `rollout_of_a_site_with_a_starved_node_loses_no_connection`.
 
-## KB26: one handshake timed out (cause not established)
+## Still open: a target with a lossy link
 
-The runs above reproduce such timeouts with and without a drain, on workers that are behind: see [KB18](kb18-handshakes-after-crash-at-peak.md) and its tests. Nothing shows that the soak's was one of them.
+The 400 machines also had lossy links. In the simulator, a drain to a node whose link to the router is lossy ends safe to stop, and then loses connections that the source would have kept:
 
-## KB15: gateway drains stall 303 to 435 ms (open, not reproduced)
+| Mode | Loss on that link | Lost of 40, in four seeds |
+|---|---|---|
+| `relay` | 45% | 1 to 5 |
+| `relay` | 60% | 13 to 20, and one drain was refused |
+| `relay` | 75% | None: all four drains were refused |
+| `direct` | 45%, 60% and 75% | None; one, by a reset; and 1 to 13 |
 
-In six simulated sites, with a gateway at 65% to over 100% or with half of a core, no drain took a client over 300 ms that stayed within it without one. The simulator does not model
-threads that compete with the connector, and the benchmark that showed the stalls needs 29 cores. No test shows it.
+**Cause.** Path probes and confirmations are repeated until one succeeds, so they show that a path works and not how well. Nothing shows that the 400 machines lost their connections this way.
 
-Sixty real nodes on 2 cores do show the kind: a rollout of 12 at a time, restarts included, raised the largest stall of clients at 20 Hz from 180 to 1,187 ms.
+**No fix was built.** It needs a loss rate for each path, from tens of probes before each drain, and a probe that a busy target answers late would count as lost and refuse a healthy drain.
+
+**Test.** `known_issue_drain_moves_connections_to_a_node_with_a_lossy_link`.

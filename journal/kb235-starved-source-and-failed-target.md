@@ -1,4 +1,4 @@
-# KB235: a starved source sends every connection to a target whose replies are dropped (fixed)
+# KB235: a starved source sends every connection to a target whose replies are dropped (partly fixed)
 
 **Found by** a model reviewing the fix of [KB7](kb7-sigterm-on-starved-nodes.md), which caused it.
 
@@ -11,6 +11,15 @@ while the answer waited in that backlog, and then moved it again without a confi
 
 **Test.** `starved_source_sends_only_its_first_16_connections_to_a_target_without_replies`. Without the fix, all 50 move.
 
-**Limit.** A simulated source with a sixth of the CPU time that it needs takes none back from such a target, and 9 to 16 of its 50 connections time out there.
+**The first 16 connections.** The source recalled them, but worked for longer between two reads of peer messages than the target waits for READY, so each return aborted. From 300 ms behind, it now
+waits for the messages of a return as it does for [those of its own handoffs](kb7-sigterm-on-starved-nodes.md): `starved_source_takes_its_connections_back_from_a_target_without_replies`.
 
-**Cost.** The drain of a source that stays behind waits if its first clients are all silent.
+With 30 busy loops on a real source's core, all 16 timed out on the target in 4 of 5 runs before, and none in 5 runs after. That overload also left 2 to 378 of the source's other clients without
+their last replies before, and 7 to 542 after. One run after also had 13 resets, beside other work on its cores. In 48 simulated runs, 232 connections were lost before and 79 after.
+
+**Attempt, which was not kept.** Repeating the recall every 120 ms instead of 10 ms gained too little to tell from the variation between seeds.
+
+**Still open.** A simulated source with a sixth of the CPU time that it needs, or less, still leaves up to 11 there: `known_issue_starved_source_leaves_connections_on_a_target_without_replies`.
+The recall starts after 3 s, because the source's backlog has inflated the clients' round-trip times.
+
+**Cost.** The drain of a source that stays behind waits if its first clients are all silent. While connections return, it gives them up to three quarters of its time.

@@ -20,7 +20,7 @@ Only a full batch counts now: `batches_that_yield_but_empty_their_socket_accumul
 | Busy loops on the nodes' core | `201427c` | `2de3c6b`, without the refusal | This fix |
 |---|---|---|---|
 | 6 | 2 of 8 | 3 of 8 | |
-| 6, in a later series | | 6 of 6 | 6 of 6 |
+| 6, in a later series | | 5 of 6 | 6 of 6 |
 | 16 | | 0 of 5 | 5 of 5 |
 
 So the batch that yields left no regression that these runs can show. With 16 busy loops, the new clients' replies still took up to 3.2 s.

@@ -427,7 +427,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
 
     /// Whether a batch has this worker's credit, or is frozen, prepared or in doubt.
     pub fn is_handoff_in_progress(&self) -> bool {
-        !self.source.is_idle() || !self.target.is_idle() || self.target.has_reservations()
+        !self.source.is_idle() || self.is_awaiting_source()
+    }
+
+    /// Whether an incoming handoff has credit, and no outcome yet.
+    pub fn is_awaiting_source(&self) -> bool {
+        !self.target.is_idle() || self.target.has_reservations()
     }
 
     /// The progress of the latest drain.

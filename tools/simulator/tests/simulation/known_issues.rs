@@ -1,11 +1,11 @@
 //! Promises that do not hold yet. Each test asserts the promise, and is expected to fail.
 
 use quic_handoff_load::Outcome::Completed;
-use quic_handoff_simulator::{Direction, LinkConditions, Member};
+use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
 
 use super::overload::{
-    DRAIN_TIME, count_handshake_timeouts_after_crash, create_site, run_rooms_with_slow_node,
-    run_starved_source, starve_node,
+    DRAIN_TIME, count_handshake_timeouts_after_crash, count_timeouts_on_target_without_replies,
+    create_site, run_rooms_with_slow_node, run_starved_source, starve_node,
 };
 use super::*;
 
@@ -34,6 +34,55 @@ fn known_issue_sigterm_of_a_starved_source_closes_connections() {
         closed_count == 0,
         "{closed_count} connections were closed although the peers are idle"
     );
+}
+
+/// The messages of a return take the source longer than the target waits for them.
+#[test]
+#[should_panic(expected = "connections timed out on a target without replies")]
+fn known_issue_starved_source_leaves_connections_on_a_target_without_replies() {
+    for seed in 0..4 {
+        let timeout_count = count_timeouts_on_target_without_replies(seed, 6);
+        assert!(
+            timeout_count == 0,
+            "seed {seed}: {timeout_count} connections timed out on a target without replies"
+        );
+    }
+}
+
+/// All clients are on node 1. The link between the router and node 2 loses half of its packets.
+fn count_losses_beside_lossy_node(seed: u64, is_drained: bool) -> usize {
+    let mut scenario = create_site(seed, 2, 40);
+    scenario.ingress = Ingress::Relay;
+    let loss = Action::ImpairLink {
+        members: [Member::Router(0), Member::Node(2)],
+        direction: Direction::Both,
+        conditions: LinkConditions {
+            loss_rate: 0.5,
+            ..LinkConditions::default()
+        },
+        duration: millis(20_000),
+    };
+    scenario.add_action(Trigger::Time(millis(1_000)), loss);
+    if is_drained {
+        scenario.add_action(DRAIN_TIME, Action::drain(1));
+    }
+    run_scenario(&scenario).count_lost_connections()
+}
+
+/// Path checks and confirmations are repeated until one succeeds, so they measure no loss rate.
+#[test]
+#[should_panic(
+    expected = "connections were lost only because they moved to a node with a lossy link"
+)]
+fn known_issue_drain_moves_connections_to_a_node_with_a_lossy_link() {
+    for seed in 0..4 {
+        assert_eq!(count_losses_beside_lossy_node(seed, false), 0);
+        let lost_count = count_losses_beside_lossy_node(seed, true);
+        assert!(
+            lost_count == 0,
+            "{lost_count} connections were lost only because they moved to a node with a lossy link"
+        );
+    }
 }
 
 /// The source needs longer than that to forward the client packets that have queued up.
@@ -117,6 +166,33 @@ fn known_issue_first_connections_on_a_starved_target_stall() {
     assert!(
         stall <= MAX_STALL,
         "the starved target stalled a client for {stall:?}"
+    );
+}
+
+/// The simulator has no scheduler. The target's loss of its core, once 20 batches have arrived, stands
+/// for the connector's threads, whose work no node measures.
+#[test]
+#[should_panic(expected = "threads that compete with the gateway's target stalled a client")]
+fn known_issue_gateway_drain_stalls_clients_when_other_threads_take_the_targets_core() {
+    let mut scenario = create_site(0, 2, 40);
+    scenario.enable_gateway();
+    let arrival = Trigger::Step {
+        node: 2,
+        step: Step::Activated,
+        skip_count: 20,
+    };
+    let contention = Action::Starve {
+        node: 2,
+        percent: 20,
+        duration: millis(700),
+    };
+    scenario
+        .add_action(DRAIN_TIME, Action::drain(1))
+        .add_action(arrival, contention);
+    let stall = compute_max_stall(&run_scenario(&scenario));
+    assert!(
+        stall <= MAX_STALL,
+        "threads that compete with the gateway's target stalled a client for {stall:?}"
     );
 }
 

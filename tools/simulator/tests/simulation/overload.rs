@@ -125,6 +125,28 @@ fn starved_source_sends_only_its_first_16_connections_to_a_target_without_replie
     assert_eq!((progress.moved, progress.returned), (0, 16), "{progress:?}");
 }
 
+/// The only target's replies are dropped. The source has `percent` of its core from 2 s before its
+/// drain until that has nearly timed out, and its 50 clients need 65% of one.
+pub(crate) fn count_timeouts_on_target_without_replies(seed: u64, percent: u32) -> usize {
+    let mut scenario = create_site(seed, 2, 50);
+    scenario
+        .add_action(START, Action::DropReplies(2))
+        .add_action(DRAIN_TIME, starve_node(1, percent))
+        .add_action(DRAIN_TIME, Action::drain(1).delay_by(millis(2_000)))
+        .add_action(DRAIN_TIME, starve_node(1, 100).delay_by(millis(13_500)));
+    let timeout = quic_handoff_load::Outcome::Lost("timed out".into());
+    let clients = run_scenario(&scenario).clients.into_iter();
+    clients.filter(|client| client.outcome == timeout).count()
+}
+
+#[test]
+fn starved_source_takes_its_connections_back_from_a_target_without_replies() {
+    for seed in 0..4 {
+        let timeout_count = count_timeouts_on_target_without_replies(seed, 15);
+        assert_eq!(timeout_count, 0, "seed {seed}");
+    }
+}
+
 /// One of three nodes with `client_count` clients crashes, and 140 further clients connect.
 pub(crate) fn count_handshake_timeouts_after_crash(seed: u64, client_count: usize) -> usize {
     let mut scenario = create_site(seed, 3, client_count);

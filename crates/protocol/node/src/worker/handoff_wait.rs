@@ -1,7 +1,8 @@
 //! Lets a worker that is far behind finish its handoffs, which are its only relief.
 //!
 //! Its work between two reads of peer messages can outlast the timeouts of a handoff, so that every
-//! attempt would abort. It therefore waits for the target's answers before it resumes that work.
+//! attempt would abort. It therefore waits for the target's answers before it resumes that work, and
+//! likewise for the connections that it has recalled.
 
 use std::time::Duration;
 
@@ -28,7 +29,14 @@ impl<A: Application> Worker<A> {
     /// Whether the owner should read peer messages once more before [`Self::poll`], which would
     /// otherwise expire handoffs whose answers have arrived.
     pub fn needs_peer_messages(&self, now: Instant) -> bool {
-        self.handoff.capacity().is_far_behind(now) && self.handoff.drain_status().is_awaiting_target
+        self.handoff.capacity().is_far_behind(now)
+            && (self.handoff.drain_status().is_awaiting_target || self.is_awaiting_return())
+    }
+
+    /// Whether a target may be returning connections, whose clients it does not serve.
+    fn is_awaiting_return(&self) -> bool {
+        self.handoff.is_awaiting_source()
+            && self.handoff.get_confirmation_status().recalled_count > 0
     }
 
     /// Whether the owner should read peer messages after every few client packets.
