@@ -10,6 +10,6 @@
 tunnel ports. That needs no new message: every release answers a discovery message at the address that it names. The checks of the service addresses
 and of free ports run there too, so a refusal no longer leaves the nodes with a silent interim router.
 
-**Tests.** `upgrade::routers::upgrade_adds_no_router_worker_that_nodes_do_not_reach` and the two after it.
+**Tests.** `upgrade::firewalls::upgrade_adds_no_router_worker_that_nodes_do_not_reach` and the two after it.
 
 **Cost.** Two datagrams for each node and port, and a few round trips before each upgrade of a router. A refusal takes 2 s.

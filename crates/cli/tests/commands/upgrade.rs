@@ -1,6 +1,7 @@
 //! In-place upgrades of nodes and routers.
 
 mod failures;
+mod firewalls;
 pub mod previous_release;
 mod routers;
 mod site;

@@ -23,8 +23,9 @@ pub use endpoint::{Channel, Destination, Endpoint, Incarnation};
 pub use ingress::IngressId;
 pub use keyring::KeyringError;
 pub use membership::{
-    Census, CensusProgress, DeathTable, Findings, HeartbeatCounters, JoinStatus, KeyFilter,
-    MAX_COMMITTED_KEYS, MemberInfo, Membership, MembershipConfig, PortProbe, Report, Role,
+    BlockedPort, Census, CensusProgress, DeathTable, Findings, HeartbeatCounters, JoinStatus,
+    KeyFilter, MAX_COMMITTED_KEYS, MemberInfo, Membership, MembershipConfig, PortCheck, Report,
+    Role,
 };
 pub use site::{
     CaptureReader, DEFAULT_SITE_MTU, ForwardTag, GsoBatch, OpenError, RecordHeader, RecordKind,

@@ -4,12 +4,13 @@ use std::io;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use quic_handoff_config::{NodeConfig, RoutingKeyrings};
-use quic_handoff_io::{Poller, ReceiveBatch, SocketOptions, UdpSocket, read_clock};
-use quic_handoff_routing::{Endpoint, Incarnation, MemberInfo, Membership, MembershipConfig, Role};
-use quic_handoff_types::{Instant, Random, timing};
+use quic_handoff_config::NodeConfig;
+use quic_handoff_io::{SocketOptions, UdpSocket, read_clock};
+use quic_handoff_routing::{Membership, Role};
+use quic_handoff_types::{Instant, timing};
 
 use crate::Error;
+use crate::reporter::Reporter;
 use crate::shared::Shared;
 use crate::takeover::create_interim_config;
 
@@ -20,7 +21,6 @@ const CONTACT_TIMEOUT: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(10);
 /// How long the report goes on after the first contact. The node cannot restart meanwhile, and one
 /// member that has the proof passes it on to all.
 const REPORT_DURATION: Duration = Duration::from_millis(50);
-const RECEIVE_SLOT_COUNT: usize = 16;
 
 /// Proves a node's interim node dead, after its process has ended during an in-place upgrade.
 /// Until then, every census of the site would wait for it.
@@ -63,44 +63,16 @@ pub fn prove_exit(config: &NodeConfig) -> Result<Vec<u64>, Error> {
             format!("node {server_id} is still running, or this is not its machine: {error}"),
         )
     })?;
-    let mut random: Random = rand::make_rng();
-    let endpoint = Endpoint {
-        site_address: site.reachable_address(),
-        incarnation: Incarnation::generate(&mut random),
-        worker_count: 1,
-    };
-    let membership_config = MembershipConfig {
-        local: MemberInfo::new(Role::Node(server_id), endpoint),
-        seeds: site.resolve_seeds()?,
-        keyring: RoutingKeyrings::load(&config.keyring)?.site,
-        site_mtu: site.mtu,
-        routing_lag: Duration::ZERO,
-    };
-    let mut membership = Membership::new(membership_config, read_clock(), &mut random);
-    membership.become_reporter();
-    let mut poller = Poller::new()?;
-    let mut batch = ReceiveBatch::new(RECEIVE_SLOT_COUNT, ReceiveBatch::MAX_SLOT_SIZE);
+    let mut reporter = Reporter::start(config, Role::Node(server_id), socket)?;
     let mut deadline = read_clock() + CONTACT_TIMEOUT;
     while read_clock() < deadline {
-        let timeout = membership.next_timeout().min(deadline) - read_clock();
-        drop(poller.wait([&socket], timeout)?);
-        let now = read_clock();
-        batch.receive(&socket)?;
-        for datagram in batch.iter_mut() {
-            // Datagrams for the dead process are rejected.
-            let _ = membership.handle_datagram(now, datagram.payload);
-        }
-        membership.handle_timeout(now);
-        membership.poll_table(now);
-        membership.flush(now, |gso_batch| {
-            // A member that cannot be reached gets the proof from the others.
-            (gso_batch.datagrams())
-                .for_each(|datagram| drop(socket.send_to(datagram, gso_batch.address)));
-        });
-        if membership.members().next().is_some() {
+        let now = reporter.receive_heartbeats(&[], deadline)?;
+        reporter.flush(now);
+        if reporter.membership.members().next().is_some() {
             deadline = deadline.min(now + REPORT_DURATION);
         }
     }
+    let membership = &reporter.membership;
     if membership.members().next().is_none() && membership.list_predecessors().is_empty() {
         let message =
             format!("no member of the site answered within {CONTACT_TIMEOUT:?}; check site.seeds");

@@ -55,6 +55,7 @@ mod metrics;
 mod node;
 mod peer_link;
 mod process;
+mod reporter;
 mod settings;
 mod shared;
 mod takeover;

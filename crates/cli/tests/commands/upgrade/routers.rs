@@ -1,12 +1,9 @@
 //! A router's upgrade against wrong files, signals and other processes.
 
-use std::net::{TcpListener, UdpSocket};
+use std::net::TcpListener;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
-use std::sync::Arc;
-use std::time::Duration;
 
-use quic_handoff_cluster::SiteLayout;
 use quic_handoff_config::RouterConfig;
 use rustix::process::Signal;
 
@@ -14,7 +11,7 @@ use super::CLIENT_COUNT;
 use super::site::{RunningUpgrade, UpgradableSite, create_upgrade_command, send_signal};
 use crate::support::*;
 
-fn start_router_upgrade(site: &UpgradableSite) -> RunningUpgrade {
+pub(super) fn start_router_upgrade(site: &UpgradableSite) -> RunningUpgrade {
     site.start_upgrade(create_upgrade_command(site.site.routers[0].config_path()))
 }
 
@@ -116,63 +113,4 @@ fn process_with_the_predictable_socket_name_does_not_block_an_upgrade() {
     wait_until("the old router has exited", || {
         !site.site.routers[0].is_running()
     });
-}
-
-/// Passes datagrams from `port` of 127.0.0.2 to that of 127.0.0.1, until the result is dropped.
-fn forward_port(port: u16) -> Arc<UdpSocket> {
-    let socket = Arc::new(UdpSocket::bind(("127.0.0.2", port)).unwrap());
-    (socket.set_read_timeout(Some(Duration::from_millis(100)))).unwrap();
-    let weak_socket = Arc::downgrade(&socket);
-    std::thread::spawn(move || {
-        let mut buffer = vec![0; 65_536];
-        while let Some(socket) = weak_socket.upgrade() {
-            if let Ok(length) = socket.recv(&mut buffer) {
-                _ = socket.send_to(&buffer[..length], ("127.0.0.1", port));
-            }
-        }
-    });
-    socket
-}
-
-/// Upgrades a router from one worker to two, behind a NAT that passes `site_port_count` of its site
-/// ports and `upgrade_port_count` of its upgrade ports.
-fn add_worker_behind_nat(site_port_count: u16, upgrade_port_count: u16) -> Outcome {
-    let mut forwarded_sockets = Vec::new();
-    let edit_layout = |layout: &mut SiteLayout| {
-        let router = &mut layout.routers[0];
-        let (port, upgrade_port) = (router.site.address.port(), router.site.get_upgrade_port());
-        router.workers = 1;
-        router.site.advertised_address = Some(([127, 0, 0, 2], port).into());
-        let upgrade_ports = upgrade_port..upgrade_port + upgrade_port_count;
-        let ports = (port..port + site_port_count).chain(upgrade_ports);
-        forwarded_sockets.extend(ports.map(forward_port));
-    };
-    let mut site = UpgradableSite::start_with(1, |options| options.router_workers = 2, edit_layout);
-    site.edit_router_config(|config| config.workers = 2);
-    let outcome = start_router_upgrade(&site).wait_for_outcome();
-    if outcome.exit_code != Some(0) {
-        site.site.routers[0].check_running().unwrap();
-    }
-    verify_clients(site.site.connect_clients(10));
-    outcome
-}
-
-#[test]
-fn upgrade_adds_no_router_worker_that_nodes_do_not_reach() {
-    let outcome = add_worker_behind_nat(3, 5);
-    assert!(
-        outcome.exit_code != Some(0),
-        "the upgrade has added a worker whose ports no node reaches"
-    );
-    outcome.expect_failure(1, &["node 1 does not reach UDP address 127.0.0.2:"]);
-}
-
-#[test]
-fn upgrade_starts_no_interim_router_worker_that_nodes_do_not_reach() {
-    add_worker_behind_nat(5, 3).expect_failure(1, &["node 1 does not reach UDP address"]);
-}
-
-#[test]
-fn upgrade_adds_a_router_worker_that_nodes_reach_through_a_nat() {
-    add_worker_behind_nat(5, 5).expect_success();
 }

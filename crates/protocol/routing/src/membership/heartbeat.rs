@@ -99,7 +99,7 @@ impl Membership {
     }
 
     /// A discovery message may be a replay, so it changes no state. The sender of a
-    /// [`PortProbe`](super::PortProbe) does not follow up on the answer.
+    /// [`PortCheck`](super::PortCheck) does not follow up on the answer.
     fn answer_discovery(&mut self, info: &MemberInfo, is_port_probe: bool) {
         let address = info.endpoint.site_address;
         if self

@@ -39,7 +39,7 @@ use heartbeat::{Request, SuspectSelection};
 pub use member::{JoinStatus, MemberInfo, Role};
 pub(crate) use message::encode_address;
 use peer::Peer;
-pub use port_probe::PortProbe;
+pub use port_probe::{BlockedPort, PortCheck};
 use publication::PendingTable;
 
 const TICK: Duration = timing::HEARTBEAT_INTERVAL;

@@ -18,6 +18,7 @@
 //! | no process, which an operator may have drained and stopped unseen | empty the interim node, and fail |
 //! | no process otherwise | start the new node, and empty the interim node into it |
 
+mod added_workers;
 mod first_drain;
 mod interim;
 mod pause_meter;
@@ -37,6 +38,7 @@ use quic_handoff_types::ServerId;
 
 use crate::node::{Role, Supervision};
 use crate::{ApplicationError, Error, Node};
+use added_workers::check_added_workers;
 pub(crate) use interim::create_interim_config;
 use interim::{InterimNode, get_interim_id};
 use pause_meter::PauseMeter;
@@ -131,6 +133,7 @@ pub(crate) fn take_over<A: Application>(
     predecessor.reserve(&config).map_err(Error::Takeover)?;
     predecessor.check_other_ports(&config)?;
     let interim_id = get_interim_id(config.server_id)?;
+    check_added_workers(&config, predecessor.status.worker_count..config.workers)?;
 
     let create_application = Arc::new(create_application);
     let start_node = |role, supervision| {

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 use quic_handoff_admin::{self as admin, Client, NodeState, Request, Response, SiteTls};
 use quic_handoff_admin::{DrainPhase, DrainProgress, MemberStatus, NodeStatus};
 use quic_handoff_config::NodeConfig;
-use quic_handoff_io::{SocketOptions, UdpSocket, XdpSender, bind_listener, is_supervised};
-use quic_handoff_routing::Channel;
+use quic_handoff_io::{XdpSender, bind_listener, is_supervised};
 
 use super::{expect_members, expect_status, expect_success};
 use crate::Error;
@@ -90,14 +89,8 @@ impl Predecessor {
         }
     }
 
-    /// Checks that the node of `config` can bind the ports and queues that this process does not release.
+    /// Checks that the node of `config` can bind the metrics port and the queues that this process does not release.
     pub(super) fn check_other_ports(&self, config: &NodeConfig) -> io::Result<()> {
-        for worker_index in self.status.worker_count..config.workers {
-            for channel in [Channel::Handoff, Channel::Tunnel] {
-                let address = channel.get_address(config.site.address, worker_index as u8);
-                UdpSocket::bind(address, &SocketOptions::default())?;
-            }
-        }
         // The last worker needs the most queues. This process may have that one.
         if let Some(xdp) = &config.xdp
             && let Err(error) = XdpSender::try_open(&xdp.interface, config.workers as u32 - 1)

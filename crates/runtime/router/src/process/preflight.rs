@@ -5,29 +5,17 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings};
 use quic_handoff_io::{Poller, ReceiveBatch, SocketOptions, UdpSocket, read_clock};
-use quic_handoff_routing::{
-    Channel, Endpoint, Incarnation, MemberInfo, MemberState, Membership, NodeEntry, PortProbe,
-};
-use quic_handoff_types::{Instant, Random, timing};
+use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberInfo, Membership, PortCheck};
+use quic_handoff_types::{Instant, Random};
 
 use super::control::{create_membership, send_heartbeats};
 
 /// How long the checks wait for a heartbeat of the old router, which may have died.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
-/// A port is blocked if no further answer arrives for this long. A paused node leaves the table earlier.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most probes of one port in each round. Their answers fit in a socket buffer of the default size.
-const MAX_PROBES_PER_ROUND: usize = 128;
 const BATCH_SIZE: usize = 32;
-
-/// A worker's tunnel port.
-struct TunnelPort {
-    socket: UdpSocket,
-    probe: PortProbe,
-}
 
 struct Observer {
     membership: Membership,
@@ -51,7 +39,7 @@ pub(super) fn run_preflight_checks(
         check_service_addresses(config, &predecessor)?;
         workers.extend((predecessor.endpoint.worker_count..worker_count).map(|it| (config, it)));
     }
-    let mut ports = Vec::new();
+    let (mut sockets, mut check) = (Vec::new(), PortCheck::default());
     for (RouterConfig { site, .. }, index) in workers {
         let bind = |channel: Channel| {
             UdpSocket::bind(
@@ -61,13 +49,11 @@ pub(super) fn run_preflight_checks(
         };
         bind(Channel::Handoff)?;
         let address = Channel::Tunnel.get_address(site.reachable_address(), index);
-        ports.push(TunnelPort {
-            socket: bind(Channel::Tunnel)?,
-            probe: PortProbe::new(address, keyrings.site.clone(), &mut random),
-        });
+        sockets.push(bind(Channel::Tunnel)?);
+        check.add_port(address, false, keyrings.site.clone(), &mut random);
     }
     match config.service.mode {
-        ReplyMode::Relay => observer.check_ports(&mut ports),
+        ReplyMode::Relay => observer.check_ports(check, &sockets),
         ReplyMode::Direct => Ok(()),
     }
 }
@@ -110,16 +96,13 @@ impl Observer {
         })
     }
 
-    /// Waits for a datagram or a timeout, and returns the time after that.
-    fn exchange_heartbeats(&mut self, ports: &mut [TunnelPort]) -> io::Result<Instant> {
+    /// Sends what is due, waits for a timeout or a datagram on its own socket or on `other_sockets`, and
+    /// returns the time after that.
+    fn exchange_heartbeats(&mut self, other_sockets: &[UdpSocket]) -> io::Result<Instant> {
+        (self.membership).flush(read_clock(), |it| send_heartbeats(&self.socket, &it));
         let timeout = self.membership.next_timeout() - read_clock();
-        let sockets = ports.iter().map(|port| &port.socket).chain([&self.socket]);
-        drop(self.poller.wait(sockets, timeout)?);
+        drop((self.poller).wait(other_sockets.iter().chain([&self.socket]), timeout)?);
         let now = read_clock();
-        for port in ports {
-            self.batch.receive(&port.socket)?;
-            (self.batch.iter_mut()).for_each(|it| port.probe.handle_datagram(now, it.payload));
-        }
         self.batch.receive(&self.socket)?;
         for datagram in self.batch.iter_mut() {
             // Datagrams for an earlier process at this address are rejected.
@@ -127,19 +110,14 @@ impl Observer {
         }
         self.membership.handle_timeout(now);
         self.membership.poll_table(now);
-        self.flush(now);
         Ok(now)
-    }
-
-    fn flush(&mut self, now: Instant) {
-        (self.membership).flush(now, |gso_batch| send_heartbeats(&self.socket, &gso_batch));
     }
 
     /// Waits until the site's members have answered, and returns the one at `site_address`.
     fn find_member(&mut self, site_address: SocketAddr) -> io::Result<Option<MemberInfo>> {
         let deadline = read_clock() + PREDECESSOR_TIMEOUT;
         loop {
-            let is_overdue = self.exchange_heartbeats(&mut [])? >= deadline;
+            let is_overdue = self.exchange_heartbeats(&[])? >= deadline;
             let member =
                 (self.membership.members()).find(|it| it.endpoint.site_address == site_address);
             if is_overdue || member.is_some() && self.membership.has_contacted_members() {
@@ -148,45 +126,19 @@ impl Observer {
         }
     }
 
-    /// Fails unless each node that may have connections reaches each of `ports`.
-    fn check_ports(&mut self, ports: &mut [TunnelPort]) -> Result<()> {
+    /// `sockets` are those of the ports of `check`.
+    fn check_ports(&mut self, mut check: PortCheck, sockets: &[UdpSocket]) -> Result<()> {
         let mut now = read_clock();
-        let (mut round_time, mut progress) = (now, (0, now));
         loop {
-            let table = self.membership.table().clone();
-            let list_missing = |port: &TunnelPort| -> Vec<&NodeEntry> {
-                (table.nodes().iter())
-                    .filter(|it| {
-                        it.state != MemberState::Drained && !port.probe.has_answer(&it.endpoint)
-                    })
-                    .take(MAX_PROBES_PER_ROUND)
-                    .collect()
-            };
-            let find_missing =
-                |port: &TunnelPort| Some((port.probe.address(), *list_missing(port).first()?));
-            let Some((address, node)) = ports.iter().find_map(find_missing) else {
-                return Ok(());
-            };
-            let answer_count = ports.iter().map(|port| port.probe.count_answers()).sum();
-            if answer_count > progress.0 {
-                progress = (answer_count, now);
+            if let Some(result) = check.poll(now, &mut self.membership) {
+                return Ok(result?);
             }
-            if now >= round_time {
-                if round_time >= progress.1 + ANSWER_TIMEOUT {
-                    bail!(
-                        "node {} does not reach UDP address {address}, through which it would reply to clients; open the ports that the router's workers need, from site.address and from site.upgrade_port",
-                        node.server_id
-                    );
-                }
-                round_time = now + timing::HEARTBEAT_INTERVAL;
-                for port in &*ports {
-                    for node in list_missing(port) {
-                        self.membership.send_port_probe(&port.probe, &node.endpoint);
-                    }
-                }
-                self.flush(now);
+            now = self.exchange_heartbeats(sockets)?;
+            for (index, socket) in sockets.iter().enumerate() {
+                self.batch.receive(socket)?;
+                (self.batch.iter_mut())
+                    .for_each(|it| check.handle_datagram(now, index, it.payload));
             }
-            now = self.exchange_heartbeats(ports)?;
         }
     }
 }
