@@ -17,6 +17,7 @@ use serde::Serialize;
 
 use super::Arguments;
 use super::state::{NodeRecord, RolloutState, Stage};
+use super::target_check::TargetCheck;
 use crate::drain::describe_drain;
 use crate::output::print_progress;
 use crate::site::{NodeAddress, Site};
@@ -162,10 +163,15 @@ impl<'a> Executor<'a> {
         if self.arguments.in_place && stage == Stage::Started {
             self.wait_for_earlier_upgrade(node)?;
         }
+        let target_check = self.start_target_check(node);
         let mut old_incarnation = match self.site.connect(node) {
             Ok((mut client, status)) => {
                 self.check_patched_nodes(&mut client, &preferred_targets)?;
+                self.record_interrupted_drain(node, &status)?;
                 if status.state != NodeState::Drained && !self.arguments.in_place {
+                    self.update_record(node, |it| {
+                        it.draining_incarnation = Some(status.incarnation)
+                    })?;
                     self.drain_node(node, &mut client, preferred_targets)?;
                 }
                 Some(status.incarnation)
@@ -205,6 +211,7 @@ impl<'a> Executor<'a> {
             self.record_takeover(node, result.as_ref().ok().cloned(), replaced_incarnation)?;
         }
         let incarnation = result?.incarnation;
+        target_check.map_or(Ok(()), TargetCheck::finish)?;
         self.update_record(node, |record| record.stage = Stage::Patched)?;
 
         let mut progress = self.lock_progress();
@@ -275,8 +282,36 @@ impl<'a> Executor<'a> {
         };
         let drain = client.run_drain(&options, |_| {})?;
         self.record_drain(node, &drain);
+        self.update_record(node, |record| record.draining_incarnation = None)?;
         ensure!(drain.phase.is_success(), "drain {}", describe_drain(&drain));
         Ok(())
+    }
+
+    /// Counts the drain that an interrupted rollout had started, unless it is still in progress.
+    fn record_interrupted_drain(&self, node: NodeAddress, status: &NodeStatus) -> Result<()> {
+        let record = self.lock_progress().state.nodes[&node.server_id];
+        match (record.draining_incarnation, &status.drain) {
+            (Some(incarnation), _) if incarnation != status.incarnation => {
+                self.lock_progress().report.failures.push(format!(
+                    "node {}: it has restarted since its drain began, so an unknown number of connections may be lost",
+                    node.server_id
+                ))
+            }
+            (Some(_), Some(drain)) if drain.phase.is_finished() => self.record_drain(node, drain),
+            _ => return Ok(()),
+        }
+        self.update_record(node, |record| record.draining_incarnation = None)
+    }
+
+    /// Uses the last node of the queue, which is the least likely to be patched meanwhile.
+    fn start_target_check(&self, target: NodeAddress) -> Option<TargetCheck<'_>> {
+        let source = {
+            let progress = self.lock_progress();
+            let server_id = *progress.queue.back().filter(|_| !self.arguments.in_place)?;
+            let address = progress.state.nodes[&server_id].address;
+            NodeAddress { server_id, address }
+        };
+        TargetCheck::start(self.site, source, target.server_id)
     }
 
     /// Waits until an upgrade that an interrupted rollout has started has ended.

@@ -2,6 +2,7 @@
 
 mod executor;
 mod state;
+mod target_check;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;

@@ -26,6 +26,9 @@ pub struct NodeRecord {
     /// Whether a report has counted the takeover from that incarnation.
     #[serde(default)]
     pub is_takeover_reported: bool,
+    /// The incarnation whose drain was requested, until a report has counted that drain.
+    #[serde(default)]
+    pub draining_incarnation: Option<u64>,
 }
 
 impl NodeRecord {
@@ -35,6 +38,7 @@ impl NodeRecord {
             stage: Stage::Pending,
             old_incarnation: None,
             is_takeover_reported: false,
+            draining_incarnation: None,
         }
     }
 }

@@ -228,9 +228,8 @@ async fn process_with_too_few_descriptors_neither_starts_nor_takes_over() {
         streams.push(backend.open_stream(&client).await);
     }
     let old_process = &site.connector.member;
-    let descriptors = std::fs::read_dir(format!("/proc/{}/fd", old_process.pid().unwrap()));
     // This limit has room for every socket, and not for the process's reserve.
-    let takeover_limit = descriptors.unwrap().count() - 20;
+    let takeover_limit = streams.len() + 53;
     for (limit, arguments, expected) in [
         (
             takeover_limit,

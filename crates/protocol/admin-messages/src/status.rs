@@ -113,6 +113,8 @@ pub struct ProcessStatus {
     pub is_supervised: bool,
     /// Its `metrics_address`.
     pub metrics_address: Option<SocketAddr>,
+    /// Whether it, or a process that it has replaced in place, has known another node.
+    pub has_had_peer: bool,
 }
 
 impl ProcessStatus {

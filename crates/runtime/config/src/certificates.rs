@@ -71,6 +71,7 @@ impl CertificateSummary {
 }
 
 /// Reads a certificate chain whose first certificate is valid now and matches the private key.
+/// The summary's `not_after` is the earliest of the chain.
 pub(crate) fn load_certified_key(
     certificate_path: &Path,
     key_path: &Path,
@@ -83,9 +84,12 @@ pub(crate) fn load_certified_key(
     ConfigError,
 > {
     let chain = read_certificates(certificate_path)?;
-    let summary = CertificateSummary::parse(&chain[0])
+    let mut summary = CertificateSummary::parse(&chain[0])
         .and_then(|summary| summary.check_validity(SystemTime::now()).map(|()| summary))
         .map_err(|reason| ConfigError::invalid(certificate_path, reason))?;
+    for issuer in chain[1..].iter().flat_map(CertificateSummary::parse) {
+        summary.not_after = summary.not_after.min(issuer.not_after);
+    }
     let key_text = read_text(key_path, Secrecy::Secret)?;
     let key = PrivateKeyDer::from_pem_slice(key_text.as_bytes()).map_err(|_| {
         ConfigError::invalid(

@@ -201,14 +201,17 @@ impl Node {
         (self.control_thread.as_ref()).is_none_or(JoinHandle::is_finished)
     }
 
-    /// The parameters are the fields of [`ProcessStatus`] with the prefix `takeover_`.
+    /// The parameters are the fields of [`ProcessStatus`] with the prefix `takeover_`, and the
+    /// predecessor's `has_had_peer`.
     pub(crate) fn finish_takeover(
         &self,
         drains: Vec<DrainProgress>,
         losses: Vec<String>,
         failure: Option<String>,
+        has_had_peer: bool,
     ) {
         let mut process = self.handle.0.lock_process();
+        process.has_had_peer = has_had_peer;
         (process.is_taking_over, process.takeover_drains) = (false, drains);
         (process.takeover_losses, process.takeover_failure) = (losses, failure);
     }

@@ -240,3 +240,21 @@ fn reload_of_a_router_fails_if_it_refuses_its_keyring() {
         (site.run_upgrade(command)).expect_failure(1, &["lacks the key that the router uses"]);
     }
 }
+
+#[test]
+fn upgraded_last_node_waits_for_the_peer_of_its_predecessor_after_sigterm() {
+    let mut site = UpgradableSite::start(2, |_| {});
+    let clients = site.site.connect_clients(10);
+    assert!(site.site.nodes[1].terminate(TIMEOUT).unwrap().success());
+    wait_until("the site has forgotten node 2", || {
+        site.site.get_status(0).unwrap().node_count == 1
+    });
+    site.upgrade_first_node().expect_success();
+    send_signal(site.get_first_pid(), Signal::TERM);
+    wait_until("the shutdown has started", || {
+        site.site.get_status(0).unwrap().drain.is_some()
+    });
+    site.site.nodes[1].start().unwrap();
+    wait_until("node 1 has exited", || site.site.get_status(0).is_err());
+    verify_clients(clients);
+}

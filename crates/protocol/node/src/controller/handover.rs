@@ -49,6 +49,16 @@ impl Controller {
         self.site.is_upgrade_reserved = is_reserved;
     }
 
+    /// Whether the node has known another, whose return a shutdown waits for.
+    pub fn has_had_peer(&self) -> bool {
+        self.site.has_had_peer
+    }
+
+    /// Records that the process which this one has replaced knew another node.
+    pub fn inherit_peer(&mut self) {
+        self.site.has_had_peer = true;
+    }
+
     pub(super) fn is_in_standby(&self) -> bool {
         self.interim_state == Some(InterimState::Standby)
     }

@@ -30,7 +30,7 @@ pub(super) struct SiteView {
     pub(super) policy: DrainPolicy,
     pub(super) reply_mode: ReplyMode,
     /// Whether the site has had another node since this process started.
-    has_had_peer: bool,
+    pub(super) has_had_peer: bool,
     /// Whether another process has announced that it starts an interim node.
     pub(super) is_upgrade_reserved: bool,
     /// Whether the node stays on the directory's roster although it is drained. Its drain may still

@@ -138,3 +138,29 @@ fn only_an_administrator_may_lack_the_server_usage() {
         }
     }
 }
+
+#[test]
+fn expiry_is_that_of_an_intermediate_that_expires_before_its_leaf() {
+    let fixture = Fixture::generate();
+    let read_file = |name| std::fs::read_to_string(fixture.files.directory().join(name)).unwrap();
+    let ca_key = rcgen::KeyPair::from_pem(&read_file("site-ca.key")).unwrap();
+    let root = rcgen::Issuer::from_ca_cert_pem(&read_file("site-ca.pem"), ca_key).unwrap();
+    let files = fixture.files.issue_credentials(Role::Admin).unwrap();
+    let identity = SiteCredentials::load(&files, "paris").unwrap().identity;
+
+    let expiry = std::time::SystemTime::now() + std::time::Duration::from_secs(3_600);
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    parameters.not_after = expiry.into();
+    let [intermediate_key, leaf_key] = [(); 2].map(|()| rcgen::KeyPair::generate().unwrap());
+    let intermediate = parameters.signed_by(&intermediate_key, &root).unwrap();
+    let issuer = rcgen::Issuer::new(parameters, intermediate_key);
+    let mut parameters = rcgen::CertificateParams::new([identity.to_string()]).unwrap();
+    parameters.distinguished_name = rcgen::DistinguishedName::new();
+    let leaf = parameters.signed_by(&leaf_key, &issuer).unwrap();
+    std::fs::write(&files.certificate, leaf.pem() + &intermediate.pem()).unwrap();
+    std::fs::write(&files.private_key, leaf_key.serialize_pem()).unwrap();
+
+    let actual = SiteCredentials::load(&files, "paris").unwrap().expiry;
+    assert_eq!(expiry.duration_since(actual).unwrap().as_secs(), 0);
+}

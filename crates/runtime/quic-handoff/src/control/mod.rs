@@ -314,6 +314,9 @@ impl ControlThread {
         self.notify_supervisor("STOPPING=1");
         self.notify_stop_timeout(drain.timeout + drain.balancer_quiet_period);
         self.is_shutting_down = true;
+        if self.shared.lock_process().has_had_peer {
+            self.controller.inherit_peer();
+        }
         self.controller.start_shutdown(now, drain.timeout);
     }
 

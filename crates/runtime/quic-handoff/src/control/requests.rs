@@ -183,6 +183,8 @@ impl ControlThread {
                 .count()
         };
         let metrics = self.collect_metrics();
+        let mut process = self.shared.lock_process().clone();
+        process.has_had_peer |= controller.has_had_peer();
         Response::Status(Box::new(NodeStatus {
             server_id: self.shared.get_settings().config.server_id,
             state: controller.get_state(),
@@ -205,7 +207,7 @@ impl ControlThread {
             worker_count: local.endpoint.worker_count.into(),
             uptime_ms: (now - self.start_time).as_millis() as u64,
             drain: controller.get_drain_progress(now),
-            process: Some(self.shared.lock_process().clone()),
+            process: Some(process),
             counters: metrics.list_counters(),
             data_path: self.describe_data_path(),
             silent_nodes: controller.membership().list_silent_nodes(),

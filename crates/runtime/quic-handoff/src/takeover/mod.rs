@@ -262,7 +262,10 @@ impl Takeover<'_> {
             // The node is cordoned even if a router does not acknowledge that.
             let _ = node.send_takeover_request(Request::Cordon);
         }
-        node.finish_takeover(self.drains, self.losses, self.failure);
+        // Release `f22cd66` does not report its peers, which the seeds then stand for.
+        let has_had_peer = (self.predecessor.status.process.iter()).any(|it| it.has_had_peer)
+            || self.predecessor.lacks_reservations() && self.config.site.seeds.len() > 1;
+        node.finish_takeover(self.drains, self.losses, self.failure, has_had_peer);
         Ok(node)
     }
 
