@@ -10,6 +10,8 @@
 tunnel ports. That needs no new message: every release answers a discovery message at the address that it names. The checks of the service addresses
 and of free ports run there too, so a refusal no longer leaves the nodes with a silent interim router.
 
-**Tests.** `upgrade::firewalls::upgrade_adds_no_router_worker_that_nodes_do_not_reach` and the two after it.
+**Tests.** `upgrade::firewalls::upgrade_adds_no_router_worker_that_nodes_do_not_reach` and the two after it. Its expected-failure form once took over 15 s in six runs that started together,
+and the cause is unknown. In 150 runs, six at once on 2 cores, the same upgrade has since taken at most 2.2 s. The only slow step that was found is the
+backtrace of its panic, at 1 s, and it no longer panics.
 
 **Cost.** Two datagrams for each node and port, and a few round trips before each upgrade of a router. A refusal takes 2 s.
