@@ -15,3 +15,6 @@ without the fix, because its stream clients recovered once the other family had 
 
 **Cost.** Three more instructions for each forwarded frame, not measured. A node names 8 dual-stack routers instead of 16. Further ones send
 each packet both ways.
+
+**A second case.** Short frames also ended the trial for a link that dropped long ones, which stalled clients for 440 ms after a drain. Packets above
+`site.mtu` or the measured MTU now take the tunnel: `fast_path::networks::packet_above_the_site_mtu_takes_the_tunnel`.

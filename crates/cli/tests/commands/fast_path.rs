@@ -1,6 +1,7 @@
 //! Nodes and routers on the fast path, with a network namespace for each member.
 
 mod interfaces;
+mod networks;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -15,7 +15,9 @@ use quic_handoff_types::{Instant, ServerId, timing};
 use crate::FastPath;
 use crate::netlink::MacAddress;
 use crate::next_hop::NextHops;
-use crate::program::{FORWARDING_OFFSET, Forwarding, TARGET_LENGTH};
+use crate::program::{
+    ETHERNET_HEADER_LENGTH, FORWARDING_OFFSET, Forwarding, MAX_FRAME_LENGTH_OFFSET, TARGET_LENGTH,
+};
 
 /// The most pairs of a router and an address family that a node names. Any other keeps the tunnel.
 pub(crate) const MAX_FORWARDER_COUNT: usize = 16;
@@ -42,6 +44,8 @@ struct Target {
     mac: MacAddress,
     /// For IPv4 and IPv6 clients.
     forwarding: [Forwarding; 2],
+    /// Longer packets take the tunnel, which splits them.
+    mtu: usize,
 }
 
 /// The forwarding table of a router's program.
@@ -50,16 +54,18 @@ pub struct ForwardingTable {
     next_hops: NextHops,
     targets: BTreeMap<ServerId, Target>,
     trial_end: Option<Instant>,
+    site_mtu: usize,
 }
 
 impl ForwardingTable {
     /// An empty table.
-    pub fn new(fast_path: Arc<FastPath>) -> Self {
+    pub fn new(fast_path: Arc<FastPath>, site_mtu: usize) -> Self {
         Self {
             next_hops: NextHops::new(fast_path.resolver.clone()),
             fast_path,
             targets: BTreeMap::new(),
             trial_end: None,
+            site_mtu,
         }
     }
 
@@ -72,12 +78,12 @@ impl ForwardingTable {
             .filter_map(|member| self.select_target(membership, member, is_starting))
             .collect();
         for server_id in self.targets.keys().filter(|it| !targets.contains_key(it)) {
-            self.write_target(*server_id, [0; 6], [Forwarding::Off; 2])?;
+            self.write_target(*server_id, None)?;
         }
         for (&server_id, target) in &targets {
             if self.targets.get(&server_id) != Some(target) {
                 tracing::debug!(%server_id, forwarding = ?target.forwarding, "the kernel forwards a node's packets");
-                self.write_target(server_id, target.mac, target.forwarding)?;
+                self.write_target(server_id, Some(target))?;
             }
         }
         self.targets = targets;
@@ -106,18 +112,27 @@ impl ForwardingTable {
                 false => Forwarding::Trial,
             }
         });
-        Some((node.server_id, Target { mac, forwarding }))
+        let mtu =
+            (membership.table().mtu_limit()).map_or(self.site_mtu, |it| it.min(self.site_mtu));
+        Some((
+            node.server_id,
+            Target {
+                mac,
+                forwarding,
+                mtu,
+            },
+        ))
     }
 
-    fn write_target(
-        &self,
-        server_id: ServerId,
-        mac: MacAddress,
-        forwarding: [Forwarding; 2],
-    ) -> io::Result<()> {
-        let mut value = [0; TARGET_LENGTH];
-        value[..FORWARDING_OFFSET].copy_from_slice([mac, self.fast_path.mac].as_flattened());
-        value[FORWARDING_OFFSET..][..2].copy_from_slice(&forwarding.map(|it| it as u8));
+    fn write_target(&self, server_id: ServerId, target: Option<&Target>) -> io::Result<()> {
+        let mut value = [Forwarding::Off as u8; TARGET_LENGTH];
+        if let Some(target) = target {
+            let frame_length = (ETHERNET_HEADER_LENGTH + target.mtu) as u16;
+            value[..FORWARDING_OFFSET]
+                .copy_from_slice([target.mac, self.fast_path.mac].as_flattened());
+            value[FORWARDING_OFFSET..][..2].copy_from_slice(&target.forwarding.map(|it| it as u8));
+            value[MAX_FRAME_LENGTH_OFFSET..].copy_from_slice(&frame_length.to_ne_bytes());
+        }
         self.fast_path
             .maps
             .targets

@@ -158,8 +158,7 @@ impl FastPath {
         let active_count = u8::from(matches!(options.steering, Steering::Node(_)));
         state[ACTIVE_WORKERS_OFFSET] = active_count;
         maps.state.set_value(0, &state)?;
-        let sources = options.service_addresses.iter().map(SocketAddr::ip);
-        let resolver = Resolver::start(interface.index, sources.collect())?;
+        let resolver = Resolver::start(interface.index, options.service_addresses.to_vec())?;
         let sender_count = Arc::default();
         let mut senders = open_senders(&interface, options, &resolver, &sender_count)?.into_iter();
         let program = program::generate_program(options.steering, options.service_addresses, &maps);

@@ -12,7 +12,7 @@ use netlink_packet_route::neighbour::{
     NeighbourAttribute, NeighbourFlags, NeighbourMessage, NeighbourState,
 };
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 use netlink_sys::{Socket, SocketAddr};
 
 pub(crate) type MacAddress = [u8; 6];
@@ -112,10 +112,10 @@ impl Netlink {
         }))
     }
 
-    /// The route that a socket on `source` would use, if it is a plain unicast one.
+    /// The route that a UDP socket on `source` would use, if it is a plain unicast one.
     pub(crate) fn get_route(
         &mut self,
-        source: Option<IpAddr>,
+        source: Option<std::net::SocketAddr>,
         destination: IpAddr,
     ) -> Option<Route> {
         let mut query = RouteMessage::default();
@@ -125,7 +125,11 @@ impl Netlink {
         (query.attributes).push(RouteAttribute::Destination(destination.into()));
         if let Some(source) = source {
             query.header.source_prefix_length = prefix_length;
-            query.attributes.push(RouteAttribute::Source(source.into()));
+            query.attributes.extend([
+                RouteAttribute::Source(source.ip().into()),
+                RouteAttribute::IpProtocol(IpProtocol::Udp),
+                RouteAttribute::Sport(source.port()),
+            ]);
         }
         let Message::NewRoute(reply) = self.request(Message::GetRoute(query), 0).ok()?.pop()?
         else {

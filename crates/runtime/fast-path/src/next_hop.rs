@@ -4,7 +4,7 @@
 //! answered, a destination is unresolved and its packets take the socket.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
@@ -42,7 +42,7 @@ pub(crate) struct Resolver {
 
 impl Resolver {
     /// Resolves routes from `sources` that leave through the interface.
-    pub(crate) fn start(interface_index: u32, sources: Vec<IpAddr>) -> io::Result<Self> {
+    pub(crate) fn start(interface_index: u32, sources: Vec<SocketAddr>) -> io::Result<Self> {
         let (requests, request_receiver) = mpsc::sync_channel(MAX_PENDING_REQUESTS);
         let generation = Arc::<AtomicU64>::default();
         let thread = ResolverThread {
@@ -66,7 +66,7 @@ struct ResolverThread {
     netlink: Netlink,
     changes: Netlink,
     interface_index: u32,
-    sources: Vec<IpAddr>,
+    sources: Vec<SocketAddr>,
     /// The next hops of this generation's answers.
     neighbours: HashMap<IpAddr, Option<MacAddress>>,
     generation: Arc<AtomicU64>,

@@ -22,10 +22,12 @@ pub(crate) const KEYS_OFFSET: usize = ACTIVE_WORKERS_OFFSET + 8;
 pub(crate) const KEY_LENGTH: usize = 8 + aes::ROUND_KEYS_LENGTH;
 pub(crate) const STATE_LENGTH: usize = KEYS_OFFSET + 8 * KEY_LENGTH;
 
-/// A value of [`Maps::targets`] is the frame's two MAC addresses and a [`Forwarding`] for IPv4 and
-/// for IPv6, padded.
+/// A value of [`Maps::targets`] is the frame's two MAC addresses, a [`Forwarding`] for IPv4 and one
+/// for IPv6, and the length of the longest frame to forward (2 bytes).
 pub(crate) const TARGET_LENGTH: usize = 16;
 pub(crate) const FORWARDING_OFFSET: usize = 12;
+pub(crate) const MAX_FRAME_LENGTH_OFFSET: usize = 14;
+pub(crate) const ETHERNET_HEADER_LENGTH: usize = 14;
 
 /// What a router's program does with a node's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +46,9 @@ pub(crate) const IPV4_PAYLOAD_OFFSET: u8 = 14 + 20 + 8;
 const IPV6_PAYLOAD_OFFSET: u8 = 14 + 40 + 8;
 /// The hop limit of a frame that a router has forwarded. No packet from another network has it.
 pub(crate) const FORWARDED_HOP_LIMIT: u8 = 255;
+/// A frame with a higher hop limit may be a forwarded one that a gateway has routed back, as behind
+/// proxy ARP. Forwarding it again would reset its hop limit, so it would circulate for ever.
+const MAX_FORWARDABLE_HOP_LIMIT: i32 = FORWARDED_HOP_LIMIT as i32 - 8;
 /// A reservation's size must be a constant.
 pub(crate) const RECORD_SIZES: [i32; 4] = [120, 248, 504, 2040];
 
@@ -276,9 +281,15 @@ impl Generator<'_> {
     fn emit_forwarding(&mut self, to_worker: Label) {
         self.emit_lookup(&self.maps.targets, R2, to_worker);
         let program = &mut self.program;
+        program.load(U8, R1, (R10, RECORD + 6));
+        program.jump_if(R1, Greater, MAX_FORWARDABLE_HOP_LIMIT, to_worker);
+        program.load(U8, R1, (R10, RECORD + 5));
+        program.set(R2, PAYLOAD_LENGTH);
+        program.apply(Add, R2, R1);
+        program.load(U16, R3, (R0, MAX_FRAME_LENGTH_OFFSET as i16));
+        program.jump_if(R2, Greater, R3, to_worker);
         let selected = program.create_label();
         program.load(U8, R8, (R0, FORWARDING_OFFSET as i16));
-        program.load(U8, R1, (R10, RECORD + 5));
         program.jump_if(R1, Equal, i32::from(IPV4_PAYLOAD_OFFSET), selected);
         program.load(U8, R8, (R0, FORWARDING_OFFSET as i16 + 1));
         program.place_label(selected);

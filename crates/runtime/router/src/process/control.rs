@@ -66,7 +66,7 @@ impl<'a> ControlThread<'a> {
             has_draining_node: false,
             forwarding_table: (shared.fast_path.clone())
                 .filter(|_| config.service.mode == ReplyMode::Direct)
-                .map(ForwardingTable::new),
+                .map(|fast_path| ForwardingTable::new(fast_path, config.site.mtu)),
             shared,
             membership: create_membership(config, keyrings, endpoint, random)?,
             socket,
