@@ -7,7 +7,7 @@ to 25 of 40 new clients failed.
 
 **Cause.** A target that fails its checks is only left out of a drain, and is no failed target.
 
-**Fix.** The last node of the queue plans a drain to each node before and after its patch. If it accepted the node before, and rejects it
+**Fix.** An unpatched node plans a drain to each node before and after its patch. If it accepted the node before, and rejects it
 for 10 s afterwards, the rollout stops. Checking only afterwards would stop rollouts of sites whose nodes differ on purpose.
 
 **Test.** `rollout::rollout_stops_if_a_patched_node_is_no_longer_a_target`.

@@ -11,7 +11,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use quic_handoff_admin::{Client, DrainOptions, DrainProgress, NodeState, NodeStatus};
+use quic_handoff_admin::{
+    Client, DrainOptions, DrainProgress, NodeState, NodeStatus, TimeoutAction,
+};
 use quic_handoff_types::ServerId;
 use serde::Serialize;
 
@@ -303,11 +305,20 @@ impl<'a> Executor<'a> {
         self.update_record(node, |record| record.draining_incarnation = None)
     }
 
-    /// Uses the last node of the queue, which is the least likely to be patched meanwhile.
+    /// Uses the last queued node with connections, which is the least likely to be patched meanwhile.
+    /// A rollout that may close connections accepts a patch to which they cannot move.
     fn start_target_check(&self, target: NodeAddress) -> Option<TargetCheck<'_>> {
+        let options = self.arguments.deadline.to_drain_options();
+        if self.arguments.in_place || options.on_timeout == TimeoutAction::Close {
+            return None;
+        }
+        let members = self.site.list_members().ok()?;
         let source = {
             let progress = self.lock_progress();
-            let server_id = *progress.queue.back().filter(|_| !self.arguments.in_place)?;
+            let has_connections = |id: &&ServerId| {
+                (members.iter()).any(|it| it.server_id == Some(**id) && it.connections > 0)
+            };
+            let server_id = *progress.queue.iter().rfind(has_connections)?;
             let address = progress.state.nodes[&server_id].address;
             NodeAddress { server_id, address }
         };

@@ -50,7 +50,7 @@ impl<'a> TargetCheck<'a> {
         Ok(())
     }
 
-    /// Returns `None` if the source does not serve.
+    /// Returns `None` if the source is leaving, or does not answer.
     fn request_plan(&self) -> Option<DrainPlan> {
         let (mut client, status) = self.site.connect(self.source).ok()?;
         let options = DrainOptions {
@@ -58,6 +58,7 @@ impl<'a> TargetCheck<'a> {
             limit: Some(1),
             ..DrainOptions::default()
         };
-        (status.state == NodeState::Serving).then(|| client.plan_drain(&options).ok())?
+        matches!(status.state, NodeState::Serving | NodeState::Cordoned)
+            .then(|| client.plan_drain(&options).ok())?
     }
 }

@@ -233,8 +233,8 @@ fn resumed_rollout_reports_the_losses_of_the_drain_that_it_had_started() {
     site.run_rollout("true", "").expect_success();
 }
 
-#[test]
-fn rollout_stops_if_a_patched_node_is_no_longer_a_target() {
+/// Node 1 loses the service address of the clients at its next start. Node 3 is cordoned and empty.
+fn prepare_incompatible_patch() -> (TestSite, quic_handoff_load::Generator) {
     let mut site = TestSite::start_with(
         3,
         |options| options.mode = quic_handoff_config::ReplyMode::Direct,
@@ -249,10 +249,37 @@ fn rollout_stops_if_a_patched_node_is_no_longer_a_target() {
     );
     let mut options = create_client_options(&site.describe(), 40);
     options.server_address = site.layout.nodes[0].service.addresses.pop().unwrap();
+    site.cordon(2).unwrap();
     let clients = connect_clients(options);
     site.layout.write_configs().unwrap();
+    wait_until("the heartbeats of node 2 show its clients", || {
+        let has_clients = |it: &quic_handoff_admin::MemberStatus| {
+            it.server_id == Some(quic_handoff_types::ServerId(2)) && it.connections > 0
+        };
+        (0..3).all(|index| {
+            let members = site.connect_admin(index).unwrap().list_members().unwrap();
+            members.iter().any(has_clients)
+        })
+    });
+    (site, clients)
+}
+
+#[test]
+fn rollout_stops_if_a_patched_node_is_no_longer_a_target() {
+    let (mut site, clients) = prepare_incompatible_patch();
     let outcome =
         (site.run_rollout("true", "")).expect_failure(1, &["no longer a target", "[::1]"]);
     assert_eq!(outcome.parse_json()["remaining"], json!([1, 2, 3]));
     verify_clients(clients);
+}
+
+#[test]
+fn rollout_that_may_close_connections_accepts_an_incompatible_patch() {
+    let (mut site, _clients) = prepare_incompatible_patch();
+    site.undrain(2).unwrap();
+    let outcome = site.run_rollout("true", "--on-timeout close --skip 3");
+    assert_eq!(
+        outcome.expect_success().parse_json()["patched"],
+        json!([1, 2])
+    );
 }

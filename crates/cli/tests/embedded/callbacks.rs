@@ -100,27 +100,45 @@ fn upgrade_to_a_build_that_panics_with_connections_is_undone() {
         if state == NodeState::Cordoned {
             site.cluster.cordon(0).unwrap();
         }
-        let mut ports = PortRange::reserve(16).unwrap();
-        let layout = &mut site.cluster.layout;
-        layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
-        layout.write_configs().unwrap();
-        let config_path = layout.node_config_path(0);
         let controls = Arc::new(Controls {
             panicking_method_after_restore: Some(method),
             ..Controls::default()
         });
-        let create = move |_| Ok(ControlledProbe(Probe::default(), controls.clone()));
-        let upgrade = std::thread::spawn(move || take_over_node(&config_path, create));
-        wait_until(|| upgrade.is_finished());
-        let result = upgrade.join().unwrap();
-        assert!(
-            matches!(&result, Err(Error::Takeover(reason)) if reason.contains("panicked")),
-            "{method}: {result:?}"
-        );
+        expect_undone_upgrade(&mut site, controls);
         wait_until(|| site.get_status(0).state == state);
         assert_eq!(site.get_status(0).connections, 5, "{method}");
         clients.stop().unwrap().check_connections().unwrap();
     }
+}
+
+#[test]
+fn build_that_panics_at_its_start_gets_no_connection() {
+    let mut site = Site::start(1, 1, |_| {});
+    let clients = site.connect_clients(0, 5);
+    let controls = Arc::new(Controls {
+        panicking_method: Some("poll").into(),
+        ..Controls::default()
+    });
+    expect_undone_upgrade(&mut site, controls.clone());
+    assert_eq!(controls.handoff_call_count.load(Ordering::Relaxed), 0);
+    clients.stop().unwrap().check_connections().unwrap();
+}
+
+/// Upgrades the first node to an application with `controls`, which must panic.
+fn expect_undone_upgrade(site: &mut Site, controls: Arc<Controls>) {
+    let mut ports = PortRange::reserve(16).unwrap();
+    let layout = &mut site.cluster.layout;
+    layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
+    layout.write_configs().unwrap();
+    let config_path = layout.node_config_path(0);
+    let create = move |_| Ok(ControlledProbe(Probe::default(), controls.clone()));
+    let upgrade = std::thread::spawn(move || take_over_node(&config_path, create));
+    wait_until(|| upgrade.is_finished());
+    let result = upgrade.join().unwrap();
+    assert!(
+        matches!(&result, Err(Error::Takeover(reason)) if reason.contains("panicked")),
+        "{result:?}"
+    );
 }
 
 fn check_drain_after_panic(methods: &[&'static str]) {

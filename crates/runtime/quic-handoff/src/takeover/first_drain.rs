@@ -20,6 +20,7 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A supervisor can restart the node each time that it exits. The last such process stays.
 const MAX_RESTART_COUNT: u32 = 3;
+const PANIC_REASON: &str = "the new process's application panicked outside any connection";
 
 impl Takeover<'_> {
     pub(super) fn advance_predecessor(&mut self) -> Progress {
@@ -31,6 +32,10 @@ impl Takeover<'_> {
             if self.step < Step::HandingOver && self.predecessor.is_reserved() {
                 // If the interim node stays in standby, the shutdown uses the other nodes.
                 let _ = self.prepare_interim();
+            }
+            if self.step == Step::HandingOver && self.interim.node.has_application_panicked() {
+                // It fails during a shutdown, which goes on.
+                let _ = self.restore_predecessor();
             }
             if self.step >= Step::HandingOver {
                 let timeout_ms = 2 * POLL_INTERVAL.as_millis() as u64;
@@ -90,6 +95,9 @@ impl Takeover<'_> {
         {
             return self.wait_for_timeout(REFUSAL_TIMEOUT, reason);
         }
+        if self.interim.is_in_standby && self.interim.has_application_panicked() {
+            return Err(PANIC_REASON.into());
+        }
         self.interim.leave_standby();
         Ok(true)
     }
@@ -147,7 +155,7 @@ impl Takeover<'_> {
 
     /// Undoes the handover, because the new node would panic as the interim node has.
     fn restore_predecessor(&mut self) -> Progress {
-        self.failure = Some("the new process's application panicked outside any connection".into());
+        self.failure = Some(PANIC_REASON.into());
         let request = match self.is_cordoned {
             true => Request::Cordon,
             false => Request::Undrain,
