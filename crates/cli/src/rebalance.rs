@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::drain::describe_drain;
 use crate::output::{print_json, print_progress, print_result};
+use crate::rollout::is_taking_over;
 use crate::site::{NodeAddress, Site};
 
 #[derive(clap::Args)]
@@ -54,14 +55,22 @@ struct Transfer {
 pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
     let site = Site::load(&arguments.config)?;
     let mut nodes = Vec::new();
-    for member in site.list_members()? {
+    let members = site.list_members()?;
+    for member in &members {
         // A drained node may be powered off already.
         let (Some(server_id), NodeState::Serving) = (member.server_id, member.state) else {
             continue;
         };
         let address = member.address;
+        // Neither node of an upgrade in place accepts a drain, and one of them is about to stop.
+        if members.iter().any(|other| {
+            other.server_id == Some(server_id.toggle_interim())
+                && other.address.ip() == address.ip()
+        }) {
+            continue;
+        }
         let (_, status) = site.connect(NodeAddress { server_id, address })?;
-        if status.state == NodeState::Serving {
+        if status.state == NodeState::Serving && !is_taking_over(&status) {
             nodes.push(Node {
                 server_id: status.server_id,
                 connections: status.connections,

@@ -18,7 +18,8 @@ use crate::drain::DeadlineOptions;
 use crate::lock::lock_path;
 use crate::output::{format_list, print_json, print_progress, print_result};
 use crate::site::{NodeAddress, Site, parse_server_id, select_nodes};
-use executor::{Executor, Report, is_taking_over};
+pub use executor::is_taking_over;
+use executor::{Executor, Report};
 use state::{NodeRecord, RolloutState, Stage};
 
 #[derive(clap::Args)]

@@ -55,6 +55,23 @@ fn paused_upgrade_refuses_every_change_of_state_and_keeps_a_cordon() {
 }
 
 #[test]
+fn rebalance_plans_no_transfer_for_an_interim_node() {
+    let site = UpgradableSite::start(2, |options| options.routing_lag = Duration::from_secs(1));
+    let _clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
+    let mut upgrade = site.start_first_upgrade();
+    wait_until("the old node has handed its connections over", || {
+        upgrade.has_ended() || (site.site.get_status(0)).is_ok_and(|it| it.connections == 0)
+    });
+    let outcome = site.site.run_as_admin("rebalance --dry-run --json");
+    let plan = outcome.expect_success().parse_json();
+    for transfer in plan["transfers"].as_array().unwrap() {
+        let ids = [&transfer["source"], &transfer["target"]];
+        assert!(ids.iter().all(|id| id.as_u64().unwrap() <= 2), "{plan}");
+    }
+    upgrade.wait_for_outcome().expect_success();
+}
+
+#[test]
 fn interim_node_that_cannot_join_takes_no_packet_and_exits() {
     let mut site = UpgradableSite::start(1, |options| {
         (options.mode, options.router_count) = (ReplyMode::Direct, 0)
