@@ -67,6 +67,13 @@ impl Simulation<'_> {
                     process.machine.extra_datagram_cost = cost;
                 }
             }
+            Action::DisconnectRouter(index) => {
+                if let Some(Some(process)) = self.routers.get_mut(usize::from(index)) {
+                    process.disconnection_time = now;
+                    self.record_fault(FaultKind::Router, DETECTION_TIME);
+                    self.simulation.recorder.record_faulty_router(index);
+                }
+            }
             Action::SlowDownRouter { index, cost } => {
                 if let Some(Some(process)) = self.routers.get_mut(usize::from(index)) {
                     process.reply_cost = cost;

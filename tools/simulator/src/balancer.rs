@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 use crate::Ingress;
 use crate::events::Event;
 use crate::node::WorkerInput;
-use crate::router::Origin;
+use crate::router::{Origin, RouterProcess};
 use crate::simulation::Simulation;
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,10 +22,18 @@ impl Simulation<'_> {
         let simulation = &mut self.simulation;
         let hash = FxBuildHasher.hash_one(client_address) as usize;
         if simulation.scenario.ingress != Ingress::Ecmp {
-            let live_count = self.routers.iter().flatten().count();
+            let check_time = simulation.now - simulation.scenario.routing_lag;
+            let is_used = |router: &RouterProcess| check_time < router.disconnection_time;
+            let live_count = self
+                .routers
+                .iter()
+                .flatten()
+                .filter(|it| is_used(it))
+                .count();
             let mut live_routers = (0..)
                 .zip(&mut self.routers)
-                .filter_map(|(index, it)| Some((index, it.as_mut()?)));
+                .filter_map(|(index, it)| Some((index, it.as_mut()?)))
+                .filter(|(_, it)| is_used(it));
             if let Some((index, router)) = live_routers.nth(hash % live_count.max(1)) {
                 (simulation.recorder).record_router_client(simulation.now, index, client_address);
                 router.receive_datagram(simulation, Origin::Client(client_address), bytes);

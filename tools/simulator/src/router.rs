@@ -31,6 +31,8 @@ pub(crate) struct RouterProcess {
     tunnel_queue: VecDeque<Vec<u8>>,
     idle_time: Instant,
     pub reply_cost: Duration,
+    /// When it lost its link to the clients, or [`Instant::NEVER`].
+    pub disconnection_time: Instant,
     timer: Timer,
     pub resume_time: Instant,
 }
@@ -58,6 +60,7 @@ impl RouterProcess {
             tunnel_queue: VecDeque::new(),
             idle_time: simulation.now,
             reply_cost: Duration::ZERO,
+            disconnection_time: Instant::NEVER,
             timer,
             resume_time: simulation.now,
         }
@@ -81,6 +84,7 @@ impl RouterProcess {
         bytes: Vec<u8>,
     ) {
         match origin {
+            Origin::Client(_) if simulation.now >= self.disconnection_time => return,
             Origin::Site(Channel::Tunnel) if !self.reply_cost.is_zero() => {
                 self.tunnel_queue.push_back(bytes)
             }
@@ -117,7 +121,9 @@ impl RouterProcess {
                     channel,
                     &mut bytes,
                     |address, _, reply| {
-                        simulation.send_datagram(member, address, reply.to_vec());
+                        if now < self.disconnection_time {
+                            simulation.send_datagram(member, address, reply.to_vec());
+                        }
                         self.idle_time = self.idle_time.max(now) + self.reply_cost;
                         true
                     },

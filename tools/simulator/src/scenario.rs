@@ -257,6 +257,8 @@ pub enum Action {
     },
     /// From now on each datagram takes the node `cost` more CPU time, as with a costly application.
     SlowDown { node: u16, cost: Duration },
+    /// From now on, the router has no link to the clients. The balancer notices that after the routing lag.
+    DisconnectRouter(u8),
     /// From now on, each reply takes the router's process `cost`.
     SlowDownRouter { index: u8, cost: Duration },
     /// The node's monotonic clock jumps forward.

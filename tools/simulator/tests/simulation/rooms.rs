@@ -398,3 +398,40 @@ mod mutations {
         assert_caught(Mutation::RunMembersBeforeGroup, create, &["chat message"]);
     }
 }
+
+/// Handoff messages cross a cut link through a third member, but a link's key needs a direct dial.
+#[test]
+#[should_panic(expected = "clients could not join across the cut link")]
+fn known_issue_joins_do_not_cross_a_cut_link_after_one_end_has_restarted() {
+    let count_failures = |restarts: bool| {
+        let mut scenario = Scenario::new(0, create_rooms_workload(), 12);
+        scenario.node_count = 3;
+        let cut = Action::ImpairLink {
+            members: [Member::Node(1), Member::Node(2)],
+            direction: Direction::Both,
+            conditions: quic_handoff_simulator::LinkConditions::CUT,
+            duration: millis(15_000),
+        };
+        let end_drain = match restarts {
+            true => Action::Kill {
+                member: Member::Node(2),
+                restart_after: Some(millis(100)),
+            },
+            false => Action::Undrain(2),
+        };
+        scenario
+            .add_action(Trigger::Time(millis(100)), cut)
+            .add_action(Trigger::Time(millis(2_000)), Action::drain(2))
+            .add_action(Trigger::SafeToStop(2), end_drain)
+            .add_action(Trigger::Time(millis(5_000)), Action::Connect(24));
+        let outcome = quic_handoff_simulator::run_scenario(&scenario);
+        let clients = outcome.clients.iter();
+        clients.map(|it| it.counters.failed_joins).sum::<u64>()
+    };
+    assert_eq!(count_failures(false), 0);
+    assert_eq!(
+        count_failures(true),
+        0,
+        "clients could not join across the cut link"
+    );
+}

@@ -1,8 +1,9 @@
 //! Slow and failing routers.
 
+use quic_handoff_load::Workload;
 use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
-    Action, Direction, Ingress, LinkConditions, Member, Trigger, create_mixed_workload,
+    Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, create_mixed_workload,
 };
 
 use crate::{
@@ -129,4 +130,20 @@ fn clients_of_another_router_are_timed_during_a_router_fault() {
         run_passing(&scenario).report.counts.timed_replies
     };
     assert!(count_timed_replies(2) > count_timed_replies(1) + 500);
+}
+
+#[test]
+fn listeners_survive_when_their_router_loses_only_its_link_to_the_clients() {
+    for (router_count, rate_hz) in [(2, 20), (3, 20), (2, 1)] {
+        let ticks = format!("{{ rate_hz = {rate_hz}, bytes = 100 }}");
+        let text = format!("class = [{{ name = 'listener', rtt_ms = 40, ticks = {ticks} }}]");
+        let mut scenario = Scenario::new(0, Workload::parse(&text).unwrap(), 20);
+        (scenario.router_count, scenario.routing_lag) = (router_count, millis(300));
+        scenario.workload.connection.idle_timeout = millis(5_000);
+        scenario.workload.connection.keep_alive_interval = millis(0);
+        scenario
+            .add_action(Trigger::Time(millis(3_000)), Action::DisconnectRouter(0))
+            .add_action(Trigger::Time(millis(12_000)), Action::Connect(1));
+        run_lossless(&scenario);
+    }
 }

@@ -339,16 +339,30 @@ impl<A: Application> Core<A> {
             MAX_DATAGRAMS_PER_TURN
         };
         let (mut datagram_count, mut sent_bytes) = (0, 0);
-        while datagram_count < max_datagram_count
-            && let Some(transmit) = connection.poll_transmit(&mut context, &mut self.scratch)
-        {
+        let mut other_ingress = None;
+        while datagram_count < max_datagram_count {
+            let Some(transmit) = connection.poll_transmit(&mut context, &mut self.scratch) else {
+                // The router may have lost its link to the clients. One that only listens shows its new
+                // ingress only once it has a packet to acknowledge.
+                if self.egress.has_several_reply_routes()
+                    && (metadata.reply_route).poll_silence(connection.count_silence_doublings(now))
+                    && connection.is_established()
+                    && let Some(other) = self.egress.select_other_ingress(ingress)
+                {
+                    connection.request_ping();
+                    other_ingress = Some(other);
+                    continue;
+                }
+                break;
+            };
             datagram_count += 1;
             sent_bytes += transmit.length;
             let is_sent = self.egress.send_to_client(
                 metadata.key,
                 (
                     transmit.destination,
-                    metadata.reply_route.get_ingress(transmit.destination),
+                    (other_ingress.take())
+                        .or(metadata.reply_route.get_ingress(transmit.destination)),
                 ),
                 transmit.ecn,
                 &self.scratch[..transmit.length],

@@ -45,6 +45,17 @@ impl Connection {
         self.is_established() && self.recovery.request_confirmation(can_pad)
     }
 
+    /// How often the client's silence has doubled since it reached one probe timeout.
+    #[inline]
+    pub fn count_silence_doublings(&self, now: Instant) -> u8 {
+        self.recovery.count_silence_doublings(now)
+    }
+
+    /// Makes the next packet ack-eliciting, and sends a PING if there is no other.
+    pub fn request_ping(&mut self) {
+        self.idle.request_ping();
+    }
+
     /// Starts the rotation that the activation has requested without waiting for the client. Its
     /// present IDs route to the previous owner, so its acknowledgments may never arrive.
     pub fn force_id_rotation(&mut self) {

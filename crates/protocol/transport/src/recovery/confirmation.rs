@@ -75,6 +75,20 @@ impl Recovery {
         };
     }
 
+    /// The probe timeouts alone do not show a silence while each new packet postpones them.
+    #[inline]
+    pub fn count_silence_doublings(&self, now: Instant) -> u8 {
+        let pto = self.pto();
+        if now - self.application.received.largest_received_at < 2 * pto {
+            return 0;
+        }
+        let mut outstanding = self.application.sent.iter_outstanding();
+        let oldest = outstanding.find(|(_, packet)| packet.has_any(ACK_ELICITING));
+        let age = oldest.map_or(Duration::ZERO, |(_, packet)| now - packet.sent_at);
+        let count = (age.as_micros() / pto.as_micros().max(1)).checked_ilog2();
+        (count.unwrap_or(0) as u8).max(self.pto_count.saturating_sub(1))
+    }
+
     /// Precedes the processing of a 1-RTT ACK frame.
     #[inline]
     pub(super) fn observe_ack(&mut self, ack: &Ack) {

@@ -84,6 +84,16 @@ impl Egress {
         self.reply_mode == ReplyMode::Direct || self.routers.can_reply(ingress)
     }
 
+    #[inline]
+    pub(crate) fn has_several_reply_routes(&self) -> bool {
+        self.reply_mode == ReplyMode::Relay && self.routers.has_several()
+    }
+
+    /// Where to send a PING for a client that does not answer the replies through `ingress`.
+    pub(crate) fn select_other_ingress(&mut self, ingress: Option<IngressId>) -> Option<IngressId> {
+        self.routers.select_other_ingress(ingress?)
+    }
+
     /// Sends a datagram from the service address, and returns whether there was a way to.
     #[inline]
     pub(crate) fn send_to_client(

@@ -15,6 +15,8 @@ pub(crate) struct ReplyRoute {
     ingress: Option<IngressId>,
     /// A second client address with another ingress, as during a migration.
     other_path: Option<Box<(SocketAddr, IngressId)>>,
+    /// The count at the latest [`Self::poll_silence`].
+    doubling_count: u8,
 }
 
 impl ReplyRoute {
@@ -22,7 +24,15 @@ impl ReplyRoute {
         Self {
             ingress,
             other_path: None,
+            doubling_count: 0,
         }
+    }
+
+    /// Returns `true` once for each [doubling](Connection::count_silence_doublings) of a client's silence.
+    #[inline]
+    pub(crate) fn poll_silence(&mut self, doubling_count: u8) -> bool {
+        std::mem::replace(&mut self.doubling_count, doubling_count) != doubling_count
+            && doubling_count > 0
     }
 
     /// The ingress of the latest packet from `client_address`.
@@ -116,11 +126,36 @@ impl RouterSockets {
     #[inline]
     pub(crate) fn select_fallback(&mut self, ingress: Option<IngressId>) -> Option<Destination> {
         ingress.filter(|ingress| self.unreachable_ingresses.contains(ingress))?;
+        let index = self.select_index(self.default.len());
+        self.default.get(index).copied()
+    }
+
+    /// The ingress of another router than the one in use for `ingress`, if possible with the same service
+    /// address. They take turns.
+    #[cold]
+    pub(crate) fn select_other_ingress(&mut self, ingress: IngressId) -> Option<IngressId> {
+        let own = self.entries.iter().find(|it| it.ingress == Some(ingress));
+        let own_endpoint = own.filter(|it| it.is_preferred)?.endpoint;
+        let mut others: Vec<_> = (self.entries.iter())
+            .filter(|it| it.is_preferred && it.endpoint != own_endpoint)
+            .filter_map(|it| it.ingress)
+            .collect();
+        if others.iter().any(|it| it.has_same_service_address(ingress)) {
+            others.retain(|it| it.has_same_service_address(ingress));
+        }
+        others.get(self.select_index(others.len())).copied()
+    }
+
+    fn select_index(&mut self, count: usize) -> usize {
         self.fallback_count += 1;
         // Without mixing, a fixed order of connections would give each the same router every time.
         let hash = (self.fallback_count as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        let index = (hash * self.default.len() as u64) >> 32;
-        self.default.get(index as usize).copied()
+        ((hash * count as u64) >> 32) as usize
+    }
+
+    #[inline]
+    pub(crate) fn has_several(&self) -> bool {
+        self.entries.len() > 1
     }
 
     /// Whether a reachable router sends from the service address of `ingress`.
