@@ -37,6 +37,8 @@ So the likely mechanism is that the client discards its old keys three probe tim
 The target cannot postpone its answer to a key update, because it must use the new keys for the ACK.
 
 **Not fixed.** COMMIT would have to wait until the source's last reply has passed the router, which freezes the connection for longer than 300 ms, or refuses the drain that ends the stall.
+Two more options were rejected without a trial. A target that held its answer to a key update until the source's replies had arrived would stall the client as long.
+Copies of those replies through the target would put a packet number on the wire twice.
 [Rollouts of starved sites](kb1-overloaded-rollouts.md) lost about as many frames as the same sites without one. One later pair of runs, with stalls of up to 10 s, lost 66 against 0, for a cause that is not established.
 
 **Test.** `known_issue_replies_that_the_target_overtakes_are_discarded`, which is expected to fail.
