@@ -91,7 +91,7 @@ impl LinkEnd {
         counters: &mut LinkCounters,
     ) -> io::Result<()> {
         let capacity = self.packet_size.saturating_sub(PACKET_OVERHEAD);
-        let admitted = self.apply_rate_limit(output, counters);
+        let admitted = self.apply_rate_limit(socket, output, counters);
         let datagrams = admitted.as_ref().unwrap_or(output);
         let (mut start, mut ends) = (0, &datagrams.unreliable_ends[..]);
         while !ends.is_empty() {
@@ -115,9 +115,17 @@ impl LinkEnd {
     }
 
     /// While the link has a rate limit, returns the unreliable frames of `output` that are within it.
-    fn apply_rate_limit(&mut self, output: &Output, counters: &mut LinkCounters) -> Option<Output> {
+    fn apply_rate_limit(
+        &mut self,
+        socket: &TcpStream,
+        output: &Output,
+        counters: &mut LinkCounters,
+    ) -> Option<Output> {
+        self.rate_limit
+            .take_if(|limit| limit.has_expired(read_clock()));
         let limit = self.rate_limit.as_mut()?;
         let (now, mut admitted) = (read_clock(), Output::default());
+        limit.update_limit(now, || self.stream.read_progress(socket));
         read_frames(&output.unreliable, |key, frame| match frame {
             Frame::Datagram(payload)
                 if !limit.admit_datagram(now, key, Frame::HEADER_SIZE + payload.len()) =>
@@ -126,7 +134,6 @@ impl LinkEnd {
             }
             frame => admitted.push(key, frame),
         });
-        self.rate_limit.take_if(|limit| limit.has_expired(now));
         Some(admitted)
     }
 
@@ -135,7 +142,10 @@ impl LinkEnd {
         let count_overflows = || count_receive_drops(socket).unwrap_or_default();
         let report =
             (self.loss_meter).record_packet(read_clock(), size, counter_increase, count_overflows);
-        if let Some(LossReport { rate, loss_percent }) = report {
+        // In link version 1, a probe's counter would make all later packets look like replays.
+        if let Some(LossReport { rate, loss_percent }) = report
+            && !self.stream.is_version_1()
+        {
             let mut frames = Vec::new();
             Frame::Congestion(rate, loss_percent).encode(NO_SESSION, &mut frames);
             self.send_packet(socket, &frames, true);

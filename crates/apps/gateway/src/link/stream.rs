@@ -5,11 +5,13 @@ use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use quic_handoff_application::ConnectionKey;
+use quic_handoff_io::count_unacknowledged_bytes;
 use rustix::event::epoll::EventFlags;
 use serde::{Deserialize, Serialize};
 
 use super::Epoll;
 use super::cipher::RecordCipher;
+use super::congestion::TcpProgress;
 use super::tls_records::TlsRecordCipher;
 use crate::protocol::{Frame, read_frames};
 
@@ -112,6 +114,16 @@ impl LinkStream {
 
     pub fn count_unsent_bytes(&self) -> usize {
         self.output.len() - self.output_start
+    }
+
+    pub(super) fn read_progress(&self, socket: &TcpStream) -> TcpProgress {
+        let unsent_size = self.count_unsent_bytes() as u64;
+        // It fails only on a listener.
+        let unacknowledged_size = count_unacknowledged_bytes(socket).unwrap_or(0) as u64;
+        TcpProgress {
+            queued_size: self.written_size + unsent_size,
+            pending_size: unsent_size + unacknowledged_size,
+        }
     }
 
     /// The unsent bytes without the datagrams, which have their own limit and must not starve streams.
