@@ -4,6 +4,9 @@
 //! therefore answers an unreadable datagram with a discovery message, which the sender cannot read either.
 //! A node that is withheld for this reason answers nothing, and contacts only the seeds that have fallen
 //! silent, so that it withholds no later newcomer in turn.
+//!
+//! An unreadable datagram is weak evidence: it may be for an earlier process at the local address, or from
+//! a newcomer at a seed's address. So an address that has lately used the local key counts for the node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -14,7 +17,8 @@ use crate::OpenError;
 
 /// The senders are not authenticated, so this bounds the reflected traffic.
 const MAX_ANSWERS_PER_TICK: usize = 8;
-/// How long a seed counts as foreign after its latest unreadable datagram.
+/// How long a datagram shows which keys an address has. It exceeds the period after a start in which
+/// one foreign seed withholds a node.
 const FOREIGN_SEED_TICKS: u64 = 30;
 /// A withheld node contacts a foreign seed that has been silent for this long.
 const PROBE_DELAY_TICKS: u64 = 10;
@@ -32,6 +36,8 @@ struct ForeignSeed {
 #[derive(Default)]
 pub(super) struct Rejections {
     seeds: BTreeMap<SocketAddr, ForeignSeed>,
+    /// For each address that has lately used the local active key, the tick at which it last did.
+    same_key_ticks: BTreeMap<SocketAddr, u64>,
     /// Whether foreign seeds have ever withheld the local node.
     pub was_withheld: bool,
     /// The senders that the next tick answers. An immediate answer would be answered in turn.
@@ -46,7 +52,10 @@ impl Membership {
         {
             return;
         }
-        if self.tick_count >= CONTACT_TICKS && self.seeds.contains(&source) {
+        if self.tick_count >= CONTACT_TICKS
+            && self.seeds.contains(&source)
+            && !self.rejections.same_key_ticks.contains_key(&source)
+        {
             let next_id = self.sender.get_active_key_id().wrapping_add(1);
             let seed = ForeignSeed {
                 tick: self.tick_count,
@@ -56,6 +65,17 @@ impl Membership {
         }
         if self.rejections.senders.len() < MAX_ANSWERS_PER_TICK {
             self.rejections.senders.insert(source);
+        }
+    }
+
+    /// Notes an authentic membership message from `source`, which has used the site key `key_id`. A sender
+    /// with another active key may have retired the local one.
+    pub(super) fn record_sender_key(&mut self, source: SocketAddr, key_id: u8) {
+        if key_id == self.sender.get_active_key_id() {
+            self.rejections
+                .same_key_ticks
+                .insert(source, self.tick_count);
+            self.rejections.seeds.remove(&source);
         }
     }
 
@@ -95,6 +115,8 @@ impl Membership {
     }
 
     pub(super) fn answer_rejections(&mut self) {
+        (self.rejections.same_key_ticks)
+            .retain(|_, tick| self.tick_count < *tick + FOREIGN_SEED_TICKS);
         for address in std::mem::take(&mut self.rejections.senders) {
             if !self.is_heard_at(address) && !self.has_foreign_keys() {
                 self.requests.entry(address).or_default().includes_discovery = true;
@@ -102,10 +124,13 @@ impl Membership {
         }
     }
 
-    /// By how many the seeds that send only unreadable datagrams outnumber the members that are heard.
+    /// By how many the seeds that send only unreadable datagrams outnumber the members that are heard,
+    /// or that have lately used the local key.
     pub(super) fn count_excess_foreign_seeds(&self) -> usize {
         let heard = self.peers.values().filter(|peer| peer.is_heard());
-        (self.iter_foreign_seeds().count()).saturating_sub(heard.count())
+        let unheard =
+            (self.rejections.same_key_ticks.keys()).filter(|&&address| !self.is_heard_at(address));
+        (self.iter_foreign_seeds().count()).saturating_sub(heard.count() + unheard.count())
     }
 
     fn iter_foreign_seeds(&self) -> impl Iterator<Item = (&SocketAddr, &ForeignSeed)> {

@@ -60,6 +60,7 @@ impl Membership {
             Err(OpenError::NotAuthentic) => (self.discovery_receiver.open(now, datagram)?, true),
             Err(error) => return Err(error),
         };
+        let key_id = records.key_id;
         while let Some((header, payload)) = records.next_record() {
             if header.kind == RecordKind::Census && !is_discovery {
                 (self.handle_census_record(now, payload)).ok_or(OpenError::Malformed)?;
@@ -83,6 +84,7 @@ impl Membership {
             {
                 continue;
             }
+            self.record_sender_key(info.endpoint.site_address, key_id);
             if is_discovery {
                 self.answer_discovery(&info, heartbeat.requests_reply);
             } else if let Some(page) = heartbeat.feed_page {

@@ -239,6 +239,8 @@ impl CaptureReader {
 
 /// The records of one datagram, and those that its fragments completed.
 pub struct Records<'a> {
+    /// The site key that the sender has used.
+    pub(crate) key_id: u8,
     reassembled: Vec<u8>,
     reassembled_offset: usize,
     packed: &'a mut [u8],
@@ -260,6 +262,7 @@ impl<'a> Records<'a> {
             }
         }
         Self {
+            key_id: header.key_id,
             reassembled,
             reassembled_offset: 0,
             packed,

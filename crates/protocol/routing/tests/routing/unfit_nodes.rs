@@ -287,6 +287,53 @@ fn node_that_foreign_seeds_outnumber_is_withheld_again_after_their_outage() {
     site.run_until(SECOND, |site| site.members[1].local().is_withheld);
 }
 
+/// The seed keeps addressing the earlier process, and those heartbeats are unreadable.
+#[test]
+fn node_that_restarts_while_its_seed_cannot_hear_it_takes_traffic() {
+    for delay_ms in [0, 150, 2_000, 20_000] {
+        let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+        site.seed_count = 2;
+        site.run_for(3 * SECOND);
+        site.cut_links.insert((1, 0));
+        site.run_for(Duration::from_millis(delay_ms));
+        restart_node(&mut site, 1);
+        site.run_while_asserting(10 * SECOND, |site| {
+            let node = &site.members[1];
+            node.join_status() == JoinStatus::Joining || !node.local().is_withheld
+        });
+        assert_eq!(site.members[1].join_status(), JoinStatus::Joined);
+    }
+}
+
+/// As when the interim node of a second upgrade has another keyring.
+#[test]
+fn new_node_takes_traffic_when_a_seed_that_it_has_heard_returns_with_other_site_keys() {
+    for seed_key_id in [1, 7] {
+        let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+        site.seed_count = 2;
+        restart_node(&mut site, 1);
+        site.run_for(SECOND / 5);
+        site.stopped.insert(0);
+        site.run_for(SECOND);
+        site.start_member(0, Role::Node(ServerId(0)));
+        site.members[0].set_keyring(create_site_keyring(seed_key_id, &[]));
+        site.run_while_asserting(10 * SECOND, |site| !site.members[1].local().is_withheld);
+        assert!(site.members[0].local().is_withheld);
+    }
+}
+
+/// It can read the seed's discovery messages, but the seed cannot read it.
+#[test]
+fn node_that_restarts_with_a_retired_active_key_and_the_current_one_is_withheld() {
+    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+    (site.members.iter_mut()).for_each(|it| it.set_keyring(create_site_keyring(1, &[])));
+    site.run_for(3 * SECOND);
+    restart_node(&mut site, 1);
+    site.members[1].set_keyring(create_site_keyring(0, &[1]));
+    site.run_until(SECOND, |site| site.members[1].local().is_withheld);
+    site.run_while_asserting(10 * SECOND, |site| site.members[1].local().is_withheld);
+}
+
 #[test]
 fn newer_site_key_serves_if_two_nodes_start_together() {
     let mut site = VirtualSite::start(2, 0, Duration::ZERO);
