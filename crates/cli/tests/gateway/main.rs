@@ -4,6 +4,7 @@ mod authorization;
 mod callback;
 mod closed_clients;
 mod connectors;
+mod credentials;
 #[path = "../earlier_release/mod.rs"]
 mod earlier_release;
 mod end_orders;

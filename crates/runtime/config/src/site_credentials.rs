@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
-use rustls::pki_types::UnixTime;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -131,6 +131,11 @@ impl SiteCredentials {
             ));
         }
         Ok(credentials)
+    }
+
+    /// The member's own certificate, without intermediates.
+    pub fn get_certificate(&self) -> &CertificateDer<'static> {
+        &self.certified_key.cert[0]
     }
 
     /// A TLS 1.3 server that requires a client certificate and never resumes a session.

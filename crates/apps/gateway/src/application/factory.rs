@@ -55,11 +55,11 @@ impl GatewayFactory {
             site_mtu: config.site.mtu,
             current: Mutex::new(Revision {
                 number: 0,
-                identity: Identity {
-                    files: config.credentials.clone(),
-                    site: config.site.name.clone(),
-                    role: Role::Node(config.server_id),
-                },
+                identity: Identity::load(
+                    config.credentials.clone(),
+                    config.site.name.clone(),
+                    Role::Node(config.server_id),
+                )?,
                 callback: start_callback(&settings)?,
                 settings: Arc::new(settings),
             }),
@@ -104,11 +104,8 @@ impl Shared {
             settings.protocols == previous.settings.protocols,
             "`protocols` has changed, which needs a restart"
         );
-        let identity = Identity {
-            files: NodeConfig::load(&self.config_path)?.credentials,
-            ..previous.identity
-        };
-        identity.load_credentials()?;
+        let files = NodeConfig::load(&self.config_path)?.credentials;
+        let identity = Identity::load(files, previous.identity.site, previous.identity.role)?;
         let callback = start_callback(&settings)?;
         resolve_hosts(&mut settings, &previous.settings.connectors, true);
         self.publish(identity, settings, callback);

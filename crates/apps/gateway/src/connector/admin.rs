@@ -76,7 +76,7 @@ pub fn call_connector(
     let address = config.address;
     let mut stream = connect_tls(
         &config.site,
-        || Ok(credentials),
+        || credentials,
         (address, MIN_MTU),
         &[ADMIN_PROTOCOL],
     )

@@ -113,12 +113,11 @@ impl RunningConnector {
         on_handover: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self> {
         config.check_values()?;
-        let identity = Identity {
-            files: config.credentials.clone(),
-            site: config.site.clone(),
-            role: Role::Connector,
-        };
-        identity.load_credentials()?;
+        let identity = Identity::load(
+            config.credentials.clone(),
+            config.site.clone(),
+            Role::Connector,
+        )?;
         let handover_socket = format!("quic-handoff-connector-{:016x}", rand::random::<u64>());
         let handover_listener =
             UnixListener::bind_addr(&SocketAddr::from_abstract_name(&handover_socket)?)?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use quic_handoff::{encode_metrics, list_application_metrics};
 use quic_handoff_application::Metrics;
-use quic_handoff_config::{Role, read_certificates};
+use quic_handoff_config::Role;
 use quic_handoff_io::{Monitored, bind_listener, record_successor};
 use rustix::net::sockopt::socket_peercred;
 
@@ -105,8 +105,9 @@ impl Shared {
                 Role::Admin | Role::Node(_) => true,
                 // All connectors have one name, so only the certificate tells this one's file.
                 _ => {
-                    let own_chain = read_certificates(&self.identity.files.certificate)?;
-                    stream.conn.peer_certificates().and_then(<[_]>::first) == own_chain.first()
+                    let credentials = self.identity.load_credentials();
+                    stream.conn.peer_certificates().and_then(<[_]>::first)
+                        == Some(credentials.get_certificate())
                 }
             };
             return serve_request(stream, |request| {
@@ -211,9 +212,7 @@ impl Monitored for Monitor {
         let mut metrics = self.0.collect_metrics().ok()?;
         let labels = [("id", &*self.0.id.to_string()), ("release", RELEASE)];
         metrics.add_gauge("build", "The identity and the release", &labels, 1);
-        // Unreadable credentials admit no link, just as expired ones.
-        let expiry = (self.0.identity.load_credentials().ok())
-            .and_then(|credentials| credentials.expiry.duration_since(UNIX_EPOCH).ok());
+        let expiry = (self.0.identity.load_credentials().expiry).duration_since(UNIX_EPOCH);
         metrics.add_gauge(
             "certificate_expiry_timestamp_seconds",
             "When the first certificate of the credentials expires",

@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -39,18 +39,51 @@ const MAX_SEGMENT_SIZE: usize = 32_767;
 /// A process's certificate. It is read again for each link, so a renewed one needs no restart.
 #[derive(Clone)]
 pub struct Identity {
-    pub files: SiteCredentialFiles,
+    files: SiteCredentialFiles,
     pub site: String,
     pub role: Role,
+    cache: Arc<Mutex<CredentialCache>>,
+}
+
+struct CredentialCache {
+    credentials: SiteCredentials,
+    /// The error of the latest load, so that a lasting one is logged once.
+    error: Option<String>,
 }
 
 impl Identity {
-    pub fn load_credentials(&self) -> Result<SiteCredentials> {
-        Ok(SiteCredentials::load_for_role(
-            &self.files,
-            &self.site,
-            self.role,
-        )?)
+    /// Fails unless `files` hold valid credentials of `role` in `site`.
+    pub fn load(files: SiteCredentialFiles, site: String, role: Role) -> Result<Self> {
+        let cache = CredentialCache {
+            credentials: SiteCredentials::load_for_role(&files, &site, role)?,
+            error: None,
+        };
+        Ok(Self {
+            files,
+            site,
+            role,
+            cache: Arc::new(Mutex::new(cache)),
+        })
+    }
+
+    /// The credentials in the files, or the latest valid ones while the files are missing or invalid.
+    pub fn load_credentials(&self) -> SiteCredentials {
+        let result = SiteCredentials::load_for_role(&self.files, &self.site, self.role);
+        let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
+        match result {
+            Ok(credentials) => (cache.credentials, cache.error) = (credentials, None),
+            Err(error) => {
+                let error = format!("{:#}", anyhow::Error::new(error));
+                if cache.error.as_ref() != Some(&error) {
+                    tracing::error!(
+                        error,
+                        "cannot load the credentials, so new links use the previous ones"
+                    );
+                    cache.error = Some(error);
+                }
+            }
+        }
+        cache.credentials.clone()
     }
 }
 
@@ -67,7 +100,7 @@ pub struct DialedLink {
 /// Connects to a connector's port, with TCP segments that fit `mtu` in both directions.
 pub fn connect_tls(
     site: &str,
-    load_credentials: impl FnOnce() -> Result<SiteCredentials>,
+    load_credentials: impl FnOnce() -> SiteCredentials,
     (address, mtu): (SocketAddr, usize),
     protocols: &[&[u8]],
 ) -> Result<StreamOwned<ClientConnection, TcpStream>> {
@@ -75,7 +108,7 @@ pub fn connect_tls(
     let segment_size = (mtu - header_size).min(MAX_SEGMENT_SIZE) as u32;
     let mut socket = connect_socket(address, segment_size, HANDSHAKE_TIMEOUT)?;
     configure_socket(&socket)?;
-    let mut config = load_credentials()?.build_client_config();
+    let mut config = load_credentials().build_client_config();
     config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
     let connector = SiteIdentity {
         site: site.to_owned(),
@@ -147,7 +180,7 @@ pub fn accept_tls(
     secrets: Arc<TrafficSecrets>,
 ) -> Result<(StreamOwned<ServerConnection, DeadlineSocket>, Role)> {
     configure_socket(&socket)?;
-    let mut config = identity.load_credentials()?.build_server_config();
+    let mut config = identity.load_credentials().build_server_config();
     let protocols = [MOVABLE_LINK_PROTOCOL, LINK_PROTOCOL, ADMIN_PROTOCOL];
     config.alpn_protocols = protocols.map(<[u8]>::to_vec).into();
     // A ticket would take a record number that `TlsRecordCipher` does not know of.
