@@ -8,8 +8,8 @@ use rcgen::{
 };
 use zeroize::Zeroizing;
 
-use crate::certificates::{CertificateSummary, read_certificates};
-use crate::file::{Secrecy, read_text};
+use crate::certificates::{CertificateSummary, read_certificates, read_pem};
+use crate::file::Secrecy;
 use crate::{CertificateFiles, ConfigError, SiteIdentity, StagedFile};
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -55,7 +55,7 @@ impl CertificateAuthority {
     /// Reads a CA whose key is in PKCS #8 format. Of several certificates, it takes the last valid
     /// one of that key.
     pub fn load(files: &CertificateFiles) -> Result<Self, ConfigError> {
-        let key = KeyPair::from_pem(&read_text(&files.private_key, Secrecy::Secret)?)
+        let key = KeyPair::from_pem(&read_pem(&files.private_key, Secrecy::Secret)?)
             .map_err(|error| ConfigError::invalid(&files.private_key, error))?;
         let mut selection = Err(format!(
             "has no certificate for the private key in {}",

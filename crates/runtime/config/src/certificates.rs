@@ -90,7 +90,7 @@ pub(crate) fn load_certified_key(
     for issuer in chain[1..].iter().flat_map(CertificateSummary::parse) {
         summary.not_after = summary.not_after.min(issuer.not_after);
     }
-    let key_text = read_text(key_path, Secrecy::Secret)?;
+    let key_text = read_pem(key_path, Secrecy::Secret)?;
     let key = PrivateKeyDer::from_pem_slice(key_text.as_bytes()).map_err(|_| {
         ConfigError::invalid(
             key_path,
@@ -121,11 +121,16 @@ pub fn load_trust_roots(path: &Path) -> Result<Arc<RootCertStore>, ConfigError> 
     Ok(Arc::new(roots))
 }
 
+/// Reads a file of certificates, with one PEM section after another and no indentation.
+pub fn read_certificate_pem(path: &Path) -> Result<Zeroizing<String>, ConfigError> {
+    read_pem(path, Secrecy::Public)
+}
+
 /// Reads a PEM file, and starts a line at each section. The parser would skip one that follows a byte
 /// order mark, indentation, or a concatenated file that lacks its final newline.
-pub fn read_certificate_pem(path: &Path) -> Result<Zeroizing<String>, ConfigError> {
-    let text = read_text(path, Secrecy::Public)?;
-    // The file may also hold a private key, so the buffer must not be reallocated.
+pub(crate) fn read_pem(path: &Path, secrecy: Secrecy) -> Result<Zeroizing<String>, ConfigError> {
+    let text = read_text(path, secrecy)?;
+    // The file may hold a private key, so the buffer must not be reallocated.
     let mut pem = Zeroizing::new(String::with_capacity(2 * text.len() + 1));
     for line in text.split(['\n', '\r']) {
         let line = line.trim_matches(is_blank);

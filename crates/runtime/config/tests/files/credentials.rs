@@ -24,6 +24,24 @@ fn certificate_carries_its_role_and_site() {
 }
 
 #[test]
+fn private_keys_may_be_indented_like_certificates() {
+    let fixture = Fixture::generate();
+    let indent_file = |path: &std::path::Path| {
+        let text = std::fs::read_to_string(path).unwrap();
+        std::fs::write(
+            path,
+            format!("\u{feff}  {}", text.replace('\n', "\r\n\t  ")),
+        )
+        .unwrap();
+    };
+    indent_file(&fixture.files.directory().join("site-ca.key"));
+    let files = fixture.files.issue_credentials(Role::Admin).unwrap();
+    indent_file(&files.private_key);
+    let credentials = SiteCredentials::load(&files, "paris").unwrap();
+    assert_eq!(credentials.identity.role, Role::Admin);
+}
+
+#[test]
 fn node_refuses_the_certificate_of_another_role() {
     let mut fixture = Fixture::generate();
     for role in [Role::Node(ServerId(8)), Role::Admin] {
