@@ -258,3 +258,22 @@ fn upgraded_last_node_waits_for_the_peer_of_its_predecessor_after_sigterm() {
     wait_until("node 1 has exited", || site.site.get_status(0).is_err());
     verify_clients(clients);
 }
+
+/// With systemd's default limit, the sixth failed start in 10 s would be the last.
+#[test]
+fn units_restart_without_a_start_limit() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/systemd");
+    for role in ["node", "router", "connector"] {
+        let path = directory.join(format!("quic-handoff-{role}.service"));
+        let unit = std::fs::read_to_string(path).unwrap();
+        let (unit_section, service_section) = unit.split_once("\n[Service]\n").unwrap();
+        assert!(
+            unit_section.contains("\nStartLimitIntervalSec=0\n"),
+            "{role}"
+        );
+        assert!(
+            service_section.contains("\nRestart=on-failure\nRestartSec=1\n"),
+            "{role}"
+        );
+    }
+}
