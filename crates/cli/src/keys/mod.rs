@@ -9,22 +9,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use quic_handoff_config::{NodeKeyring, RotationStep, SiteFiles, SiteKeyring, StagedFile};
-use quic_handoff_types::KeyringFingerprints;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::init::ADMIN_FILE;
 use crate::lock::lock_path;
-use crate::output::print_result;
+use crate::output::{print_progress, print_result};
 use crate::site::Site;
 use copies::{check_copies, list_copies};
 use preconditions::{
-    check_connection_ids_are_replaced, check_keyring_is_loaded, wait_for_preconditions,
+    check_connection_ids_are_replaced, check_keyring_is_current, check_keyring_is_loaded,
+    wait_for_preconditions,
 };
 
 #[derive(clap::Args)]
 #[command(
     after_help = "After each step, copy the keyring to every member and reload them all.\n\
-    `activate` and `retire` of site and connection ID keys change nothing until the running site shows that the step is safe."
+    `activate` and `retire` of site and connection ID keys change nothing until the running site shows that the step is safe.\n\
+    `add` changes nothing while the site answers and no member has the file's keys."
 )]
 pub struct Arguments {
     /// The step of the rotation
@@ -112,14 +113,14 @@ fn apply_step(arguments: &Arguments, path: &Path) -> Result<(u8, impl Deref<Targ
         return Ok((key_id, keyring.format_toml()));
     }
     let mut keyring = SiteKeyring::load(path)?;
-    let previous_fingerprints = keyring.compute_fingerprints();
+    let previous_keyring = keyring.clone();
     let key_id = match arguments.purpose {
         Purpose::Site => keyring.rotate_site_keys(step),
         _ => keyring.rotate_connection_id_keys(step),
     }
     .map_err(convert_error)?;
-    if step != RotationStep::Add && !arguments.force {
-        wait_until_step_is_safe(arguments, path, previous_fingerprints).context(
+    if !arguments.force {
+        wait_until_step_is_safe(arguments, path, &previous_keyring).context(
             "the step could lose connections, so nothing was changed (--force skips this check)",
         )?;
     }
@@ -129,11 +130,24 @@ fn apply_step(arguments: &Arguments, path: &Path) -> Result<(u8, impl Deref<Targ
 fn wait_until_step_is_safe(
     arguments: &Arguments,
     path: &Path,
-    expected: KeyringFingerprints,
+    keyring: &SiteKeyring,
 ) -> Result<()> {
     let default_config = arguments.directory.join(ADMIN_FILE);
-    let site = Site::load(arguments.config.as_ref().unwrap_or(&default_config))?;
+    let site = match Site::load(arguments.config.as_ref().unwrap_or(&default_config)) {
+        // Adding a key needs no access to the site.
+        Err(error) if arguments.step == Step::Add && arguments.config.is_none() => {
+            print_progress(format_args!(
+                "the keyring is not compared with the site's: {error:#}"
+            ));
+            return Ok(());
+        }
+        result => result?,
+    };
+    let expected = keyring.compute_fingerprints();
     wait_for_preconditions(arguments.timeout, || {
+        if arguments.step == Step::Add {
+            return check_keyring_is_current(&site, path, keyring);
+        }
         check_keyring_is_loaded(&site, path, |loaded| match arguments.purpose {
             Purpose::Site => loaded.site_keys == expected.site_keys,
             _ => loaded.connection_id_keys == expected.connection_id_keys,

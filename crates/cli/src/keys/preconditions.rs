@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use quic_handoff_admin::{IdRotationStatus, MemberStatus};
+use quic_handoff_config::SiteKeyring;
 use quic_handoff_types::KeyringFingerprints;
 
 use crate::output::{format_list, print_progress};
@@ -29,6 +30,33 @@ pub fn wait_for_preconditions(timeout: Duration, check: impl Fn() -> Result<()>)
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Checks that `keyring` derives from the keys of some member, unless none reports its keys. A member
+/// refuses to reload an outdated keyring, but would start with it.
+pub fn check_keyring_is_current(
+    site: &Site,
+    keyring_path: &Path,
+    keyring: &SiteKeyring,
+) -> Result<()> {
+    let members = (site.collect_views().into_iter()).flat_map(|(_, view)| view.unwrap_or_default());
+    let fingerprints: Vec<_> = (members.map(|member| member.keyring_fingerprints))
+        .filter(|&fingerprints| fingerprints != KeyringFingerprints::default())
+        .collect();
+    if fingerprints.is_empty() {
+        print_progress(format_args!(
+            "the keyring is not compared with the site's: no member reports its keys"
+        ));
+        return Ok(());
+    }
+    ensure!(
+        fingerprints
+            .into_iter()
+            .any(|loaded| keyring.is_derived_from(loaded)),
+        "no running member has the keys of {}; if that file is outdated, replace it with a member's keyring, and otherwise copy it to the members and reload",
+        keyring_path.display()
+    );
+    Ok(())
 }
 
 /// Checks that `is_current` holds for the keys of every node and router.

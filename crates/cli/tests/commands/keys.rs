@@ -124,6 +124,38 @@ fn step_is_refused_until_every_member_has_loaded_the_previous_one() {
     );
 }
 
+#[test]
+fn add_accepts_a_keyring_whose_latest_steps_no_member_has_loaded() {
+    let site = TestSite::start(1);
+    for words in [
+        "add site",
+        "activate site --force",
+        "add connection-id --timeout 0s",
+    ] {
+        run_keys(&site, words).expect_success();
+    }
+}
+
+#[test]
+fn add_refuses_a_keyring_from_before_a_rotation() {
+    for purpose in ["site", "connection-id"] {
+        let mut site = TestSite::start(1);
+        let path = site.directory().join("keyring.toml");
+        let backup = read_keyring(site.directory());
+        for step in ["add", "activate", "retire"] {
+            run_keys(&site, &format!("{step} {purpose}")).expect_success();
+            reload_router(&mut site);
+            reload_nodes(&site);
+        }
+        std::fs::write(path, backup).unwrap();
+        for added_purpose in ["site", "connection-id"] {
+            let words = format!("add {added_purpose}");
+            expect_refusal(&site, &words, "no running member has the keys");
+        }
+        run_keys(&site, "add site --force").expect_success();
+    }
+}
+
 fn create_stopped_site() -> (tempfile::TempDir, PortRange) {
     let directory = tempfile::tempdir().unwrap();
     let mut ports = PortRange::reserve(8).unwrap();

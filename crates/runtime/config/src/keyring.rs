@@ -69,6 +69,15 @@ impl SiteKeyring {
         }
     }
 
+    /// Whether a member that reports `loaded` has these keys, or lacks only their latest `add` and
+    /// `activate` steps.
+    pub fn is_derived_from(&self, loaded: KeyringFingerprints) -> bool {
+        self.site_keys.is_derived_from(loaded.site_keys)
+            && self
+                .connection_id_keys
+                .is_derived_from(loaded.connection_id_keys)
+    }
+
     /// Reads and validates the file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let keyring: Self = read_toml(path, Secrecy::Secret)?;
@@ -211,6 +220,21 @@ impl<const LENGTH: usize> Keyring<LENGTH> {
     /// A hash of the keys and of the active key's ID. It is never 0.
     fn compute_fingerprint(&self) -> u32 {
         compute_fingerprint(self.iter_active_first())
+    }
+
+    /// Whether adding and activating keys leads from the keyring with `fingerprint` to this one.
+    fn is_derived_from(&self, fingerprint: u32) -> bool {
+        let mut earlier = self.clone();
+        while earlier.compute_fingerprint() != fingerprint {
+            match &earlier.keys[..] {
+                [.., previous, newest] if newest.id == earlier.active => {
+                    earlier.active = previous.id
+                }
+                [_, _, ..] => drop(earlier.keys.pop()),
+                _ => return false,
+            }
+        }
+        true
     }
 
     fn rotate(&mut self, step: RotationStep, ids: RangeInclusive<u8>) -> Result<u8, String> {
