@@ -118,6 +118,7 @@ impl Simulation<'_> {
                 let fault = simulation.recorder.record_fault(kind, now, DRAIN_TIMEOUT);
                 fault.max_stall_us = Some(MAX_RECALL_STALL.as_micros() as u64);
             }
+            Action::RemoveFromBalancer(node) => simulation.unused_nodes.push(node),
             Action::BlockServiceAddress(node) => {
                 simulation.blocked_service_nodes.push(node);
                 // The balancer goes on sending some clients there, which no node can change.

@@ -41,7 +41,8 @@ impl Simulation<'_> {
             return;
         }
         let named_server_id = read_plaintext_server_id(simulation.scenario.id_format, &bytes);
-        let targets = self.balancer_targets.iter().copied();
+        let targets = (self.balancer_targets.iter().copied())
+            .filter(|id| !simulation.unused_nodes.contains(id));
         let Some(server_id) = targets.max_by_key(|&server_id| {
             let is_named = named_server_id == Some(server_id.into());
             (is_named, FxBuildHasher.hash_one((hash, server_id, hash)))

@@ -108,6 +108,7 @@ fn classify_action(action: &Action) -> String {
         Action::Close { .. } => ("client", "close"),
         Action::DropReplies(_) => ("target", "replies dropped"),
         Action::BlockServiceAddress(_) => ("target", "service address blocked"),
+        Action::RemoveFromBalancer(_) => ("target", "not used by the balancer"),
         Action::BlockTunnel { .. } => ("target", "tunnel blocked"),
         Action::Delay { action, .. } => return classify_action(action),
     };

@@ -286,6 +286,8 @@ pub enum Action {
     DropReplies(u16),
     /// From now on, a firewall drops the packets that the balancer sends to the node.
     BlockServiceAddress(u16),
+    /// From now on, the balancer does not use the node, even if it is ready.
+    RemoveFromBalancer(u16),
     /// From now on, a firewall drops what `sender` sends to the tunnel ports of the workers of `receiver`
     /// from `first_worker` on. Heartbeats and handoff messages pass.
     BlockTunnel {

@@ -37,6 +37,8 @@ pub(crate) struct SimulationState<'a> {
     pub blocked_tunnels: Vec<(Member, Member, u8)>,
     /// The nodes of [`Action::BlockServiceAddress`].
     pub blocked_service_nodes: Vec<u16>,
+    /// The nodes of [`Action::RemoveFromBalancer`].
+    pub unused_nodes: Vec<u16>,
     pub id_rotation: IdRotation,
     pub generation_stores: BTreeMap<u16, Arc<MemoryStore>>,
     /// When the last scheduled action runs, or the last fault ends.
@@ -58,6 +60,7 @@ impl<'a> SimulationState<'a> {
             muted_nodes: scenario.unfit_node.iter().map(|unfit| unfit.0).collect(),
             blocked_tunnels: Vec::new(),
             blocked_service_nodes: Vec::new(),
+            unused_nodes: Vec::new(),
             id_rotation: IdRotation::default(),
             generation_stores: BTreeMap::new(),
             activity_end_time: Instant::default(),

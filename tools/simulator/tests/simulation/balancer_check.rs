@@ -76,3 +76,46 @@ fn outage_of_clients_before_they_confirm_refuses_no_drain() {
         }
     }
 }
+
+/// The drain starts after 3 s, in which no client has sent anything, and the balancer leaves at once.
+fn create_idle_drain() -> Scenario {
+    let mut scenario = create_ecmp_drain(0, 3, 200, 0);
+    scenario.workload.classes[0].echo.as_mut().unwrap().rate_hz = 0.001;
+    let connection = &mut scenario.workload.connection;
+    (connection.idle_timeout, connection.keep_alive_interval) = (millis(30_000), millis(15_000));
+    scenario.actions[0].0 = Trigger::Time(millis(3_000));
+    scenario
+}
+
+#[test]
+fn idle_clients_that_vanished_earlier_refuse_no_drain_beside_an_unused_node() {
+    let mut scenario = create_idle_drain();
+    let cut = Action::CutClients {
+        clients: 0..24,
+        direction: Direction::Both,
+        duration: millis(12_000),
+        rebinds: false,
+    };
+    (scenario.add_action(START, Action::RemoveFromBalancer(2)))
+        .add_action(Trigger::Time(millis(1_000)), cut);
+    let progress = run_scenario(&scenario).drains.remove(0).progress;
+    assert_eq!(
+        (progress.phase, progress.unconfirmed),
+        (DrainPhase::SafeToStop, 24),
+        "{progress:?}"
+    );
+}
+
+/// Every node sees the same as in the previous test.
+#[test]
+#[should_panic(expected = "a drain whose idle clients the balancer has cut off is safe to stop")]
+fn known_issue_idle_clients_that_the_balancer_cuts_off_before_they_confirm_pass_its_check() {
+    let mut scenario = create_idle_drain();
+    scenario.add_action(START, Action::BlockServiceAddress(2));
+    let progress = run_scenario(&scenario).drains.remove(0).progress;
+    assert!(progress.unconfirmed > 15, "{progress:?}");
+    assert!(
+        progress.phase != DrainPhase::SafeToStop,
+        "a drain whose idle clients the balancer has cut off is safe to stop"
+    );
+}

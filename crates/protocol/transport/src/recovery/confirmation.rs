@@ -136,6 +136,7 @@ impl Recovery {
             was_active: self.restart.was_active,
             is_sending: received_at > self.restart.time + pto,
             elapsed_timeout_count: elapsed_count.try_into().unwrap_or(u8::MAX),
+            silence_duration: now - received_at,
             expected_delay: match is_silent || self.handshake.is_some() {
                 true => Duration::MAX,
                 false => pto * (1 << self.pto_count) + (now - received_at) / SILENCE_DIVISOR,
