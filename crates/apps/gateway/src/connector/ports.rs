@@ -52,7 +52,8 @@ pub(super) struct PortQuarantine {
 
 #[derive(Default)]
 struct Entries {
-    release_times: BTreeMap<PortPair, Instant>,
+    /// When each quarantine ends. The clock starts at the boot, so it cannot express an earlier release.
+    end_times: BTreeMap<PortPair, Instant>,
     /// The same entries, oldest first.
     queue: BTreeSet<(Instant, PortPair)>,
 }
@@ -76,8 +77,7 @@ impl PortQuarantine {
         };
         let now = read_clock();
         for (pair, age) in ages.into_iter().flatten() {
-            // The clock starts at the boot, so an earlier release counts from then.
-            quarantine.insert(now - age, pair);
+            quarantine.insert_with_age(now, age, pair);
         }
         quarantine
     }
@@ -135,44 +135,44 @@ impl PortQuarantine {
     }
 
     pub fn insert(&self, release_time: Instant, pair: PortPair) {
-        let Entries {
-            release_times,
-            queue,
-        } = &mut *self.lock_entries();
-        let time = release_times.entry(pair).or_insert(release_time);
+        self.insert_with_age(release_time, Duration::ZERO, pair);
+    }
+
+    /// Adds a pair that was released `age` before `now`.
+    fn insert_with_age(&self, now: Instant, age: Duration, pair: PortPair) {
+        let end_time = now + QUARANTINE_TIME - age;
+        let Entries { end_times, queue } = &mut *self.lock_entries();
+        let time = end_times.entry(pair).or_insert(end_time);
         queue.remove(&(*time, pair));
-        *time = release_time.max(*time);
+        *time = end_time.max(*time);
         queue.insert((*time, pair));
         while let Some(&(time, pair)) = queue.first()
-            && time + QUARANTINE_TIME <= release_time
+            && time <= now
         {
             queue.pop_first();
-            release_times.remove(&pair);
+            end_times.remove(&pair);
         }
     }
 
     fn contains(&self, now: Instant, pair: PortPair) -> bool {
-        let release_time = self.lock_entries().release_times.get(&pair).copied();
-        release_time.is_some_and(|time| now < time + QUARANTINE_TIME)
+        let end_time = self.lock_entries().end_times.get(&pair).copied();
+        end_time.is_some_and(|time| now < time)
     }
 
     /// Removes the oldest local address of `backend_port`, if it has had its minimum time.
     pub fn take_oldest(&self, now: Instant, backend_port: u16) -> Option<SocketAddr> {
-        let Entries {
-            release_times,
-            queue,
-        } = &mut *self.lock_entries();
+        let Entries { end_times, queue } = &mut *self.lock_entries();
         let entry = *(queue.iter())
-            .take_while(|(time, _)| *time + MIN_QUARANTINE_TIME <= now)
+            .take_while(|(time, _)| *time + MIN_QUARANTINE_TIME <= now + QUARANTINE_TIME)
             .find(|(_, pair)| pair.backend_port == backend_port)?;
         queue.remove(&entry);
-        release_times.remove(&entry.1);
+        end_times.remove(&entry.1);
         Some(entry.1.local_address)
     }
 
     pub fn save(&self) -> Vec<SavedPort> {
         (self.lock_entries().queue.iter())
-            .map(|(time, pair)| (*pair, time.as_micros()))
+            .map(|(time, pair)| (*pair, (*time - QUARANTINE_TIME).as_micros()))
             .collect()
     }
 
@@ -186,6 +186,18 @@ impl PortQuarantine {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn port_that_was_released_before_the_boot_keeps_its_age() {
+        let (quarantine, now) = (PortQuarantine::default(), Instant::from_micros(1));
+        let pair = PortPair {
+            backend_port: 7,
+            local_address: ([192, 0, 2, 1], 40_000).into(),
+        };
+        quarantine.insert_with_age(now, MIN_QUARANTINE_TIME, pair);
+        assert!(quarantine.contains(now, pair));
+        assert_eq!(quarantine.take_oldest(now, 7), Some(pair.local_address));
+    }
 
     /// Like those of two users, or of a container and its replacement without a volume.
     #[test]
