@@ -270,6 +270,21 @@ fn stopping_node_keeps_backpressured_input_until_the_unread_input_timeout() {
 }
 
 #[test]
+fn unread_input_moves_after_a_cancelled_drain_has_closed_its_connection() {
+    let protocol = Protocol::Native;
+    let mode = Mode::Backpressured(Duration::from_secs(15));
+    let (mut client, _log) = protocol.connect(mode, Handoffs::Never);
+    let stream = protocol.open_stream(&mut client);
+    client.write(stream, &vec![1; 20_000]);
+    client.close_connections(0);
+    client.run_for(Duration::from_secs(1));
+    client.cancel_drain(0);
+    client.start_drain(0);
+    client.run_for(Duration::from_secs(3));
+    assert_eq!(client.count_handoffs(), 1);
+}
+
+#[test]
 fn close_by_the_application_gives_up_unread_input() {
     for protocol in [Protocol::Native, Protocol::Http3] {
         let (mut client, log) = protocol.connect(Mode::Idle, Handoffs::Never);

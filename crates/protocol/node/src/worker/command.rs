@@ -108,7 +108,19 @@ impl<A: Application> Worker<A> {
                 self.handoff.start_drain(now, &targets, limit)
             }
             Command::SetTargets(targets) => self.handoff.set_targets(&targets),
-            Command::CancelDrain => self.handoff.cancel_drain(),
+            Command::CancelDrain => {
+                self.handoff.cancel_drain();
+                let ended = self
+                    .core
+                    .table
+                    .iter()
+                    .filter(|(_, it)| it.metadata.must_end_here());
+                for slot in ended.map(|(slot, _)| slot).collect::<Vec<_>>() {
+                    if let Some(entry) = self.core.table.get_mut(slot) {
+                        entry.metadata.restore_retention();
+                    }
+                }
+            }
             Command::PauseDrain => self.handoff.pause_drain(),
             Command::TrustTarget(target) => self.handoff.trust_target(target),
             Command::SetReachedTargets(targets) => self.handoff.set_reached_targets(targets),

@@ -79,6 +79,13 @@ impl Metadata {
         ending.final_deadline = ending.final_deadline.min(now + STOP_TIMEOUT);
     }
 
+    /// Undoes [`Self::limit_retention`], because the node goes on running.
+    pub(crate) fn restore_retention(&mut self) {
+        if let Some(ending) = &mut self.ending {
+            ending.final_deadline = Instant::NEVER;
+        }
+    }
+
     /// Schedules the close that `shutdown` describes, unless one is scheduled.
     pub(crate) fn delay_close(
         &mut self,
