@@ -10,7 +10,7 @@ numbers too, and discards lower ones as duplicates.
 | Each node gets one part | [A node that has acknowledged a part continues above 2³⁰](outages.md#handshakes) |
 | The second node gets both parts, as from a retransmission. It then continues above 2³⁰ too, and in 8 of 20 seeds its number was the higher one | That range is halved. A node moves on to the upper half once an Initial packet has its own connection ID, which shows that the client follows it |
 
-A model found the second case by delivering the two parts to two nodes in each of 30 orders. Eight of them failed. It used quinn in virtual time, not real processes.
+A model found the second case by delivering the two parts to two nodes in each of 30 orders. Eight of them failed. Another model showed it [with real processes](kb273-two-nodes-answer-a-handshake.md).
 
 **Not reproduced otherwise.** 4,800 simulated handshakes of one datagram during back-to-back drains, half of them with 2% loss, had no failure.
 Handshakes also time out on an overloaded site, with or without a drain: see [KB18](kb18-handshakes-after-crash-at-peak.md).

@@ -34,6 +34,9 @@ const COLD_CACHE_FACTOR: f64 = 1.3;
 const MAX_FIXED_NANOS: f64 = 40_000.0;
 /// A packet's system call costs as much again for this many bytes.
 const BYTES_PER_PACKET_COST: f64 = 3_000.0;
+/// An upload takes at least this part of the connections' CPU time. In an overload, thousands of other
+/// clients fall behind and fill their datagrams too.
+const MIN_UPLOAD_SHARE: f64 = 0.005;
 /// A timer can be this late, and a lap this long, without an interruption of the thread.
 const MAX_ORDINARY_DELAY: Duration = Duration::from_millis(2);
 
@@ -204,7 +207,9 @@ impl Meter {
             self.totals.bulk_nanos += nanos;
             self.totals.sample.bulk_sent_bytes += sent_bytes as u64;
         }
-        if account.upload_detector.is_uploading() {
+        if account.upload_detector.is_uploading()
+            && f64::from(account.cpu_nanos) >= MIN_UPLOAD_SHARE * self.price_sums.1
+        {
             self.totals.upload_nanos += nanos;
         }
     }
