@@ -6,7 +6,7 @@
 
 **Cause.** A worker that is behind passes a queued Initial packet to another node once. If that one is behind too, the packet expires without an answer.
 
-**Fix.** A worker that is behind but not overloaded starts such a handshake after 1 s. One that [uploads keep behind](kb236-uploads-cause-refusals.md) starts it at once.
+**Fix.** A worker that is behind but not overloaded starts such a handshake after 1 s. One that [uploads keep behind](kb236-uploads-cause-refusals.md) starts it without that wait.
 
 **Test.** `worker_that_stays_behind_without_an_overload_starts_handshakes_after_a_second`.
 

@@ -168,18 +168,36 @@ fn count_handshake_timeouts(outcome: &Outcome) -> usize {
     clients.filter(|client| client.outcome == timeout).count()
 }
 
-/// The uploads take all of the CPU time, so that no worker ever empties its socket.
-#[test]
-fn handshakes_complete_while_uploads_keep_every_worker_behind() {
+/// Uploads take all of the CPU time, so that their workers never empty a socket.
+fn create_upload_site(node_count: u16, client_count: usize) -> Scenario {
     let text = r#"
         [[class]]
         name = "upload"
         rtt_ms = [2, 10]
         transfer = { request_bytes = 10000000, response_bytes = 100 }
     "#;
+    let mut scenario = create_site(0, node_count, client_count);
+    scenario.workload = Workload::parse(text).unwrap();
+    scenario
+}
+
+#[test]
+fn worker_that_uploads_keep_behind_passes_new_clients_to_an_idle_peer() {
+    let mut scenario = create_upload_site(2, 4);
+    // The router learns of the load too late for these clients.
+    scenario.routing_lag = millis(3_000);
+    scenario.add_action(DRAIN_TIME, Action::Connect(4));
+    let outcome = run_scenario(&scenario);
+    for client in &outcome.clients[4..] {
+        assert_eq!(client.owners, [2]);
+    }
+}
+
+#[test]
+fn handshakes_complete_while_uploads_keep_every_worker_behind() {
     for node_count in [1, 2] {
-        let mut scenario = create_site(0, node_count, 4 * usize::from(node_count));
-        (scenario.workload, scenario.is_concentrated) = (Workload::parse(text).unwrap(), false);
+        let mut scenario = create_upload_site(node_count, 4 * usize::from(node_count));
+        scenario.is_concentrated = false;
         scenario.add_action(DRAIN_TIME, Action::Connect(4));
         let outcome = run_scenario(&scenario);
         assert_eq!(count_handshake_timeouts(&outcome), 0, "{node_count} nodes");

@@ -133,8 +133,9 @@ impl<A: Application> Worker<A> {
             false => MAX_STARVED_QUEUE_TIME,
         };
         let has_other_node = (members.route_past_node(&[], core.id.server_id, now)).is_some();
-        let may_start_overdue =
-            !capacity.is_overloaded() && now >= self.admission.last_slice_at + BUSY_SLICE_INTERVAL;
+        let is_slice_due = now >= self.admission.last_slice_at + BUSY_SLICE_INTERVAL;
+        let may_start_overdue = is_slice_due && !capacity.is_overloaded();
+        let may_start_beside_uploads = is_slice_due && capacity.has_room_without_uploads();
         let start = output.read_meter_clock();
         loop {
             let queue = &mut self.admission.queue;
@@ -144,6 +145,13 @@ impl<A: Application> Worker<A> {
                 && let Some(packets) = queue.pop_forwardable(now, max_queue_time)
             {
                 (packets, true)
+            } else if may_start_beside_uploads
+                // Its client would share the uploads' delay, so another node is the first choice.
+                && !(has_other_node && queue.is_oldest_forwardable(now))
+                && let Some(packets) = queue.pop()
+            {
+                self.admission.last_slice_at = now;
+                (packets, false)
             } else if may_start_overdue
                 && let Some(packets) = queue.pop_overdue(now, MAX_UNANSWERED_TIME)
             {

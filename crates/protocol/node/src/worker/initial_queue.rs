@@ -92,14 +92,14 @@ impl InitialQueue {
         now: Instant,
         timeout: Duration,
     ) -> Option<Vec<HeldPacket>> {
-        let (_, packets) = self.packets.get_mut(self.order.front()?)?;
-        packets
-            .first_mut()?
-            .as_packet(now)
-            .arrival
-            .origin
-            .rehash()?;
-        self.pop_overdue(now, timeout)
+        (self.is_oldest_forwardable(now)).then(|| self.pop_overdue(now, timeout))?
+    }
+
+    /// Whether there is a handshake, and no other node has passed the oldest one here.
+    pub(super) fn is_oldest_forwardable(&mut self, now: Instant) -> bool {
+        (self.order.front())
+            .and_then(|id| self.packets.get_mut(id)?.1.first_mut())
+            .is_some_and(|packet| packet.as_packet(now).arrival.origin.rehash().is_some())
     }
 
     /// Drops the handshakes that have waited too long, and returns the number of their packets.

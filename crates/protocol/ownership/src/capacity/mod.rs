@@ -141,7 +141,7 @@ pub struct Capacity {
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
-    /// Whether the load without its uploads is under [`MAX_UTILIZATION`] of the whole load.
+    /// Whether the load without its uploads is under [`MIN_OVERLOAD_UTILIZATION`] of the whole load.
     has_room_without_uploads: bool,
 }
 
@@ -181,10 +181,15 @@ impl Capacity {
         self.has_caught_up |= !self.is_behind(now);
     }
 
-    /// Whether the worker is too far behind its client packets to start a handshake. Uploads keep
-    /// it behind for as long as they last, and slow down for other traffic, so they are no reason.
+    /// Whether the worker is too far behind its client packets to start a handshake.
     pub fn must_defer_handshakes(&self, now: Instant) -> bool {
-        self.get_input_delay(now) > MAX_HANDSHAKE_INPUT_DELAY && !self.has_room_without_uploads
+        self.get_input_delay(now) > MAX_HANDSHAKE_INPUT_DELAY
+    }
+
+    /// Whether the worker would not be overloaded without its uploads. They keep it behind for as long
+    /// as they last, and slow down for other traffic.
+    pub fn has_room_without_uploads(&self) -> bool {
+        self.has_room_without_uploads
     }
 
     /// Whether the worker is behind because of the load of its connections.
@@ -233,7 +238,7 @@ impl Capacity {
         let cores = compute_rate(|it| it.cpu_time.as_secs_f64());
         let bulk_cores = compute_rate(|it| it.bulk_cpu_time.as_secs_f64());
         let upload_cores = compute_rate(|it| it.upload_cpu_time.as_secs_f64());
-        self.has_room_without_uploads = cores - upload_cores < MAX_UTILIZATION * cores;
+        self.has_room_without_uploads = cores - upload_cores < MIN_OVERLOAD_UTILIZATION * cores;
         let sent_rate = compute_rate(|it| it.sent_bytes as f64);
         let bulk_rate = compute_rate(|it| it.bulk_sent_bytes as f64);
         self.load.sent_rate = sent_rate as u64;

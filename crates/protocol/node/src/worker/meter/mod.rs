@@ -537,6 +537,27 @@ mod tests {
     }
 
     #[test]
+    fn full_datagrams_count_as_uploads_only_if_few_clients_send_them() {
+        for (client_count, expected) in [(8, true), (2_000, false)] {
+            let (mut thread, mut meter) = (Thread::default(), Meter::new(Instant::default()));
+            let mut accounts = vec![Account::default(); client_count];
+            let mut latest_sample = LoadSample::default();
+            for index in 0..200_000 {
+                let (start, account) = (thread.now, &mut accounts[index % client_count]);
+                account.upload_detector.record_datagram(1_200);
+                meter.start_lap(&mut thread);
+                thread.work(PACKET_MICROS);
+                meter.charge(account, (1, 0), &mut thread);
+                let (time, state) = (start..thread.now, (client_count, false));
+                let sample = meter.finish_iteration(time, thread.now, state, &mut thread);
+                latest_sample = sample.unwrap_or(latest_sample);
+            }
+            let has_uploads = 2 * latest_sample.upload_cpu_time > latest_sample.cpu_time;
+            assert_eq!(has_uploads, expected, "{client_count} clients");
+        }
+    }
+
+    #[test]
     fn pauses_change_no_cost_whether_the_thread_was_working_or_waiting() {
         let (mut fixture, pause) = (Fixture::start(), Duration::from_secs(2));
         for _ in 0..5 {
