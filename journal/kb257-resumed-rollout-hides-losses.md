@@ -10,6 +10,6 @@ losses.
 **Fix.** The state file names the process whose drain was requested, until a report has counted that drain. If that process has been
 replaced, the loss is unknown, and the rollout stops. An operator's own earlier drain is still left out.
 
-**Test.** `rollout::resumed_rollout_reports_the_losses_of_the_drain_that_it_had_started`.
+**Test.** `rollout::interruptions::resumed_rollout_reports_the_losses_of_the_drain_that_it_had_started`.
 
 **Cost.** Two more writes of the state file for each node.

@@ -10,6 +10,6 @@ to 25 of 40 new clients failed.
 **Fix.** An unpatched node plans a drain to each node before and after its patch. If it accepted the node before, and rejects it
 for 10 s afterwards, the rollout stops. Checking only afterwards would stop rollouts of sites whose nodes differ on purpose.
 
-**Test.** `rollout::rollout_stops_if_a_patched_node_is_no_longer_a_target`.
+**Test.** `rollout::target_checks::rollout_stops_if_a_patched_node_is_no_longer_a_target`.
 
 **Cost.** Two dry runs for each node, not measured.

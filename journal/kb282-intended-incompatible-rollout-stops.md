@@ -8,6 +8,6 @@
 
 **Fix.** That option omits the check.
 
-**Test.** `rollout::rollout_that_may_close_connections_accepts_an_incompatible_patch`.
+**Test.** `rollout::target_checks::rollout_that_may_close_connections_accepts_an_incompatible_patch`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** The last queued node with connections is asked, also if it is cordoned. Running a stopped rollout again accepts the node that it
 stopped at.
 
-**Test.** `rollout::rollout_stops_if_a_patched_node_is_no_longer_a_target`.
+**Test.** `rollout::target_checks::rollout_stops_if_a_patched_node_is_no_longer_a_target`.
 
 **Cost.** One list of the members for each node.

@@ -18,7 +18,7 @@ use quic_handoff_types::ServerId;
 use serde::Serialize;
 
 use super::Arguments;
-use super::state::{NodeRecord, RolloutState, Stage};
+use super::state::{NodeRecord, RolloutState, Stage, UnreportedResults};
 use super::target_check::TargetCheck;
 use crate::drain::describe_drain;
 use crate::output::print_progress;
@@ -75,6 +75,10 @@ impl<'a> Executor<'a> {
             .collect();
         let report = Report {
             remaining: queue.iter().copied().collect(),
+            failures: state.unreported.failures.clone(),
+            lost: state.unreported.lost,
+            unrecovered: state.unreported.unrecovered,
+            closed: state.unreported.closed,
             ..Report::default()
         };
         Self {
@@ -98,7 +102,13 @@ impl<'a> Executor<'a> {
                 scope.spawn(|| self.patch_queued_nodes(first_targets.clone()));
             }
         });
-        std::mem::take(&mut self.lock_progress().report)
+        let Progress { state, report, .. } = &mut *self.lock_progress();
+        state.unreported = UnreportedResults::default();
+        let error = state.save(self.state_path).err();
+        report
+            .failures
+            .extend(error.map(|error| format!("{error:#}")));
+        std::mem::take(report)
     }
 
     /// Prefers nodes that will not be drained, if there is one for each simultaneous drain.
@@ -481,8 +491,14 @@ impl<'a> Executor<'a> {
     }
 
     fn update_record(&self, node: NodeAddress, update: impl FnOnce(&mut NodeRecord)) -> Result<()> {
-        let state = &mut self.lock_progress().state;
+        let Progress { state, report, .. } = &mut *self.lock_progress();
         state.nodes.entry(node.server_id).and_modify(update);
+        state.unreported = UnreportedResults {
+            failures: report.failures.clone(),
+            lost: report.lost,
+            unrecovered: report.unrecovered,
+            closed: report.closed,
+        };
         state.save(self.state_path)
     }
 

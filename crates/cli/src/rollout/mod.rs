@@ -115,6 +115,7 @@ fn prepare_state(
         site: site.name.clone(),
         command: arguments.command.clone(),
         nodes: Default::default(),
+        unreported: Default::default(),
     });
     ensure!(
         state.site == site.name,

@@ -14,6 +14,17 @@ pub struct RolloutState {
     pub site: String,
     pub command: String,
     pub nodes: BTreeMap<ServerId, NodeRecord>,
+    #[serde(default)]
+    pub unreported: UnreportedResults,
+}
+
+/// What a run has found, until it ends and prints its report.
+#[derive(Default, Serialize, Deserialize)]
+pub struct UnreportedResults {
+    pub failures: Vec<String>,
+    pub lost: u64,
+    pub unrecovered: u64,
+    pub closed: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use quic_handoff_admin::{DrainOptions, DrainPlan, NodeState};
+use quic_handoff_admin::{DrainOptions, DrainPlan, NodeState, RejectedTarget};
 use quic_handoff_types::ServerId;
 
 use crate::site::{NodeAddress, Site};
@@ -32,11 +32,12 @@ impl<'a> TargetCheck<'a> {
         (plan.targets.iter().any(|it| it.server_id == target)).then_some(check)
     }
 
-    /// Fails if the source keeps rejecting the target.
+    /// Fails if the source keeps rejecting the target, unless that only lacks room.
     pub fn finish(self) -> Result<()> {
         let deadline = Instant::now() + REJECTION_TIMEOUT;
         let find_rejection = |plan: DrainPlan| {
-            (plan.rejected_targets.into_iter()).find(|it| it.server_id == self.target)
+            (plan.rejected_targets.into_iter())
+                .find(|it| it.server_id == self.target && it.reason != RejectedTarget::FULL_REASON)
         };
         while let Some(rejection) = self.request_plan().and_then(find_rejection) {
             ensure!(

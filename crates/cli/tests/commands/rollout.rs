@@ -1,3 +1,6 @@
+mod interruptions;
+mod target_checks;
+
 use serde_json::json;
 
 use crate::support::*;
@@ -205,81 +208,4 @@ fn resumed_rollout_stops_at_a_patched_node_that_has_died() {
         .run_rollout("true", "--resume --skip 1")
         .expect_success();
     assert_eq!(outcome.parse_json()["patched"], json!([2, 3, 4]));
-}
-
-#[test]
-fn resumed_rollout_reports_the_losses_of_the_drain_that_it_had_started() {
-    let mut site = TestSite::start_with(
-        2,
-        |_| {},
-        |layout| layout.nodes[0].handoff.drain_duration = Some(std::time::Duration::from_secs(6)),
-    );
-    let _clients = site.connect_clients_to_node(0, 40);
-    let mut command = create_command(["rollout", "--config", "admin.toml", "--exec", "false"]);
-    let mut rollout = command.current_dir(site.directory()).spawn().unwrap();
-    let get_drain = |site: &TestSite| site.get_status(0).unwrap().drain.unwrap_or_default();
-    wait_until("a client has moved", || get_drain(&site).confirmed > 0);
-    rollout.kill().unwrap();
-    rollout.wait().unwrap();
-    site.nodes[1].restart().unwrap();
-    wait_until("the drain has ended", || {
-        get_drain(&site).phase.is_finished()
-    });
-    let lost_count = get_drain(&site).unrecovered;
-    assert!(lost_count > 0);
-
-    let outcome = (site.run_rollout("true", "--resume")).expect_failure(1, &["lost in the drain"]);
-    assert_eq!(outcome.parse_json()["unrecovered"], lost_count);
-    site.run_rollout("true", "").expect_success();
-}
-
-/// Node 1 loses the service address of the clients at its next start. Node 3 is cordoned and empty.
-fn prepare_incompatible_patch() -> (TestSite, quic_handoff_load::Generator) {
-    let mut site = TestSite::start_with(
-        3,
-        |options| options.mode = quic_handoff_config::ReplyMode::Direct,
-        |layout| {
-            let address = (
-                std::net::Ipv6Addr::LOCALHOST,
-                layout.nodes[0].service.addresses[0].port(),
-            );
-            layout.routers[0].service.addresses.push(address.into());
-            (layout.nodes.iter_mut()).for_each(|node| node.service.addresses.push(address.into()));
-        },
-    );
-    let mut options = create_client_options(&site.describe(), 40);
-    options.server_address = site.layout.nodes[0].service.addresses.pop().unwrap();
-    site.cordon(2).unwrap();
-    let clients = connect_clients(options);
-    site.layout.write_configs().unwrap();
-    wait_until("the heartbeats of node 2 show its clients", || {
-        let has_clients = |it: &quic_handoff_admin::MemberStatus| {
-            it.server_id == Some(quic_handoff_types::ServerId(2)) && it.connections > 0
-        };
-        (0..3).all(|index| {
-            let members = site.connect_admin(index).unwrap().list_members().unwrap();
-            members.iter().any(has_clients)
-        })
-    });
-    (site, clients)
-}
-
-#[test]
-fn rollout_stops_if_a_patched_node_is_no_longer_a_target() {
-    let (mut site, clients) = prepare_incompatible_patch();
-    let outcome =
-        (site.run_rollout("true", "")).expect_failure(1, &["no longer a target", "[::1]"]);
-    assert_eq!(outcome.parse_json()["remaining"], json!([1, 2, 3]));
-    verify_clients(clients);
-}
-
-#[test]
-fn rollout_that_may_close_connections_accepts_an_incompatible_patch() {
-    let (mut site, _clients) = prepare_incompatible_patch();
-    site.undrain(2).unwrap();
-    let outcome = site.run_rollout("true", "--on-timeout close --skip 3");
-    assert_eq!(
-        outcome.expect_success().parse_json()["patched"],
-        json!([1, 2])
-    );
 }

@@ -124,8 +124,32 @@ fn build_that_panics_at_its_start_gets_no_connection() {
     clients.stop().unwrap().check_connections().unwrap();
 }
 
-/// Upgrades the first node to an application with `controls`, which must panic.
+#[test]
+fn upgrade_to_a_build_that_closes_every_connection_is_undone_and_reports_them() {
+    let mut site = Site::start(2, 1, |_| {});
+    let _clients = site.connect_clients(0, 5);
+    let controls = Arc::new(Controls {
+        closes_on_activation: true.into(),
+        ..Controls::default()
+    });
+    let result = run_upgrade(&mut site, controls);
+    assert!(
+        matches!(&result, Err(Error::LossyTakeover(reason)) if reason.contains("5 connections")),
+        "{result:?}"
+    );
+    wait_until(|| site.get_status(0).is_ready);
+}
+
 fn expect_undone_upgrade(site: &mut Site, controls: Arc<Controls>) {
+    let result = run_upgrade(site, controls);
+    assert!(
+        matches!(&result, Err(Error::Takeover(reason)) if reason.contains("panicked")),
+        "{result:?}"
+    );
+}
+
+/// Upgrades the first node to an application with `controls`, and waits until that has ended.
+fn run_upgrade(site: &mut Site, controls: Arc<Controls>) -> Result<(), Error> {
     let mut ports = PortRange::reserve(16).unwrap();
     let layout = &mut site.cluster.layout;
     layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
@@ -134,11 +158,7 @@ fn expect_undone_upgrade(site: &mut Site, controls: Arc<Controls>) {
     let create = move |_| Ok(ControlledProbe(Probe::default(), controls.clone()));
     let upgrade = std::thread::spawn(move || take_over_node(&config_path, create));
     wait_until(|| upgrade.is_finished());
-    let result = upgrade.join().unwrap();
-    assert!(
-        matches!(&result, Err(Error::Takeover(reason)) if reason.contains("panicked")),
-        "{result:?}"
-    );
+    upgrade.join().unwrap()
 }
 
 fn check_drain_after_panic(methods: &[&'static str]) {

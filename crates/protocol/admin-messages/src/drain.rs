@@ -191,3 +191,8 @@ pub struct RejectedTarget {
     /// Why not.
     pub reason: String,
 }
+
+impl RejectedTarget {
+    /// The `reason` of a node that only lacks room.
+    pub const FULL_REASON: &str = "it is full";
+}

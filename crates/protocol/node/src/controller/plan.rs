@@ -74,7 +74,7 @@ pub(super) fn choose_targets(
             .free_count
             .min(demand.count_fitting(candidate.load))
         {
-            0 => reject(candidate.server_id, "it is full".into()),
+            0 => reject(candidate.server_id, RejectedTarget::FULL_REASON.into()),
             free_capacity => eligible.push(Target {
                 candidate,
                 free_capacity,

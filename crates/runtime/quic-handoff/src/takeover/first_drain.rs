@@ -35,7 +35,7 @@ impl Takeover<'_> {
             }
             if self.step == Step::HandingOver && self.interim.node.has_application_panicked() {
                 // It fails during a shutdown, which goes on.
-                let _ = self.restore_predecessor();
+                let _ = self.restore_predecessor(PANIC_REASON);
             }
             if self.step >= Step::HandingOver {
                 let timeout_ms = 2 * POLL_INTERVAL.as_millis() as u64;
@@ -50,7 +50,10 @@ impl Takeover<'_> {
         }
         let result = match self.step {
             Step::HandingOver if is_drained && self.interim.has_application_panicked() => {
-                return self.restore_predecessor();
+                return self.restore_predecessor(PANIC_REASON);
+            }
+            Step::HandingOver if is_drained && self.has_interim_closed_most() => {
+                return self.restore_predecessor("the new process closed most connections");
             }
             Step::HandingOver if is_drained && !self.interim.node.has_stopped() => {
                 self.request_exit()
@@ -153,9 +156,14 @@ impl Takeover<'_> {
         Ok(())
     }
 
-    /// Undoes the handover, because the new node would panic as the interim node has.
-    fn restore_predecessor(&mut self) -> Progress {
-        self.failure = Some(PANIC_REASON.into());
+    /// Such a drain succeeds if no connection is left to take back.
+    fn has_interim_closed_most(&self) -> bool {
+        (self.predecessor.status.drain.iter()).any(|drain| 2 * drain.unrecovered > drain.moved)
+    }
+
+    /// Undoes the handover, because the new node would fail as the interim node has.
+    fn restore_predecessor(&mut self, reason: &str) -> Progress {
+        self.failure = Some(reason.into());
         let request = match self.is_cordoned {
             true => Request::Cordon,
             false => Request::Undrain,

@@ -247,6 +247,9 @@ impl Takeover<'_> {
             self.losses.push(description);
         }
         let Some(node) = self.successor else {
+            if self.step == Step::HandingOver {
+                self.drains.extend(self.predecessor.status.drain);
+            }
             let count = |drain: &DrainProgress| drain.lost + drain.unrecovered + drain.closed;
             let lost_count: u64 = self.drains.iter().map(count).sum();
             if lost_count > 0 || self.drains.iter().any(DrainProgress::has_losses) {

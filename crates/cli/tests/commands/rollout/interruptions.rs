@@ -1,0 +1,60 @@
+//! A rollout that is killed before it has reported a drain's losses.
+
+use std::time::Duration;
+
+use quic_handoff_admin::DrainProgress;
+
+use crate::support::*;
+
+fn get_drain(site: &TestSite) -> DrainProgress {
+    site.get_status(0).unwrap().drain.unwrap_or_default()
+}
+
+/// Restarts the target of the rollout's first drain, and kills the rollout in that drain or after it.
+fn check_interruption(is_killed_in_drain: bool) {
+    let mut site = TestSite::start_with(
+        2,
+        |_| {},
+        |layout| layout.nodes[0].handoff.drain_duration = Some(Duration::from_secs(6)),
+    );
+    let _clients = site.connect_clients_to_node(0, 40);
+    let mut command = create_command([
+        "rollout",
+        "--config",
+        "admin.toml",
+        "--exec",
+        "touch started",
+    ]);
+    let mut rollout = command.current_dir(site.directory()).spawn().unwrap();
+    wait_until("a client has moved", || get_drain(&site).confirmed > 0);
+    if is_killed_in_drain {
+        rollout.kill().unwrap();
+    }
+    site.nodes[1].restart().unwrap();
+    wait_until("the drain has ended", || {
+        get_drain(&site).phase.is_finished()
+    });
+    if !is_killed_in_drain {
+        wait_until("the command has run", || {
+            site.directory().join("started").exists()
+        });
+        rollout.kill().unwrap();
+    }
+    rollout.wait().unwrap();
+    let lost_count = get_drain(&site).unrecovered;
+    assert!(lost_count > 0);
+
+    let outcome = (site.run_rollout("true", "--resume")).expect_failure(1, &["lost in the drain"]);
+    assert_eq!(outcome.parse_json()["unrecovered"], lost_count);
+    site.run_rollout("true", "").expect_success();
+}
+
+#[test]
+fn resumed_rollout_reports_the_losses_of_the_drain_that_it_had_started() {
+    check_interruption(true);
+}
+
+#[test]
+fn resumed_rollout_reports_the_losses_from_before_its_interrupted_command() {
+    check_interruption(false);
+}
