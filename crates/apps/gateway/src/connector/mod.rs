@@ -53,7 +53,7 @@ use crate::protocol::{
 
 /// How long newer datagrams wait for a previous owner. It is within the stall limit of a drain.
 const BARRIER_TIMEOUT: Duration = timing::MAX_STALL.saturating_sub(Duration::from_millis(50));
-/// How long a session waits for its next owner in a handoff, unless that has lost its link. A batch can be in doubt for
+/// How long a session waits for its next owner in a handoff, unless that process has ended. A batch can be in doubt for
 /// [`timing::MAX_IN_DOUBT_TIMEOUT`], and a paused owner keeps it for the clients' idle timeout, by default this long.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time between searches for expired sessions, while any session can expire.
@@ -257,7 +257,7 @@ impl<B: Backend> Connector<B> {
     pub fn remove_link(&mut self, now: Instant, link: LinkId) {
         self.outputs.remove(&link);
         self.barriers.capable_links.remove(&link);
-        self.origins.remove_link(now, link);
+        self.origins.remove_link(Instant::NEVER, link);
         for session in self.sessions.values_mut() {
             if session.fence.detach(link) {
                 session.expires_at = now + self.resume_timeout;
@@ -268,6 +268,12 @@ impl<B: Backend> Connector<B> {
             }
         }
         self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
+    }
+
+    /// Like [`remove_link`](Self::remove_link), for a working link that the node's kernel has closed.
+    pub fn remove_closed_link(&mut self, now: Instant, link: LinkId) {
+        self.origins.remove_link(now, link);
+        self.remove_link(now, link);
     }
 
     /// Handles a frame from a link.
@@ -562,12 +568,13 @@ impl<B: Backend> Connector<B> {
         self.check_lingering_sessions(now);
     }
 
-    /// A handoff's target has `resume_timeout` to restore its link, like any other owner.
+    /// A handoff's target that has closed its link has `resume_timeout` for the next. One that is only
+    /// silent may be cut off, and its source can then get the connection back.
     fn get_expiry_time(&self, session: &BackendSession<B>) -> Instant {
-        let failure_time = (session.next_owner.as_deref())
+        let exit_time = (session.next_owner.as_deref())
             .filter(|_| session.fence.link().is_none() && !session.is_closed)
-            .and_then(|(origin, time)| Some(self.origins.get_failure_time(*origin)?.max(*time)));
-        (failure_time.map_or(Instant::NEVER, |time| time + self.resume_timeout))
+            .and_then(|(origin, time)| Some(self.origins.get_exit_time(*origin)?.max(*time)));
+        (exit_time.map_or(Instant::NEVER, |time| time + self.resume_timeout))
             .min(session.expires_at)
     }
 

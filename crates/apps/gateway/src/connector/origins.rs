@@ -1,5 +1,5 @@
-//! Knows the node worker behind each link, and so tells a handoff's dead target from a paused one:
-//! the kernel of a paused process keeps its links up.
+//! Knows the node worker behind each link, and so tells a handoff's dead target from one that is paused
+//! or cut off: only the kernel of a process that has ended closes a working link.
 
 use quic_handoff_application::Instant;
 use rustc_hash::FxHashMap;
@@ -24,8 +24,8 @@ pub(super) struct Origins {
 struct Instance {
     id: u64,
     link_count: usize,
-    /// When it last lost a link.
-    failure_time: Instant,
+    /// When its kernel closed its latest link, or [`Instant::NEVER`] if that failed otherwise.
+    exit_time: Instant,
 }
 
 impl Origins {
@@ -39,18 +39,18 @@ impl Origins {
             None => instances.push(Instance {
                 id: origin.instance,
                 link_count: 1,
-                failure_time: Instant::default(),
+                exit_time: Instant::default(),
             }),
         }
     }
 
-    pub fn remove_link(&mut self, now: Instant, link: LinkId) {
+    pub fn remove_link(&mut self, exit_time: Instant, link: LinkId) {
         if let Some(origin) = self.by_link.remove(&link)
             && let Some(instances) = self.instances.get_mut(&origin.worker)
         {
             instances.retain(|it| it.link_count > 0);
             for instance in instances.iter_mut().filter(|it| it.id == origin.instance) {
-                (instance.link_count, instance.failure_time) = (instance.link_count - 1, now);
+                (instance.link_count, instance.exit_time) = (instance.link_count - 1, exit_time);
             }
         }
     }
@@ -72,10 +72,10 @@ impl Origins {
         Some(Origin { worker, instance })
     }
 
-    /// Since when `origin` has had no link.
-    pub fn get_failure_time(&self, origin: Origin) -> Option<Instant> {
+    /// When the process of `origin` seems to have ended, if it has no link.
+    pub fn get_exit_time(&self, origin: Origin) -> Option<Instant> {
         let instances = self.instances.get(&origin.worker)?;
         let instance = instances.iter().find(|it| it.id == origin.instance)?;
-        (instance.link_count == 0).then_some(instance.failure_time)
+        (instance.link_count == 0).then_some(instance.exit_time)
     }
 }

@@ -7,7 +7,7 @@ mod migration;
 mod tests;
 mod transfer;
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::{Shutdown, TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender};
 use quic_handoff_application::{ConnectionKey, Instant, Metrics};
-use quic_handoff_io::{read_clock, read_thread_cpu_time};
+use quic_handoff_io::{count_unacknowledged_bytes, read_clock, read_thread_cpu_time};
 use rustc_hash::FxHashMap;
 use rustix::event::epoll::{Event, EventFlags};
 
@@ -287,10 +287,14 @@ impl Worker {
             tracing::info!(peer = link.peer, %error, "link is down");
             // The other process of a handover can still have a copy of the socket.
             self.registry.epoll.remove(&link.socket);
+            let is_closed = is_closed_by_exit(&link.socket, error);
             let _ = link.socket.shutdown(Shutdown::Both);
             self.registry.budget.remove_link();
             self.counters.failure_count += 1;
-            self.connector.remove_link(now, id);
+            match is_closed {
+                true => self.connector.remove_closed_link(now, id),
+                false => self.connector.remove_link(now, id),
+            }
         }
     }
 
@@ -348,6 +352,16 @@ impl Worker {
         for (id, error) in failures {
             self.remove_link(now, id, &error);
         }
+    }
+}
+
+/// Whether a link's `error` shows that the node's process has ended. A node that receives nothing
+/// also closes its link, but leaves the echoes of its pings unacknowledged.
+fn is_closed_by_exit(socket: &TcpStream, error: &io::Error) -> bool {
+    match error.kind() {
+        ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => true,
+        ErrorKind::UnexpectedEof => count_unacknowledged_bytes(socket).is_ok_and(|size| size == 0),
+        _ => false,
     }
 }
 

@@ -76,10 +76,14 @@ fn backend_of_a_dead_target_is_reset_within_resume_timeout() {
     {
         let mut simulation = Simulation::start_traffic(0);
         if is_dead_before_commit {
-            simulation.connector.remove_link(Instant::default(), 1);
+            simulation
+                .connector
+                .remove_closed_link(Instant::default(), 1);
         }
         simulation.commit_first_client();
-        simulation.connector.remove_link(Instant::default(), 1);
+        simulation
+            .connector
+            .remove_closed_link(Instant::default(), 1);
         if restarts {
             simulation.connector.add_link(100);
             let origin = Frame::Origin(1 << 32, 77);
@@ -96,14 +100,19 @@ fn backend_of_a_dead_target_is_reset_within_resume_timeout() {
 #[test]
 fn session_waits_for_a_target_that_may_be_alive() {
     type Fault = fn(&mut Simulation);
-    let cases: [(Fault, Fault); 3] = [
+    let cases: [(Fault, Fault); 4] = [
+        // The target is cut off, so the source can get the connection back.
+        (|_| {}, |it| it.connector.remove_link(Instant::default(), 1)),
         // Another node dies.
-        (|_| {}, |it| it.connector.remove_link(Instant::default(), 2)),
+        (
+            |_| {},
+            |it| it.connector.remove_closed_link(Instant::default(), 2),
+        ),
         // The target's link fails and returns.
         (
             |_| {},
             |it| {
-                it.connector.remove_link(Instant::default(), 1);
+                it.connector.remove_closed_link(Instant::default(), 1);
                 it.toggle_link(1);
                 it.run_until_idle();
             },
@@ -111,7 +120,7 @@ fn session_waits_for_a_target_that_may_be_alive() {
         // The target has restarted with an earlier release, which tells no origin.
         (
             |it| {
-                it.connector.remove_link(Instant::default(), 1);
+                it.connector.remove_closed_link(Instant::default(), 1);
                 it.connector.add_link(100);
             },
             |_| {},
@@ -125,6 +134,18 @@ fn session_waits_for_a_target_that_may_be_alive() {
         (simulation.connector).handle_timeout(Instant::default() + DEFAULT_IDLE_TIMEOUT / 2);
         assert_eq!(simulation.count_reset_sockets(), 0);
     }
+}
+
+/// A machine that loses its power closes no link, and looks like one that is cut off.
+#[test]
+#[should_panic(expected = "the backend has no reset after resume_timeout")]
+fn known_issue_backend_of_a_target_without_power_is_not_reset_within_resume_timeout() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.commit_first_client();
+    simulation.connector.remove_link(Instant::default(), 1);
+    (simulation.connector).handle_timeout(Instant::default() + RESUME_TIMEOUT);
+    let count = simulation.count_reset_sockets();
+    assert_eq!(count, 1, "the backend has no reset after resume_timeout");
 }
 
 #[test]
