@@ -55,7 +55,7 @@ fn duplicate_takes_no_traffic_during_a_pause_of_over_5_seconds() {
 }
 
 #[test]
-fn replacement_serves_once_its_predecessor_is_declared_dead_or_no_other_node_serves() {
+fn replacement_serves_once_its_predecessor_is_declared_dead_or_the_other_nodes_drain() {
     for is_declared in [true, false] {
         let mut site = VirtualSite::start(3, 1, Duration::ZERO);
         site.stopped.insert(2);
