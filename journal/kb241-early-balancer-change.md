@@ -13,9 +13,6 @@ gets nothing from the balancer ([the rule](../docs/targets.md#path-checks)). Tha
 
 **Rejected.** Counting every client that falls silent would refuse a healthy site's drain during its clients' outage.
 
-**Still open.** Only clients that were active at the drain's start count ([KB279](kb279-vanished-idle-clients-refuse-drain.md)). If all that the balancer cuts off early are idle, the drain succeeds
-(`known_issue_idle_clients_that_the_balancer_cuts_off_before_they_confirm_pass_its_check`). The source would have to ask every idle client before it fails `/ready`, which was not tried.
-
 **Result.** With round trips of 50, 200, 850 and 1,600 ms the drain was refused after 1.3 to 7.8 s, named the blocked node, and lost no client. A healthy site drained
 when all clients vanished before the drain, and when half or all did so just after its start.
 
@@ -23,3 +20,4 @@ when all clients vanished before the drain, and when half or all did so just aft
 
 **Cost.** One optional heartbeat field. Behind a balancer, a drain visits each connection once more at its start, which is not measured.
 If the balancer has used only the source, and all clients vanish just after the drain's start, the drain is refused: no node can tell that from blocked peers.
+The fix caused [KB279](kb279-vanished-idle-clients-refuse-drain.md).

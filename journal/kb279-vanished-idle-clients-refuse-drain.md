@@ -1,13 +1,13 @@
-# KB279: idle clients that had vanished refused a healthy drain behind ECMP
+# KB279 (open): idle clients that have vanished can refuse a healthy drain behind ECMP
 
 **Found by** a model reviewing the fix of [KB241](kb241-early-balancer-change.md), which caused it.
 
-**Symptom.** A fifth of the clients were idle and had vanished, and the balancer had not yet added a restarted node. `drain` moved everything, and exited with 3. So it did behind a balancer with one next hop.
+**Symptom.** A fifth of the clients were idle and had vanished, and the balancer had not yet added a restarted node. `drain` moved everything, lost nothing, and exited with 3. So it did behind a balancer with one next hop.
 
-**Cause.** The check excluded only clients with unanswered probes, and nothing is outstanding for an idle one.
+**Cause.** Nothing is outstanding for an idle client, so the source does not know that it has vanished. Beside a node that gets nothing from the balancer, it looks like one that is cut off.
 
-**Fix.** An unconfirmed client counts only if it sent a packet in the last second before the drain. The share is taken among such clients, so idle ones do not hide it.
+**Failed attempts.** Counting only the clients that were heard in the last 1 s, or the last 200 ms, caused [KB292](kb292-idle-clients-pass-balancer-check.md), and was undone. KB241's fix stays, because a loss is worse than a refusal.
 
-**Test.** `balancer_check::idle_clients_that_vanished_earlier_refuse_no_drain_beside_an_unused_node`.
+**To try.** The source asks every idle client before it fails `/ready`, which would delay each drain by a round trip.
 
-**Cost.** KB241 stays open for idle clients.
+**Test.** `balancer_check::known_issue_idle_clients_that_vanished_earlier_refuse_a_drain_beside_an_unused_node`.

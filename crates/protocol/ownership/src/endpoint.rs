@@ -231,9 +231,9 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
-    /// Selects the clients for [`ConfirmationStatus::active_counts`].
-    pub fn record_active_clients(&mut self) {
-        self.shared.confirmations.is_survey_due = true;
+    /// Excludes the clients that are silent now from [`ConfirmationStatus::newly_silent_count`].
+    pub fn record_silent_clients(&mut self) {
+        self.shared.confirmations.is_silence_survey_due = true;
         self.request_poll();
     }
 

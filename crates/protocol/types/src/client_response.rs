@@ -31,8 +31,6 @@ pub struct ClientResponse {
     /// Roughly how long it would take to acknowledge a packet that is sent now. The longer it has
     /// been silent, the longer that is.
     pub expected_delay: Duration,
-    /// The time since its latest packet.
-    pub silence_duration: Duration,
     /// The connection's negotiated idle timeout.
     pub idle_timeout: Duration,
 }

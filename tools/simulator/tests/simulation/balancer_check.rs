@@ -88,7 +88,8 @@ fn create_idle_drain() -> Scenario {
 }
 
 #[test]
-fn idle_clients_that_vanished_earlier_refuse_no_drain_beside_an_unused_node() {
+#[should_panic(expected = "clients that had vanished refused a healthy drain")]
+fn known_issue_idle_clients_that_vanished_earlier_refuse_a_drain_beside_an_unused_node() {
     let mut scenario = create_idle_drain();
     let cut = Action::CutClients {
         clients: 0..24,
@@ -102,14 +103,13 @@ fn idle_clients_that_vanished_earlier_refuse_no_drain_beside_an_unused_node() {
     assert_eq!(
         (progress.phase, progress.unconfirmed),
         (DrainPhase::SafeToStop, 24),
-        "{progress:?}"
+        "clients that had vanished refused a healthy drain: {progress:?}"
     );
 }
 
 /// Every node sees the same as in the previous test.
 #[test]
-#[should_panic(expected = "a drain whose idle clients the balancer has cut off is safe to stop")]
-fn known_issue_idle_clients_that_the_balancer_cuts_off_before_they_confirm_pass_its_check() {
+fn idle_clients_that_the_balancer_cuts_off_before_they_confirm_fail_its_check() {
     let mut scenario = create_idle_drain();
     scenario.add_action(START, Action::BlockServiceAddress(2));
     let progress = run_scenario(&scenario).drains.remove(0).progress;

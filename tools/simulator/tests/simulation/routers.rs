@@ -134,8 +134,9 @@ fn clients_of_another_router_are_timed_during_a_router_fault() {
 
 #[test]
 fn listeners_survive_when_their_router_loses_only_its_link_to_the_clients() {
-    for (router_count, rate_hz) in [(2, 20), (3, 20), (2, 1)] {
-        let ticks = format!("{{ rate_hz = {rate_hz}, bytes = 100 }}");
+    for (router_count, rate_hz, bytes) in [(2, 20, 100), (3, 20, 100), (2, 1, 100), (2, 30, 8_000)]
+    {
+        let ticks = format!("{{ rate_hz = {rate_hz}, bytes = {bytes} }}");
         let text = format!("class = [{{ name = 'listener', rtt_ms = 40, ticks = {ticks} }}]");
         let mut scenario = Scenario::new(0, Workload::parse(&text).unwrap(), 20);
         (scenario.router_count, scenario.routing_lag) = (router_count, millis(300));
@@ -145,5 +146,13 @@ fn listeners_survive_when_their_router_loses_only_its_link_to_the_clients() {
             .add_action(Trigger::Time(millis(3_000)), Action::DisconnectRouter(0))
             .add_action(Trigger::Time(millis(12_000)), Action::Connect(1));
         run_lossless(&scenario);
+        // A client that has not recovered within 3 s has only the ticks from before the fault.
+        scenario.actions[1] = (Trigger::Time(millis(6_000)), Action::kill(1));
+        let clients = quic_handoff_simulator::run_scenario(&scenario).clients;
+        let min_count = clients.iter().map(|it| it.counters.ticks_verified).min();
+        assert!(
+            min_count > Some(4 * rate_hz),
+            "{min_count:?} ticks at {rate_hz} Hz"
+        );
     }
 }

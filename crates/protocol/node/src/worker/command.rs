@@ -129,7 +129,7 @@ impl<A: Application> Worker<A> {
             Command::Recall { target, count } => {
                 self.handoff.recall_connections(now, target, count)
             }
-            Command::RecordActiveClients => self.handoff.record_active_clients(),
+            Command::RecordSilentClients => self.handoff.record_silent_clients(),
             Command::ReconfirmClients => self.handoff.reconfirm_clients(now),
             Command::MoveStranded(target) => self.handoff.move_stranded_connections(target),
             Command::Survey => {

@@ -197,8 +197,8 @@ pub enum Command {
         /// The most connections of this worker.
         count: usize,
     },
-    /// Notes which clients are active when a drain starts.
-    RecordActiveClients,
+    /// Notes which clients are silent before a drain starts.
+    RecordSilentClients,
     /// Has a sample of the drain's confirmed clients acknowledge their targets again.
     ReconfirmClients,
     /// Moves the connections whose clients this node has not reached since their arrival to a peer.

@@ -58,8 +58,6 @@ const RECHECK_COUNT: usize = 16;
 /// A client that is asked again is silent after this long and [`TEST_TIMEOUT_COUNT`] probe timeouts,
 /// or after [`MAX_WAIT`].
 const RECONFIRMATION_TIMEOUT: Duration = Duration::from_millis(400);
-/// A client that has sent nothing for longer may have vanished unnoticed.
-const MAX_ACTIVE_SILENCE: Duration = Duration::from_secs(1);
 /// How long a silent client that sends again has to acknowledge the target.
 const RESUMED_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// The least wait for a client that has joined a group. Its recall moves that whole group, so it
@@ -87,9 +85,9 @@ pub struct ConfirmationStatus {
     /// The clients that have answered since the latest
     /// [`reconfirm_clients`](crate::HandoffEndpoint::reconfirm_clients), and those that have not.
     pub reconfirmation_counts: (u64, u64),
-    /// Of the clients that were active at [`record_active_clients`](crate::HandoffEndpoint::record_active_clients),
-    /// those that have confirmed a target, and those that were left unconfirmed.
-    pub active_counts: (u64, u64),
+    /// The unconfirmed clients that were not yet silent at
+    /// [`record_silent_clients`](crate::HandoffEndpoint::record_silent_clients).
+    pub newly_silent_count: u64,
     /// The results for the latest process of each target.
     pub targets: BTreeMap<ServerId, TargetReport>,
     /// The same for every process, by the ID that
@@ -121,11 +119,9 @@ struct Test {
 pub(crate) struct Confirmations {
     /// The targets that client packets are known to reach.
     pub reached_targets: Vec<ServerId>,
-    /// Whether the next poll fills `active_keys`.
-    pub is_survey_due: bool,
-    /// The clients that were active then, until they confirm a target, and how many have.
-    active_keys: FxHashSet<ConnectionKey>,
-    confirmed_active_count: u64,
+    /// Whether the next poll fills `initially_silent_keys`.
+    pub is_silence_survey_due: bool,
+    initially_silent_keys: FxHashSet<ConnectionKey>,
     is_drain_active: bool,
     reconfirmation_counts: (u64, u64),
     /// The evidence is about the process in `process_ids`.
@@ -182,7 +178,7 @@ impl Confirmations {
         }
         self.settled = FxHashMap::default();
         self.silent_keys = FxHashMap::default();
-        (self.active_keys, self.confirmed_active_count) = (FxHashSet::default(), 0);
+        self.initially_silent_keys = FxHashSet::default();
         self.confirmed_members = FxHashSet::default();
         self.retry_targets = FxHashMap::default();
         self.failure_counts = FxHashMap::default();
@@ -227,11 +223,12 @@ impl Confirmations {
             }
         }
         let entries = self.watches.values().flat_map(|watch| &watch.entries);
-        let newly_silent = entries
-            .filter(|(key, state)| *state == State::Silent && self.active_keys.contains(key));
+        let newly_silent = entries.filter(|(key, state)| {
+            *state == State::Silent && !self.initially_silent_keys.contains(key)
+        });
         ConfirmationStatus {
             processes,
-            active_counts: (self.confirmed_active_count, newly_silent.count() as u64),
+            newly_silent_count: newly_silent.count() as u64,
             reconfirmation_counts: self.reconfirmation_counts,
             unsettled_count: pending_count + suspect_count,
             overdue_count: suspect_count - self.recalled.len() - self.tests.len(),
@@ -349,14 +346,12 @@ impl Confirmations {
         }
     }
 
-    fn survey_active_clients(&mut self, host: &mut impl Host) {
+    fn survey_silent_clients(&mut self, host: &mut impl Host) {
         let mut keys = list_client_keys(host);
         keys.retain(|&key| {
-            (host.poll_client_response(key)).is_some_and(|it| {
-                it.expected_delay < Duration::MAX && it.silence_duration <= MAX_ACTIVE_SILENCE
-            })
+            (host.poll_client_response(key)).is_some_and(|it| it.expected_delay == Duration::MAX)
         });
-        self.active_keys = keys.into_iter().collect();
+        self.initially_silent_keys = keys.into_iter().collect();
     }
 
     fn recall_watched(
@@ -603,7 +598,6 @@ impl Confirmations {
             self.recalled.remove(key);
             evidence.report.confirmed_count += u64::from(is_confirmed);
             if is_confirmed && self.is_drain_active {
-                self.confirmed_active_count += u64::from(self.active_keys.remove(key));
                 self.settled.insert(
                     *key,
                     Settled {
@@ -649,8 +643,8 @@ impl Confirmations {
     /// Sends the queries that are due, and checks the returned clients.
     pub fn poll<H: Host>(&mut self, context: &mut Context<'_, H>) {
         let now = context.now;
-        if std::mem::take(&mut self.is_survey_due) {
-            self.survey_active_clients(context.host);
+        if std::mem::take(&mut self.is_silence_survey_due) {
+            self.survey_silent_clients(context.host);
         }
         self.backoff_ends.retain(|_, end| *end > now);
         let input_delay = context.shared.capacity.get_input_delay(now);

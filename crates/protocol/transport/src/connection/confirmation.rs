@@ -51,9 +51,10 @@ impl Connection {
         self.recovery.count_silence_doublings(now)
     }
 
-    /// Makes the next packet ack-eliciting, and sends a PING if there is no other.
+    /// Makes the next packet ack-eliciting, and sends one whatever the congestion window is.
     pub fn request_ping(&mut self) {
         self.idle.request_ping();
+        self.recovery.request_probe_if_blocked();
     }
 
     /// Starts the rotation that the activation has requested without waiting for the client. Its

@@ -89,6 +89,15 @@ impl Recovery {
         (count.unwrap_or(0) as u8).max(self.pto_count.saturating_sub(1))
     }
 
+    /// Makes the next 1-RTT packet a probe, if the congestion window may have no room for a PING.
+    pub fn request_probe_if_blocked(&mut self) {
+        if self.get_control_space() < self.mtu() && !self.application.sent.is_probe_limit_reached()
+        {
+            let sent = &mut self.application.sent;
+            sent.probe_count = sent.probe_count.max(1);
+        }
+    }
+
     /// Precedes the processing of a 1-RTT ACK frame.
     #[inline]
     pub(super) fn observe_ack(&mut self, ack: &Ack) {
@@ -136,7 +145,6 @@ impl Recovery {
             was_active: self.restart.was_active,
             is_sending: received_at > self.restart.time + pto,
             elapsed_timeout_count: elapsed_count.try_into().unwrap_or(u8::MAX),
-            silence_duration: now - received_at,
             expected_delay: match is_silent || self.handshake.is_some() {
                 true => Duration::MAX,
                 false => pto * (1 << self.pto_count) + (now - received_at) / SILENCE_DIVISOR,

@@ -2,13 +2,12 @@
 //!
 //! Until then their packets may all have come through this node. No probe can take the balancer's way to
 //! the other nodes, so the confirmed clients themselves are asked. Clients that fall silent before they
-//! have confirmed may be in an outage of their own. They count only if they were active at the drain's
-//! start, and while a serving node gets no packet from the balancer.
+//! have confirmed may be in an outage of their own. They count only while a serving node gets no packet
+//! from the balancer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quic_handoff_ownership::ConfirmationStatus;
 use quic_handoff_routing::{Incarnation, MemberState};
 use quic_handoff_types::{Instant, ServerId};
 
@@ -60,7 +59,7 @@ impl BalancerCheck {
     pub(in crate::controller) fn start(&mut self, now: Instant, workers: &mut Workers) {
         self.announcement_time = now;
         if workers.get_last_service_packet().is_some() {
-            workers.broadcast(&Command::RecordActiveClients);
+            workers.broadcast(&Command::RecordSilentClients);
         }
     }
 
@@ -88,7 +87,7 @@ impl BalancerCheck {
         } else {
             self.has_result |= workers.have_applied_commands() && workers.are_settled();
         }
-        let (answered, silent) = sum_counts(workers, |it| it.reconfirmation_counts);
+        let (answered, silent) = sum_reconfirmations(workers);
         let has_failed = silent >= MIN_SILENT_COUNT && answered == 0
             || silent >= MIN_PARTIAL_SILENT_COUNT && 2 * silent > answered;
         if self.has_result && has_failed {
@@ -126,14 +125,14 @@ impl BalancerCheck {
             return Ok(true);
         };
         self.record_heartbeats(now, site);
-        let (confirmed, unconfirmed) = sum_counts(workers, |it| it.active_counts);
-        let (answered, silent) = sample.unwrap_or((health.count_confirmed(), 0));
+        let unconfirmed: u64 = (workers.statuses())
+            .map(|status| status.confirmations.newly_silent_count)
+            .sum();
+        let confirmed = health.count_confirmed();
+        let (answered, silent) = sample.unwrap_or((confirmed, 0));
         let silent_count = unconfirmed + silent;
-        // The sample stands for the clients that have confirmed.
-        let answering_share =
-            |answered: u64, silent: u64| 1.0 - silent as f64 / (answered + silent).max(1) as f64;
-        let silent_share =
-            1.0 - answering_share(confirmed, unconfirmed) * answering_share(answered, silent);
+        let estimate = unconfirmed + confirmed * silent / (answered + silent).max(1);
+        let silent_share = estimate as f64 / (unconfirmed + confirmed).max(1) as f64;
         let min_silent_count = sample.map_or(MIN_PARTIAL_SILENT_COUNT, |_| MIN_SILENT_COUNT);
         if silent_count < min_silent_count || silent_share <= MAX_SILENT_SHARE {
             return Ok(true);
@@ -171,10 +170,7 @@ impl BalancerCheck {
             false => Err(format!(
                 "{}, and nothing arrives on the service address of node {}; \
                  check the balancer, the routes and the firewall",
-                describe_silence(
-                    silent_count,
-                    unconfirmed + confirmed.max(sample.map_or(0, |it| it.0 + it.1))
-                ),
+                describe_silence(estimate, unconfirmed + confirmed),
                 unused_ids.join(", ")
             )),
         }
@@ -221,9 +217,9 @@ impl BalancerCheck {
     }
 }
 
-/// Sums the workers' counts of clients that have answered, and that have not.
-fn sum_counts(workers: &Workers, select: fn(&ConfirmationStatus) -> (u64, u64)) -> (u64, u64) {
-    let counts = (workers.statuses()).map(|it| select(&it.confirmations));
+/// The sampled clients that have answered, and those that have not.
+fn sum_reconfirmations(workers: &Workers) -> (u64, u64) {
+    let counts = (workers.statuses()).map(|it| it.confirmations.reconfirmation_counts);
     counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
 }
 
