@@ -140,6 +140,22 @@ fn upgrade_to_a_build_that_closes_every_connection_is_undone_and_reports_them() 
     wait_until(|| site.get_status(0).is_ready);
 }
 
+#[test]
+fn upgrade_to_a_build_that_panics_for_some_connections_is_undone_and_reports_them() {
+    let mut site = Site::start(2, 1, |_| {});
+    let clients = site.connect_clients(0, 10);
+    let controls = Arc::new(Controls {
+        max_activation_count: Some(8),
+        ..Controls::default()
+    });
+    let result = run_upgrade(&mut site, controls);
+    assert!(
+        matches!(&result, Err(Error::LossyTakeover(reason)) if reason.contains("2 connections")),
+        "{result:?}"
+    );
+    assert_eq!(clients.stop().unwrap().lost_count, 2);
+}
+
 fn expect_undone_upgrade(site: &mut Site, controls: Arc<Controls>) {
     let result = run_upgrade(site, controls);
     assert!(

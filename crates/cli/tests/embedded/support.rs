@@ -29,6 +29,9 @@ pub struct Controls {
     /// The calls of `can_freeze`, `save` and `activate`.
     pub handoff_call_count: AtomicU64,
     pub closes_on_activation: AtomicBool,
+    /// Each call of `activate` panics after this many.
+    pub max_activation_count: Option<u64>,
+    pub activation_count: AtomicU64,
     pub delays_handoffs: bool,
     /// With it, connections hold their input until the test lets this node read it.
     pub held_input: Option<HeldInput>,
@@ -144,6 +147,14 @@ impl Application for ControlledProbe {
     }
 
     fn activate(&mut self, _: &mut ProbeState, connection: &mut dyn Connection) {
+        let activation_count = self.1.activation_count.fetch_add(1, Ordering::Relaxed);
+        if self
+            .1
+            .max_activation_count
+            .is_some_and(|it| activation_count >= it)
+        {
+            *self.1.panicking_method.lock().unwrap() = Some("activate");
+        }
         self.1.enter("activate");
         if self.1.closes_on_activation.load(Ordering::Relaxed) {
             connection.close(1, "the test asked for this close");

@@ -52,8 +52,8 @@ impl Takeover<'_> {
             Step::HandingOver if is_drained && self.interim.has_application_panicked() => {
                 return self.restore_predecessor(PANIC_REASON);
             }
-            Step::HandingOver if is_drained && self.has_interim_closed_most() => {
-                return self.restore_predecessor("the new process closed most connections");
+            Step::HandingOver if is_drained && self.has_interim_closed_many() => {
+                return self.restore_predecessor("the new process closed too many connections");
             }
             Step::HandingOver if is_drained && !self.interim.node.has_stopped() => {
                 self.request_exit()
@@ -157,8 +157,9 @@ impl Takeover<'_> {
     }
 
     /// Such a drain succeeds if no connection is left to take back.
-    fn has_interim_closed_most(&self) -> bool {
+    fn has_interim_closed_many(&self) -> bool {
         (self.predecessor.status.drain.iter()).any(|drain| 2 * drain.unrecovered > drain.moved)
+            || self.interim.describe_connection_panics().is_some()
     }
 
     /// Undoes the handover, because the new node would fail as the interim node has.

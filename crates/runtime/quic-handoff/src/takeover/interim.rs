@@ -13,6 +13,9 @@ use crate::{Error, Node};
 const BALANCER_QUIET_PERIOD: Duration = Duration::from_millis(20);
 /// How long a node that never had a connection waits for the site to learn that it leaves.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The application is broken if panics close this many connections, and one in this many arrivals.
+const MIN_PANIC_COUNT: u64 = 2;
+const PANIC_SHARE_DIVISOR: u64 = 8;
 
 /// The settings of the interim node for the node of `config`.
 pub(crate) fn create_interim_config(config: &NodeConfig) -> Result<NodeConfig, Error> {
@@ -78,6 +81,15 @@ impl InterimNode {
         // A panic in a reporting method shows only in the following status.
         (0..2).all(|_| self.node.send_takeover_request(Request::GetStatus).is_ok())
             && self.node.has_application_panicked()
+    }
+
+    /// Describes the connections that panics have closed, if they are too many for a client's own doing.
+    pub(super) fn describe_connection_panics(&self) -> Option<String> {
+        let status = expect_status(self.node.send_takeover_request(Request::GetStatus).ok()?);
+        let panic_count = *status.ok()?.counters.get("closed_connections.panic")?;
+        (panic_count >= MIN_PANIC_COUNT.max(self.count_arrivals() / PANIC_SHARE_DIVISOR)).then(
+            || format!("panics of the new process's application closed {panic_count} connections"),
+        )
     }
 
     /// The connections that have arrived by handoff.

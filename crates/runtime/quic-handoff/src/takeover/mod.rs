@@ -234,6 +234,9 @@ impl Takeover<'_> {
 
     fn finish(mut self) -> Result<Node, Error> {
         reach_stage(self.interim.id, Stage::InterimNodeDrained);
+        if let Some(description) = self.interim.describe_connection_panics() {
+            self.record_loss(description);
+        }
         drop(self.interim.node);
         self.drains.append(&mut self.interim.drains);
         let pause =
