@@ -10,14 +10,16 @@ fn get_drain(site: &TestSite) -> DrainProgress {
     site.get_status(0).unwrap().drain.unwrap_or_default()
 }
 
-/// Restarts the target of the rollout's first drain, and kills the rollout in that drain or after it.
+/// Restarts a target of the rollout's first drain, and kills the rollout in that drain or after it.
 fn check_interruption(is_killed_in_drain: bool) {
+    // The third node serves while the target restarts, so the drain is not refused. A worker paces
+    // at least 2,400 connections over `drain_duration`, so these 80 take 2 s.
     let mut site = TestSite::start_with(
-        2,
+        3,
         |_| {},
-        |layout| layout.nodes[0].handoff.drain_duration = Some(Duration::from_secs(6)),
+        |layout| layout.nodes[0].handoff.drain_duration = Some(Duration::from_secs(60)),
     );
-    let _clients = site.connect_clients_to_node(0, 40);
+    let _clients = site.connect_clients_to_node(0, 80);
     let mut command = create_command([
         "rollout",
         "--config",
@@ -26,7 +28,9 @@ fn check_interruption(is_killed_in_drain: bool) {
         "touch started",
     ]);
     let mut rollout = command.current_dir(site.directory()).spawn().unwrap();
-    wait_until("a client has moved", || get_drain(&site).confirmed > 0);
+    wait_until("a client has moved to node 2", || {
+        get_drain(&site).confirmed > 0 && site.count_connections(1) > 0
+    });
     if is_killed_in_drain {
         rollout.kill().unwrap();
     }
