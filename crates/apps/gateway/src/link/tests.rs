@@ -80,6 +80,11 @@ fn datagrams_lose_their_rate_while_the_path_drops_half_of_them() {
         offered_count < DATAGRAM_COUNT,
         "the link's UDP has no congestion control"
     );
+    // The first report of loss needs three samples of 32 packets.
+    assert!(
+        packet_count >= 96,
+        "datagrams were dropped after only {packet_count} packets"
+    );
 }
 
 #[test]

@@ -69,6 +69,20 @@ fn connection_lost_in_a_handoff_is_a_reset_at_the_backend() {
     assert_eq!(count_resets_after_a_lost_handoff(DEFAULT_IDLE_TIMEOUT), 1);
 }
 
+/// Earlier releases do not name the target of a handoff.
+#[test]
+fn session_of_a_handoff_to_an_unnamed_target_is_reset_after_the_idle_timeout() {
+    let mut simulation = Simulation::start_traffic(0);
+    let state = simulation.clients[0].state.take().unwrap();
+    (simulation.nodes[0].gateway).remove(ConnectionKey::from_bits(0), state, Removal::Moved);
+    simulation.run_until_idle();
+    let pause = DEFAULT_IDLE_TIMEOUT - Duration::from_secs(1);
+    (simulation.connector).handle_timeout(Instant::default() + pause);
+    assert_eq!(simulation.count_reset_sockets(), 0);
+    (simulation.connector).handle_timeout(Instant::default() + DEFAULT_IDLE_TIMEOUT);
+    assert_eq!(simulation.count_reset_sockets(), 1);
+}
+
 #[test]
 fn backend_of_a_dead_target_is_reset_within_resume_timeout() {
     for (is_dead_before_commit, restarts) in
