@@ -145,7 +145,8 @@ fn upgrade_to_a_build_that_panics_for_some_connections_is_undone_and_reports_the
     let mut site = Site::start(2, 1, |_| {});
     let clients = site.connect_clients(0, 10);
     let controls = Arc::new(Controls {
-        max_activation_count: Some(8),
+        // The old node may recall the other 8 connections and move them again.
+        panicking_activations: 8..10,
         ..Controls::default()
     });
     let result = run_upgrade(&mut site, controls);

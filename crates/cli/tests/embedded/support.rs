@@ -29,8 +29,8 @@ pub struct Controls {
     /// The calls of `can_freeze`, `save` and `activate`.
     pub handoff_call_count: AtomicU64,
     pub closes_on_activation: AtomicBool,
-    /// Each call of `activate` panics after this many.
-    pub max_activation_count: Option<u64>,
+    /// The calls of `activate` with these indices panic.
+    pub panicking_activations: std::ops::Range<u64>,
     pub activation_count: AtomicU64,
     pub delays_handoffs: bool,
     /// With it, connections hold their input until the test lets this node read it.
@@ -148,11 +148,7 @@ impl Application for ControlledProbe {
 
     fn activate(&mut self, _: &mut ProbeState, connection: &mut dyn Connection) {
         let activation_count = self.1.activation_count.fetch_add(1, Ordering::Relaxed);
-        if self
-            .1
-            .max_activation_count
-            .is_some_and(|it| activation_count >= it)
-        {
+        if self.1.panicking_activations.contains(&activation_count) {
             *self.1.panicking_method.lock().unwrap() = Some("activate");
         }
         self.1.enter("activate");
