@@ -42,6 +42,9 @@ pub(super) struct Losses {
 #[derive(Default)]
 pub(super) struct Holders {
     processes: BTreeMap<Incarnation, Holder>,
+    /// Whether the connections depend on something outside their node, such as a gateway's connector.
+    /// An application may close them after a shorter outage than their idle timeout.
+    pub(super) has_dependencies: bool,
 }
 
 struct Holder {
@@ -93,7 +96,7 @@ impl Holders {
         let mut departures = Vec::new();
         for (&incarnation, holder) in &mut self.processes {
             let was_drained = holder.presence == Presence::Drained;
-            holder.update_presence(now, incarnation, table);
+            holder.update_presence(now, incarnation, table, self.has_dependencies);
             let counts = holder.count_held();
             if holder.presence == Presence::Drained
                 && (counts != [0; 2] || holder.is_uncertain || !was_drained)
@@ -172,7 +175,7 @@ impl Holders {
                         "it stopped answering during the drain".to_owned()
                     }
                     _ if holder.had_long_outage => {
-                        "it stopped answering for most of its clients' idle timeout".to_owned()
+                        "it stopped answering for most of its clients' idle timeout, or for longer than their dependencies may wait".to_owned()
                     }
                     _ if unrecovered_count > 0 => {
                         format!("it neither confirmed nor returned {unrecovered_count} connections")
@@ -202,7 +205,13 @@ impl Holder {
         self.is_uncertain || self.count_held() != [0; 2]
     }
 
-    fn update_presence(&mut self, now: Instant, incarnation: Incarnation, table: &MemberTable) {
+    fn update_presence(
+        &mut self,
+        now: Instant,
+        incarnation: Incarnation,
+        table: &MemberTable,
+        has_dependencies: bool,
+    ) {
         let node = table.get_node(self.server_id);
         let node = node.filter(|node| node.endpoint.incarnation == incarnation);
         if node.is_none() {
@@ -211,6 +220,9 @@ impl Holder {
             let outage = now - start + DETECTION_DURATION;
             self.had_long_outage |= self.count_held()[0] > 0
                 && (self.report.min_idle_timeout).is_some_and(|it| may_time_out(outage, it));
+            // The idle timeout is known from the COMMIT on, so this includes a batch that is in doubt.
+            let has_commit = self.report.min_idle_timeout.is_some() || self.count_held()[0] > 0;
+            self.had_long_outage |= has_dependencies && has_commit && outage >= ABSENCE_TIMEOUT;
         }
         self.is_draining = node.map_or(self.is_draining, |it| it.state == MemberState::Draining);
         self.presence = match (node, self.presence) {
@@ -290,6 +302,31 @@ mod tests {
             &[create_node(TARGET, 3, Serving)],
         ];
         assert_eq!(count_losses(report, &tables), (50, false));
+    }
+
+    #[test]
+    fn losses_are_unknown_if_connections_with_dependencies_were_cut_off_for_5_seconds() {
+        for (has_dependencies, absence_s, expected) in
+            [(true, 5, true), (true, 3, false), (false, 12, false)]
+        {
+            let mut holders = Holders {
+                has_dependencies,
+                ..Holders::default()
+            };
+            let node = create_node(TARGET, 1, Serving);
+            holders.add_process(&node);
+            let report = TargetReport {
+                confirmed_count: 16,
+                min_idle_timeout: Some(Duration::from_secs(60)),
+                ..TargetReport::default()
+            };
+            holders.set_report(Incarnation(1), report);
+            for (time_s, nodes) in [(0, Vec::new()), (absence_s, vec![node])] {
+                let now = Instant::default() + Duration::from_secs(time_s);
+                holders.update(now, ServerId(1), &MemberTable::new(nodes, Vec::new()));
+            }
+            assert_eq!(holders.count_losses().is_uncertain, expected);
+        }
     }
 
     #[test]

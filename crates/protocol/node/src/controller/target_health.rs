@@ -12,6 +12,7 @@ use super::losses::{Holders, Losses, Presence};
 use super::site_view::SiteView;
 use super::workers::Workers;
 use crate::Command;
+use crate::worker::ENROLLMENT_DEPENDENCY;
 
 // A failure is a client that answers the source but not the target. An outage of the client's own
 // that ends at that moment looks the same, so each rule needs several.
@@ -93,6 +94,8 @@ impl TargetHealth {
             (self.records.entry(node.endpoint.incarnation)).or_insert_with(create_record);
             self.holders.add_process(node);
         }
+        self.holders.has_dependencies |= (workers.statuses().flat_map(|it| &it.dependencies))
+            .any(|it| it != ENROLLMENT_DEPENDENCY);
         if !workers.have_started_drain() {
             return;
         }

@@ -15,7 +15,7 @@ use super::transfer::build_snapshot;
 use super::{Command, ConnectionSummary, Status, Worker};
 
 /// What a node with groups needs from a target, besides its application's dependencies.
-const ENROLLMENT_DEPENDENCY: &str = "quic-handoff/enrollment";
+pub(crate) const ENROLLMENT_DEPENDENCY: &str = "quic-handoff/enrollment";
 pub(crate) const ENROLLMENT_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
     its log names them, for `declare-dead`";
 

@@ -59,7 +59,7 @@ use rand::SeedableRng;
 use smallvec::SmallVec;
 
 pub(crate) use balancing::MIN_BALANCED_WORKER_COUNT;
-pub(crate) use command::ENROLLMENT_ERROR;
+pub(crate) use command::{ENROLLMENT_DEPENDENCY, ENROLLMENT_ERROR};
 pub use groups::{GroupSummary, JoinTarget};
 pub use interface::{Command, Output, WorkerConfig, WorkerLimits};
 pub use path_probes::{PathCheck, PathResult};
