@@ -32,7 +32,7 @@ spec:
       automountServiceAccountToken: false
       containers:
         - name: node
-          image: quic-handoff:0.1.0
+          image: quic-handoff:0.1.1
           args: [node, --config, /etc/quic-handoff/node.toml, --log-format, json]
           env:
             - { name: STATE_DIRECTORY, value: /var/lib/quic-handoff-node }

@@ -50,6 +50,8 @@ pub struct Executor<'a> {
     arguments: &'a Arguments,
     site: &'a Site,
     state_path: &'a Path,
+    /// The release of the nodes that an earlier run has patched.
+    earlier_release: Option<String>,
     progress: Mutex<Progress>,
 }
 
@@ -85,6 +87,7 @@ impl<'a> Executor<'a> {
             arguments,
             site,
             state_path,
+            earlier_release: state.release.clone(),
             progress: Mutex::new(Progress {
                 state,
                 queue,
@@ -222,8 +225,20 @@ impl<'a> Executor<'a> {
             // The command fails after a takeover that lost connections, which the report must count.
             self.record_takeover(node, result.as_ref().ok().cloned(), replaced_incarnation)?;
         }
-        let incarnation = result?.incarnation;
+        let NodeStatus {
+            incarnation,
+            release,
+            ..
+        } = result?;
+        if let Some(earlier_release) = &self.earlier_release {
+            ensure!(
+                release == *earlier_release,
+                "it now runs release {release}, but an earlier run patched nodes to {earlier_release}; \
+                 pass --from-start to patch those again, as in a rollback, or --resume to keep them"
+            );
+        }
         target_check.map_or(Ok(()), TargetCheck::finish)?;
+        self.lock_progress().state.release = Some(release);
         self.update_record(node, |record| record.stage = Stage::Patched)?;
 
         let mut progress = self.lock_progress();

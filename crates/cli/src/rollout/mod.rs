@@ -115,6 +115,7 @@ fn prepare_state(
         site: site.name.clone(),
         command: arguments.command.clone(),
         nodes: Default::default(),
+        release: None,
         unreported: Default::default(),
     });
     ensure!(
@@ -133,6 +134,9 @@ fn prepare_state(
     );
     let is_same_command =
         std::mem::replace(&mut state.command, arguments.command.clone()) == state.command;
+    if arguments.from_start || arguments.resume {
+        state.release = None;
+    }
     for record in state.nodes.values_mut() {
         if arguments.from_start && record.stage == Stage::Patched {
             record.stage = Stage::Pending;

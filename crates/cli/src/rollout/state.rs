@@ -14,6 +14,9 @@ pub struct RolloutState {
     pub site: String,
     pub command: String,
     pub nodes: BTreeMap<ServerId, NodeRecord>,
+    /// The release with which the latest patched node came back.
+    #[serde(default)]
+    pub release: Option<String>,
     #[serde(default)]
     pub unreported: UnreportedResults,
 }
