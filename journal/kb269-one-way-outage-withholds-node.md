@@ -13,4 +13,7 @@ discovery messages were authentic. [KB243](kb243-node-stays-withheld-after-forei
 **Tests.** `unfit_nodes::node_that_restarts_while_its_seed_cannot_hear_it_takes_traffic`, and for the last sentence
 `node_that_restarts_with_a_retired_active_key_and_the_current_one_is_withheld`.
 
-**Cost.** A map update for each heartbeat, not measured. If the two nodes are on different sides of a `keys activate`, the node is still withheld while the outage lasts.
+**Cost.** A map update for each heartbeat, not measured.
+
+**Still open.** If the two nodes are on different sides of a `keys activate`, the node is still withheld while the outage lasts:
+`known_issue_node_that_restarts_unheard_during_a_key_activation_is_withheld`.

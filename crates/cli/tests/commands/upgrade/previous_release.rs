@@ -76,6 +76,26 @@ fn rollout_stops_if_the_old_process_dies_in_a_rollback() {
 
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
+#[should_panic(expected = "the rollback has hidden its losses")]
+fn known_issue_upgrade_command_of_the_previous_release_exits_with_0_after_losses() {
+    let mut command = Command::new(build_previous_release());
+    let mut site = UpgradableSite::start(1, |_| {});
+    let _clients = site.site.connect_clients(10);
+    // Without a router the interim node is not ready, which holds the rollback before its handover.
+    stop_router(&mut site.site, 0);
+    command
+        .args(["upgrade", "--config"])
+        .arg(site.site.nodes[0].config_path());
+    let upgrade = site.start_upgrade(command);
+    upgrade.wait_for_log(INTERIM_START);
+    site.site.nodes[0].kill().unwrap();
+    site.site.routers[0].start().unwrap();
+    let exit_code = upgrade.wait_for_outcome().exit_code;
+    assert_ne!(exit_code, Some(0), "the rollback has hidden its losses");
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
 fn paused_upgrade_does_not_restart_a_drained_and_stopped_node() {
     let old_binary = build_previous_release();
     let mut site = UpgradableSite::start(2, |options| options.binary = old_binary);

@@ -305,6 +305,21 @@ fn node_that_restarts_while_its_seed_cannot_hear_it_takes_traffic() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the node with valid keys is withheld")]
+fn known_issue_node_that_restarts_unheard_during_a_key_activation_is_withheld() {
+    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+    site.seed_count = 2;
+    (site.members.iter_mut()).for_each(|it| it.set_keyring(create_site_keyring(0, &[1])));
+    site.run_for(3 * SECOND);
+    site.cut_links.insert((1, 0));
+    restart_node(&mut site, 1);
+    site.members[1].set_keyring(create_site_keyring(1, &[0]));
+    site.run_for(2 * SECOND);
+    let is_withheld = site.members[1].local().is_withheld;
+    assert!(!is_withheld, "the node with valid keys is withheld");
+}
+
 /// As when the interim node of a second upgrade has another keyring.
 #[test]
 fn new_node_takes_traffic_when_a_seed_that_it_has_heard_returns_with_other_site_keys() {
