@@ -33,6 +33,8 @@ const MAX_WIDELY_CONFIRMED_WAIT: Duration = Duration::from_secs(1);
 const SUSPECT_SHARE_DIVISOR: u64 = 16;
 /// After a failure the worker waits this long for the controller, which sees every worker's results.
 const FAILURE_PAUSE: Duration = Duration::from_millis(20);
+/// The same at most, after an unconfirmed target has closed a connection on its arrival.
+const CLOSE_PAUSE: Duration = Duration::from_secs(1);
 /// A client acknowledges its target through the source. A source that is this far behind its client
 /// packets reads that acknowledgment too late, and stalls its clients longer than a failed target would.
 const MAX_INPUT_DELAY: Duration = Duration::from_secs(1);
@@ -115,6 +117,7 @@ pub(super) struct Evidence {
     failed_at: Option<Instant>,
     window_growth: usize,
     paused_until: Instant,
+    close_pause_end: Instant,
     /// Whether a client of any worker has confirmed the target since its last failure.
     pub is_confirmed: bool,
     /// Whether an IPv4 and an IPv6 client of any worker have confirmed it.
@@ -132,7 +135,9 @@ impl Evidence {
             return usize::MAX;
         }
         let max_suspect_count = self.report.confirmed_count / SUSPECT_SHARE_DIVISOR;
-        let is_paused = self.suspect_count as u64 > max_suspect_count || now < self.paused_until;
+        let is_paused = self.suspect_count as u64 > max_suspect_count
+            || now < self.paused_until
+            || !self.is_confirmed && now < self.close_pause_end;
         let window = if is_paused {
             0
         } else {
@@ -179,6 +184,13 @@ impl Evidence {
     pub fn widen_window(&mut self) {
         self.is_confirmed = true;
         self.window_growth += CONFIRMATION_GROWTH;
+    }
+
+    /// Notes a close before any packet of the client. It frees a slot in the window, which must not
+    /// be filled before the controller has judged the target.
+    pub fn record_close(&mut self, now: Instant) {
+        self.report.closed_count += 1;
+        self.close_pause_end = now + CLOSE_PAUSE;
     }
 
     /// Notes a close that the client with `client_hash` may have caused.
@@ -228,7 +240,7 @@ impl Evidence {
     /// Makes the target start again with a few connections.
     pub fn close_window(&mut self, now: Instant) {
         (self.is_confirmed, self.window_growth) = (false, 0);
-        self.paused_until = now + FAILURE_PAUSE;
+        (self.paused_until, self.close_pause_end) = (now + FAILURE_PAUSE, now);
     }
 
     /// A lost packet is repeated after 1 probe timeout, and again after 3. The fewer doubts there
@@ -274,6 +286,16 @@ impl Evidence {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn close_on_arrival_pauses_a_target_until_a_client_confirms_it() {
+        let (mut evidence, now) = (Evidence::default(), Instant::default());
+        evidence.record_close(now);
+        assert_eq!(evidence.get_allowance(now + CLOSE_PAUSE / 2, 1), 0);
+        assert_eq!(evidence.get_allowance(now + CLOSE_PAUSE, 1), INITIAL_WINDOW);
+        evidence.record_confirmation(now, false);
+        assert!(evidence.get_allowance(now, 1) > INITIAL_WINDOW);
+    }
 
     #[test]
     fn silent_listener_is_tested_unless_its_address_family_has_confirmed_the_target() {

@@ -537,7 +537,9 @@ impl Confirmations {
                 }
                 (_, State::Rechecked) => (State::Settled, true),
                 (Observation::Running(response), _) if response.is_closed_by_server => {
-                    evidence.report.closed_count += u64::from(*state != State::Silent);
+                    if *state != State::Silent {
+                        evidence.record_close(now);
+                    }
                     (State::Settled, false)
                 }
                 (Observation::ClosedAfterInput(client_hash), state) => {
