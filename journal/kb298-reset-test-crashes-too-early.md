@@ -5,13 +5,14 @@
 **Symptom.** quiche is expected to ignore that reset ([KB24](kb24-client-defects.md)), and its connection ended. With 64 runs at once, that
 happened in 114 of 600, and in 29 of 128 on `2de3c6b`.
 
-**Cause.** The test killed the new owner about 0.1 s after the drain. The former owner then forwarded or retransmitted some dozens of
-packets, and the restarted node answered them with the token of the handshake's ID, which quiche does check. The connection had ended, so
-those resets were right. Why the former owner still had such packets is not known.
+**Cause.** The test was wrong. It killed the new owner about 0.1 s after the drain. By reading, the router then still had its copies of the
+packets with the drained node's ID, which it keeps for 1 s, and routed them again. They were answered with the token of the handshake's ID,
+which quiche does check. The connection had ended, so those resets were right.
 
-**Fix.** The test waits 1.5 s before the crash, and 128 of 128 such runs passed. Its assertions are unchanged, and every client must now
-recognize the token of its current ID. Waiting until no node had a lookup did not help.
+**Fix.** For a client that is expected to ignore the reset, the test waits 1.5 s before the crash, and 128 of 128 such runs passed. The
+assertions are unchanged. Waiting until no node had a lookup did not help. A model that checked the change rejected a wait for every client,
+because none would then meet a crash just after a handoff.
 
 **Test.** `quiche::reset_after_handoff`.
 
-**Cost.** 1.5 s for each of these cases.
+**Cost.** 1.5 s for two cases.

@@ -9,8 +9,8 @@ use crate::scenario::Scenario;
 
 /// Shorter than every client's own timeouts, so only a reset ends the connection within it.
 const RESET_TIMEOUT: Duration = Duration::from_secs(5);
-/// A crash just after a handoff can also produce resets with the token of the handshake's connection
-/// ID. After this long, a client gets only those of its current ID.
+/// It exceeds the time for which a router keeps copies of packets with the handshake's connection ID.
+/// An earlier crash also produces resets with that ID's token.
 const CRASH_DELAY: Duration = Duration::from_millis(1_500);
 
 /// The site has sent stateless resets, and the client has kept its connection.
@@ -32,7 +32,9 @@ impl std::error::Error for ResetIgnored {}
 pub fn crash_owner(scenario: &mut Scenario, handoff_count: usize) -> Result<()> {
     scenario.connect()?;
     scenario.hand_off(handoff_count)?;
-    std::thread::sleep(CRASH_DELAY);
+    if handoff_count > 0 && scenario.is_known_to_ignore_reset {
+        std::thread::sleep(CRASH_DELAY);
+    }
     scenario.driver.check_traffic()?;
     scenario.cluster.restart_node(scenario.get_owner_index())?;
     let deadline = Instant::now() + RESET_TIMEOUT;

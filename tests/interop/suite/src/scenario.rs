@@ -23,6 +23,8 @@ pub struct Scenario {
     pub cluster: Cluster,
     /// The handoffs during which the proxy kept the client from answering.
     pub silent_handoff_count: usize,
+    /// Whether the table of results says that the client ignores this case's reset.
+    pub is_known_to_ignore_reset: bool,
     case: &'static Case,
     /// The server IDs of the connection's owners so far.
     owners: Vec<u32>,
@@ -88,6 +90,7 @@ impl Scenario {
             proxy,
             cluster,
             silent_handoff_count: 0,
+            is_known_to_ignore_reset: client.find_ignored_reset(case.name).is_some(),
             case,
             owners: Vec::new(),
         })
