@@ -11,3 +11,13 @@ Each run has three drains of 15,000 connections, and a cell has each run's media
 | The source's load before the first drain, % | 63, 58, 56 | 62, 62, 62 |
 
 The ranges overlap. The load generator lagged by up to 43 ms, which decides the stalls. The gateway, rooms and peak load were not measured.
+
+A later series, made in the same way, has each run's median only:
+
+| | `f22cd66` | `964b2d29` |
+|---|---|---|
+| Safe to stop, ms | 746, 800, 737 | 894, 777, 863 |
+| Largest freeze, ms | 3.8, 3.9, 3.5 | 4.8, 2.2, 2.7 |
+| Largest stall of the source's loss-free clients, ms | 14, 23, 43 | 16, 11, 26 |
+
+Nothing was lost. The median drain took 117 ms longer.
