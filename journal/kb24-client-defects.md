@@ -22,7 +22,8 @@ Six s2n-quic clients sent datagrams for 20 s through a proxy with 12 ms of jitte
   In 0.46, `Transport.handlePacket` gives every short-header packet to the connection of the empty ID, and `maybeHandleStatelessReset` refuses a long header.
 
 **Tests.** `key_update::client_that_briefly_returns_to_its_previous_keys_survives_reordering` and `client_that_stays_with_its_previous_keys_gets_one_packet_with_the_current_ones`.
-The interoperability suite runs both ignored resets with the real clients, and records them as known failures.
+The interoperability suite runs both ignored resets with the real clients, and records them as known failures. Its capture must show that
+the client got a reset with an issued token. quiche must end its connection if that is the handshake's token.
 `known_issue_reset_after_a_handoff_lacks_the_only_token_that_quiche_checks` shows quiche's cause without it.
 
 **Cost.** A departure from RFC 9001 §6.4, which `docs/transport.md` lists. The dropped packets' DATAGRAM frames are lost.

@@ -9,10 +9,12 @@ happened in 114 of 600, and in 29 of 128 on `2de3c6b`.
 packets with the drained node's ID, which it keeps for 1 s, and routed them again. They were answered with the token of the handshake's ID,
 which quiche does check. The connection had ended, so those resets were right.
 
-**Fix.** For a client that is expected to ignore the reset, the test waits 1.5 s before the crash, and 128 of 128 such runs passed. The
-assertions are unchanged. Waiting until no node had a lookup did not help. A model that checked the change rejected a wait for every client,
-because none would then meet a crash just after a handoff.
+**Fix.** The case waits 1.5 s before the crash, and 128 of 128 such runs passed. Waiting until no node had a lookup did not help.
 
-**Test.** `quiche::reset_after_handoff`.
+A model that checked the change found that quiche and quic-go no longer met a crash just after a handoff. So `immediate_reset_after_handoff` has the
+original timing, for every client. In it, quiche's connection must end exactly if the capture has a reset with the handshake's token. The other clients'
+assertions are unchanged.
 
-**Cost.** 1.5 s for two cases.
+**Tests.** `quiche::reset_after_handoff` and `quiche::immediate_reset_after_handoff`.
+
+**Cost.** Nine more tests, and 1.5 s for each of nine.

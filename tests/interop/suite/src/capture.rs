@@ -24,9 +24,11 @@ pub mod field {
     pub const CONNECTION: &str = "quic.connection.number";
     pub const DECRYPTION_FAILURE: &str = "quic.decryption_failed";
     pub const FRAME_TYPE: &str = "quic.frame_type";
+    pub const HANDSHAKE_RESET_TOKEN: &str = "tls.quic.parameter.stateless_reset_token";
     pub const KEY_PHASE: &str = "quic.key_phase";
     pub const MALFORMED: &str = "_ws.malformed";
     pub const EXPERT: &str = "_ws.expert.message";
+    pub const NEW_ID_RESET_TOKEN: &str = "quic.nci.stateless_reset_token";
     pub const PACKET_NUMBER: &str = "quic.packet_number";
     pub const PATH_RESPONSE: &str = "quic.path_response.data";
     pub const RETIRED_SEQUENCE: &str = "quic.rci.sequence";
@@ -34,15 +36,17 @@ pub mod field {
     pub const SELECTED_TICKET: &str = "tls.handshake.extensions.psk.identity.selected";
     pub const TOKEN: &str = "quic.token";
 
-    pub(super) const ALL: [&str; 14] = [
+    pub(super) const ALL: [&str; 16] = [
         CIPHER_SUITE,
         CLOSE_CODE,
         CONNECTION,
         DECRYPTION_FAILURE,
         FRAME_TYPE,
+        HANDSHAKE_RESET_TOKEN,
         KEY_PHASE,
         MALFORMED,
         EXPERT,
+        NEW_ID_RESET_TOKEN,
         PACKET_NUMBER,
         PATH_RESPONSE,
         RETIRED_SEQUENCE,

@@ -70,7 +70,7 @@ macro_rules! define_cipher_case {
     };
 }
 
-pub static CASES: [Case; 20] = [
+pub static CASES: [Case; 21] = [
     Case {
         name: "transfer",
         title: "transfer both ways",
@@ -228,14 +228,21 @@ pub static CASES: [Case; 20] = [
     Case {
         name: "reset",
         title: "reset after a crash",
-        script: |scenario| resets::crash_owner(scenario, 0),
+        script: |scenario| resets::crash_owner(scenario, 0, Duration::ZERO),
         ends_with_reset: true,
         ..BASE
     },
     Case {
         name: "reset_after_handoff",
         title: "reset after a handoff and a crash",
-        script: |scenario| resets::crash_owner(scenario, 1),
+        script: |scenario| resets::crash_owner(scenario, 1, resets::CRASH_DELAY),
+        ends_with_reset: true,
+        ..BASE
+    },
+    Case {
+        name: "immediate_reset_after_handoff",
+        title: "reset after a handoff and an immediate crash",
+        script: |scenario| resets::crash_owner(scenario, 1, Duration::ZERO),
         ends_with_reset: true,
         ..BASE
     },

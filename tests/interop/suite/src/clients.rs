@@ -37,6 +37,9 @@ const FIRST_TOKEN_ONLY: (&str, &str) = (
     handshake's connection ID, which a handoff retires.",
 );
 
+pub const RESET_DEPENDS_ON_TOKEN: &str = "The connection ends only if a late packet with the handshake's connection ID causes a reset \
+    with that ID's token. Otherwise the client waits for its idle timeout.";
+
 pub static CLIENTS: [Client; 9] = [
     Client {
         name: "quinn",
@@ -50,7 +53,10 @@ pub static CLIENTS: [Client; 9] = [
         driver: "target/debug/quiche-driver",
         version_query: "cargo pkgid quiche",
         exclusions: &[NO_KEY_UPDATE],
-        ignored_resets: &[FIRST_TOKEN_ONLY],
+        ignored_resets: &[
+            FIRST_TOKEN_ONLY,
+            ("immediate_reset_after_handoff", RESET_DEPENDS_ON_TOKEN),
+        ],
     },
     Client {
         name: "s2n-quic",
@@ -81,6 +87,7 @@ pub static CLIENTS: [Client; 9] = [
         ignored_resets: &[
             ("reset", EMPTY_ID_HIDES_RESET),
             ("reset_after_handoff", EMPTY_ID_HIDES_RESET),
+            ("immediate_reset_after_handoff", EMPTY_ID_HIDES_RESET),
         ],
     },
     Client {

@@ -9,11 +9,11 @@ use serde_json::Value;
 
 use crate::capture::{Dissection, KEY_LOG_FILE, field, write_captures};
 use crate::cases::Case;
-use crate::clients::Client;
+use crate::clients::{Client, RESET_DEPENDS_ON_TOKEN};
 use crate::driver::{Driver, State};
 use crate::process::{get_server_binary, wait_until};
 use crate::proxy::{Direction, Proxy};
-use crate::resets::ResetIgnored;
+use crate::resets::{ResetIgnored, has_reset_with_handshake_token};
 
 const SITE_SIZE: usize = 3;
 
@@ -23,8 +23,6 @@ pub struct Scenario {
     pub cluster: Cluster,
     /// The handoffs during which the proxy kept the client from answering.
     pub silent_handoff_count: usize,
-    /// Whether the table of results says that the client ignores this case's reset.
-    pub is_known_to_ignore_reset: bool,
     case: &'static Case,
     /// The server IDs of the connection's owners so far.
     owners: Vec<u32>,
@@ -44,7 +42,14 @@ pub fn run_case(client: &Client, case: &'static Case, directory: &Path) -> Resul
     // A failed case leaves its capture too.
     let files = write_captures(&datagrams, directory)?;
     if case.ends_with_reset {
-        return check_reset(result, client.find_ignored_reset(case.name).is_some());
+        let Some(reason) = client.find_ignored_reset(case.name) else {
+            return result;
+        };
+        let dissection = Dissection::create(&files, directory)?;
+        let has_handshake_token = has_reset_with_handshake_token(&datagrams, &dissection)
+            .with_context(|| format!("the script's result is {result:?}"))?;
+        let must_end = reason == RESET_DEPENDS_ON_TOKEN && has_handshake_token;
+        return check_reset(result, !must_end);
     }
     result?;
     let dissection = Dissection::create(&files, directory)?;
@@ -90,7 +95,6 @@ impl Scenario {
             proxy,
             cluster,
             silent_handoff_count: 0,
-            is_known_to_ignore_reset: client.find_ignored_reset(case.name).is_some(),
             case,
             owners: Vec::new(),
         })
