@@ -36,8 +36,9 @@ pub(super) struct Decoder {
     answers: Vec<(u16, Vec<u8>)>,
     /// The node that got each of the client's Initial packets, and when.
     initial_receivers: Vec<(u16, u64)>,
-    /// The source ID and the successive senders of a handshake whose first flight is missing.
-    keyless_senders: Vec<(Vec<u8>, u16)>,
+    /// The source ID and the successive senders of a handshake whose first flight is missing, each with
+    /// the time of its first packet.
+    keyless_senders: Vec<(Vec<u8>, u16, u64)>,
 }
 
 impl Decoder {
@@ -219,7 +220,7 @@ impl Decoder {
     }
 
     /// Whether a Handshake packet belongs to a handshake whose first flight is missing, and comes from
-    /// its one owner: the node that began it, or one to which that node's drain has moved it.
+    /// its one owner: the node that began it, or one to which the previous owner's drain has moved it.
     fn accept_keyless_packet(
         &mut self,
         record: &WireRecord,
@@ -228,7 +229,8 @@ impl Decoder {
     ) -> bool {
         // A draining node also gets Initial packets that it only passes on. Those have no ID of its own.
         let issuer = context.id_decoder.decode_server_id(source_id);
-        let is_moved = self.keyless_senders.iter().all(|(id, _)| id == source_id)
+        let is_moved = self.keyless_senders.iter().all(|(id, ..)| id == source_id)
+            && self.may_follow_keyless_sender(record, context.drains)
             && context.drains.iter().any(|drain| {
                 issuer == Some(drain.server_id)
                     && drain.start_us <= record.time_us
@@ -237,19 +239,31 @@ impl Decoder {
         let senders = self
             .keyless_senders
             .iter()
-            .filter(|(id, _)| id == source_id);
-        let is_former_owner =
-            (senders.rev().skip(1)).any(|(_, sender)| *sender == record.server_id);
+            .filter(|(id, ..)| id == source_id);
+        // 0 is the latest sender, and any other index a former owner.
+        let sender_index = (senders.rev()).position(|(_, sender, _)| *sender == record.server_id);
         // The key log has the keys of the handshake that the client continued.
         let is_accepted = record.direction == Direction::ToClient
             && self.trace.accepted_source_id.as_deref() != Some(source_id)
-            && !is_former_owner
+            && sender_index.is_none_or(|index| index == 0)
             && (is_moved || self.is_first_flight_missing(record.server_id, u64::MAX));
-        let entry = (source_id.to_vec(), record.server_id);
-        if is_accepted && !self.keyless_senders.contains(&entry) {
-            self.keyless_senders.push(entry);
+        if is_accepted && sender_index.is_none() {
+            (self.keyless_senders).push((source_id.to_vec(), record.server_id, record.time_us));
         }
         is_accepted
+    }
+
+    /// Whether the latest sender of keyless packets, if there is one, sent `record` or has drained since
+    /// its first packet.
+    fn may_follow_keyless_sender(&self, record: &WireRecord, drains: &[Drain]) -> bool {
+        (self.keyless_senders.last()).is_none_or(|&(_, sender, first_us)| {
+            sender == record.server_id
+                || drains.iter().any(|drain| {
+                    drain.server_id == sender
+                        && drain.start_us <= record.time_us
+                        && first_us <= drain.end_us
+                })
+        })
     }
 
     /// Whether node `server_id` got the client's Initial packet by `deadline_us`, but a firewall or a

@@ -470,6 +470,8 @@ fn handshake_without_server_hello_may_move_only_in_a_drain_of_the_node_that_got_
         (1, (HANDOFF_US, HANDOFF_US), &[3], fails),
         (1, (0, 0), &[3], fails),
         (1, (0, HANDOFF_US), &[1, 3, 1], fails),
+        (1, (0, HANDOFF_US), &[3, 4], fails),
+        (1, (0, HANDOFF_US), &[1, 3, 4], fails),
     ] {
         assert_violates(expected, "no completed handshake", |histories| {
             remove_server_hello(histories, 1);
