@@ -8,8 +8,9 @@
 reload that blocked delayed SIGTERM.
 
 **Fix.** A panic in the first two fails that reload, and one in `wake_descriptor` drains the node. SIGHUP's reloads have a thread of their
-own, which no test shows.
+own.
 
 **Test.** `embedded::callbacks::panic_in_a_reload_fails_only_that_reload` and `panic_in_wake_descriptor_drains_the_node_before_it_stops`.
+`node_lifecycle::sigterm_drains_a_node_whose_reload_is_blocked` shows the thread.
 
 **Cost.** One thread. A SIGTERM directly after a SIGHUP can use the previous `drain.timeout`.

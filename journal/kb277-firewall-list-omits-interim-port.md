@@ -9,6 +9,6 @@ The effect of a closed port was not measured.
 
 **Fix.** The list has that port, and the interim UDP range.
 
-**Test.** None: only the page changed.
+**Test.** `guide_lists_the_ports_of_its_nodes_and_of_their_interim_nodes` runs the guide's `init`, and compares the list with that configuration.
 
 **Cost.** None.

@@ -3,7 +3,7 @@
 use std::net::{TcpListener, UdpSocket};
 use std::time::{Duration, SystemTime};
 
-use quic_handoff_config::{Role, Validity};
+use quic_handoff_config::{NodeConfig, Role, Validity, count_site_ports};
 use quic_handoff_types::ServerId;
 
 use crate::support::*;
@@ -142,6 +142,28 @@ fn test_sites_never_replace_an_existing_private_key() {
         assert_eq!(directory.path().read_dir().unwrap().count(), 1);
         assert_eq!(std::fs::read(&key_path).unwrap(), b"the only copy");
     }
+}
+
+#[test]
+fn guide_lists_the_ports_of_its_nodes_and_of_their_interim_nodes() {
+    let guide = include_str!("../../../../docs/operations.md").replace("\\\n", "");
+    let init = (guide.lines()).find_map(|line| line.strip_prefix("quic-handoff init "));
+    let directory = tempfile::tempdir().unwrap();
+    let words = format!("init {}", init.unwrap().replace('\'', ""));
+    run_in_directory(directory.path(), &words).expect_success();
+
+    let config = NodeConfig::load(&directory.path().join("site/node-1/node.toml")).unwrap();
+    let interim = config.site.create_interim(config.workers).unwrap();
+    let ports = [&config.site, &interim].map(|site| usize::from(site.address.port()));
+    let ranges = ports.map(|port| {
+        let last_port = port + count_site_ports(config.workers) - 1;
+        format!("{port} to {last_port}")
+    });
+    let expected = format!(
+        "UDP ports {} and {}, and TCP ports {} and {}",
+        ranges[0], ranges[1], ports[0], ports[1]
+    );
+    assert!(guide.contains(&expected), "the guide lacks {expected:?}");
 }
 
 #[test]

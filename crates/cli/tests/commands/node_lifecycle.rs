@@ -1,8 +1,10 @@
 //! Nodes and routers that stop and start while clients are connected.
 
+use std::fs::File;
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
+use quic_handoff_cluster::run_script;
 use rustix::process::Signal;
 
 use crate::support::*;
@@ -14,6 +16,23 @@ fn sigterm_drains_a_node_before_it_exits() {
     assert!(site.nodes[0].terminate(TIMEOUT).unwrap().success());
     assert_eq!(site.count_connections(1), 50);
     assert_eq!(verify_clients(clients).moved_count, 50);
+}
+
+#[test]
+fn sigterm_drains_a_node_whose_reload_is_blocked() {
+    let mut site = TestSite::start(2);
+    let clients = site.connect_clients_to_node(0, 10);
+    let path = site.nodes[0].config_path().to_owned();
+    run_script(&format!("rm {0} && mkfifo {0}", path.display())).unwrap();
+    site.nodes[0].reload().unwrap();
+    // The FIFO opens once the node has opened it too. The node's read blocks until it is closed.
+    let opener = std::thread::spawn(|| File::options().write(true).open(path));
+    wait_until("the reload has opened its file", || opener.is_finished());
+    let _writer = opener.join().unwrap().unwrap();
+
+    assert!(site.nodes[0].terminate(TIMEOUT).unwrap().success());
+    assert_eq!(site.count_connections(1), 10);
+    verify_clients(clients);
 }
 
 #[test]
