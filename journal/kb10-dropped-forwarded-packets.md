@@ -18,7 +18,7 @@ router was paused for 8.5 s during a drain.
 | The owner could not decrypt a held packet that over 128 later ones had overtaken | After a hold of 1 s, it also expands the packet number relative to its four longest gaps |
 
 **Still open.** The owner keeps a client's previous key for three probe timeouts, so it discards held packets that a key update has overtaken
-(`known_issue_owner_discards_held_packets_that_a_key_update_has_overtaken`). quinn makes one update in its first 1,000 packets. Kernel forwarding keeps no copies.
+(`known_issue_owner_discards_held_packets_that_a_key_update_has_overtaken`). That test loses 183 frames with a key update, and none without. quinn makes one update in its first 1,000 packets. Kernel forwarding keeps no copies.
 
 **Rejected.** A drained node that waited for the owner would let a crashed node's clients block drains.
 

@@ -135,8 +135,9 @@ fn old_id_that_is_hashed_to_a_dead_node_stalls_its_client_within_the_bound() {
 }
 
 /// The balancer sends node 3 packets for the connections of node 1, which is cut off from the site until
-/// node 3 has stopped. By then, hundreds of later packets have taken other ways.
-fn count_losses_behind_silent_owner(start_ms: u64) -> u64 {
+/// node 3 has stopped. By then, hundreds of later packets have taken other ways. With `updates_keys`,
+/// the clients update their keys halfway through the cut.
+fn count_losses_behind_silent_owner(start_ms: u64, updates_keys: bool) -> u64 {
     let mut scenario = create_datagram_drain(24);
     (scenario.node_count, scenario.ingress, scenario.router_count) = (3, Ingress::Ecmp, 0);
     let partition = Action::Partition {
@@ -149,6 +150,10 @@ fn count_losses_behind_silent_owner(start_ms: u64) -> u64 {
         (Trigger::Time(millis(start_ms + 100)), partition),
         (Trigger::SafeToStop(3), Action::kill(3)),
     ];
+    if updates_keys {
+        let trigger = Trigger::Time(millis(start_ms + 2_100));
+        scenario.add_action(trigger, Action::UpdateClientKeys(0..24));
+    }
     let outcome = run_lossless(&scenario);
     assert!(outcome.drains[0].progress.elapsed_ms < 3_500.0);
     let clients = outcome.clients.iter();
@@ -158,15 +163,18 @@ fn count_losses_behind_silent_owner(start_ms: u64) -> u64 {
 /// quinn updates its keys within its first 1,000 packets, which are over by then.
 #[test]
 fn drained_node_passes_on_the_packets_that_it_holds_for_a_silent_owner() {
-    assert_eq!(count_losses_behind_silent_owner(17_000), 0);
+    assert_eq!(count_losses_behind_silent_owner(17_000, false), 0);
 }
 
+/// The first run differs from that of the previous test only in its key update. In the second, quinn's
+/// own update falls in the cut.
 #[test]
-#[should_panic(expected = "held DATAGRAM frames were discarded")]
+#[should_panic(expected = "held DATAGRAM frames were discarded after a key update")]
 fn known_issue_owner_discards_held_packets_that_a_key_update_has_overtaken() {
-    let lost_count = count_losses_behind_silent_owner(100);
+    let lost_count = count_losses_behind_silent_owner(17_000, true);
     assert!(
         lost_count == 0,
-        "{lost_count} held DATAGRAM frames were discarded"
+        "{lost_count} held DATAGRAM frames were discarded after a key update"
     );
+    assert_eq!(count_losses_behind_silent_owner(100, false), 0);
 }
