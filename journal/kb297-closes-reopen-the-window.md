@@ -10,8 +10,8 @@ busy machine.
 **Fix.** After such a close, an unconfirmed target gets nothing for 1 s, or until a client confirms it or it fails. Keeping the slot for
 good was rejected, because a worker could then wait for ever.
 
-**Test.** `close_on_arrival_pauses_a_target_until_a_client_confirms_it`, and
-`embedded::targets::drain_stops_using_a_target_that_closes_its_connections_on_arrival`.
+**Test.** `close_on_arrival_pauses_a_target_until_a_client_confirms_it` and `drain::target_that_closes_each_arrival_gets_only_its_first_window`.
+`embedded::targets::drain_stops_using_a_target_that_closes_its_connections_on_arrival` found it, but fails only rarely without the fix.
 
 With the fix, 1,600 such runs passed.
 

@@ -1,7 +1,7 @@
 //! The scheduler: pace, placement, slow links, large snapshots and refusals.
 
 use quic_handoff_ownership::{Refusal, select_worker};
-use quic_handoff_types::{Instant, ServerId};
+use quic_handoff_types::{ClientResponse, Instant, ServerId};
 
 use crate::network::{Network, milliseconds};
 
@@ -302,4 +302,22 @@ fn commit_waits_for_the_transmit_queue() {
         "later batches must wait before their freeze"
     );
     assert!(network.get_max_stall() < milliseconds(110));
+}
+
+/// This network has no controller, like a node whose control thread is late.
+#[test]
+fn target_that_closes_each_arrival_gets_only_its_first_window() {
+    let mut network = Network::new(2, 1, 1);
+    network.add_connections(0, 200, 1_000);
+    network.get_process(1, 0).worker.client_response = Some(ClientResponse {
+        is_closed_by_server: true,
+        ..ClientResponse::default()
+    });
+    network.start_drain(0, &[1]);
+    network.run_for(milliseconds(500));
+    let moved_count = 200 - network.count_running(0);
+    assert!(
+        (1..=16).contains(&moved_count),
+        "moved_count = {moved_count}"
+    );
 }
