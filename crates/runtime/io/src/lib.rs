@@ -12,6 +12,7 @@ mod monitoring;
 mod poller;
 mod process;
 mod receive;
+mod reporter;
 mod routes;
 mod send;
 mod socket;
@@ -33,6 +34,7 @@ pub use process::{
     notify_supervisor, read_program_id,
 };
 pub use receive::{Datagram, ReceiveBatch};
+pub use reporter::{Reporter, send_heartbeats};
 pub use routes::RouteTable;
 pub use send::{SendCounters, SendQueue};
 pub use socket::{SocketOptions, UdpSocket, count_receive_drops};

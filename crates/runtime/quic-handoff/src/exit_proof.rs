@@ -10,7 +10,7 @@ use quic_handoff_routing::{Membership, Role};
 use quic_handoff_types::{Instant, timing};
 
 use crate::Error;
-use crate::reporter::Reporter;
+use crate::reporter::start_reporter;
 use crate::shared::Shared;
 use crate::takeover::create_interim_config;
 
@@ -63,7 +63,7 @@ pub fn prove_exit(config: &NodeConfig) -> Result<Vec<u64>, Error> {
             format!("node {server_id} is still running, or this is not its machine: {error}"),
         )
     })?;
-    let mut reporter = Reporter::start(config, Role::Node(server_id), socket)?;
+    let mut reporter = start_reporter(config, Role::Node(server_id), socket)?;
     let mut deadline = read_clock() + CONTACT_TIMEOUT;
     while read_clock() < deadline {
         let now = reporter.receive_heartbeats(&[], deadline)?;

@@ -5,11 +5,11 @@ use std::ops::Range;
 use quic_handoff_config::{NodeConfig, RoutingKeyrings};
 use quic_handoff_io::{SocketOptions, UdpSocket};
 use quic_handoff_routing::{Channel, PortCheck, Role};
-use quic_handoff_types::{Instant, Random};
+use quic_handoff_types::Random;
 
 use super::create_interim_config;
 use crate::Error;
-use crate::reporter::Reporter;
+use crate::reporter::start_reporter;
 
 /// Fails unless the ports of the workers with `indexes` are free, and the site's members reach them.
 pub(super) fn check_added_workers(config: &NodeConfig, indexes: Range<usize>) -> Result<(), Error> {
@@ -36,14 +36,9 @@ pub(super) fn check_added_workers(config: &NodeConfig, indexes: Range<usize>) ->
     }
     // A router contacts every member at once, and a node of a large site does not.
     let interim = create_interim_config(config)?;
-    let mut reporter = Reporter::start(&interim, Role::Router, bind_socket(interim.site.address)?)?;
+    let mut reporter = start_reporter(&interim, Role::Router, bind_socket(interim.site.address)?)?;
     loop {
-        let now = reporter.receive_heartbeats(&sockets, Instant::NEVER)?;
-        for (index, socket) in sockets.iter().enumerate() {
-            reporter.batch.receive(socket)?;
-            (reporter.batch.iter_mut())
-                .for_each(|it| check.handle_datagram(now, index, it.payload));
-        }
+        let now = reporter.receive_probes(&mut check, &sockets)?;
         if let Some(result) = check.poll(now, &mut reporter.membership) {
             return result.map_err(|error| Error::Takeover(error.to_string()));
         }

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings};
 use quic_handoff_fast_path::ForwardingTable;
-use quic_handoff_io::{Poller, ReceiveBatch, UdpSocket, Waker, notify_supervisor, read_clock};
+use quic_handoff_io::{
+    Poller, ReceiveBatch, UdpSocket, Waker, notify_supervisor, read_clock, send_heartbeats,
+};
 use quic_handoff_routing::{
-    Endpoint, GsoBatch, JoinStatus, MemberInfo, MemberState, MemberTable, Membership,
-    MembershipConfig, Role,
+    Endpoint, JoinStatus, MemberInfo, MemberState, MemberTable, Membership, MembershipConfig, Role,
 };
 use quic_handoff_types::{Instant, Random};
 use signal_hook::consts::SIGHUP;
@@ -230,14 +231,6 @@ impl<'a> ControlThread<'a> {
         now >= stop.deadline
             || (now - stop.quiet_since >= STOP_QUIET_PERIOD
                 && self.membership.is_state_applied_by_nodes())
-    }
-}
-
-pub(super) fn send_heartbeats(socket: &UdpSocket, gso_batch: &GsoBatch<'_>) {
-    for datagram in gso_batch.datagrams() {
-        if let Err(error) = socket.send_to(datagram, gso_batch.address) {
-            tracing::debug!(destination = %gso_batch.address, %error, "cannot send a heartbeat");
-        }
     }
 }
 

@@ -7,22 +7,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings};
-use quic_handoff_io::{Poller, ReceiveBatch, SocketOptions, UdpSocket, read_clock};
-use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberInfo, Membership, PortCheck};
+use quic_handoff_io::{Reporter, SocketOptions, UdpSocket, read_clock};
+use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberInfo, PortCheck};
 use quic_handoff_types::{Instant, Random};
 
-use super::control::{create_membership, send_heartbeats};
+use super::control::create_membership;
 
 /// How long the checks wait for a heartbeat of the old router, which may have died.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
-const BATCH_SIZE: usize = 32;
-
-struct Observer {
-    membership: Membership,
-    socket: UdpSocket,
-    poller: Poller,
-    batch: ReceiveBatch,
-}
 
 /// Fails if the router of `config`, or that of `interim_config`, could not take the running one's place.
 pub(super) fn run_preflight_checks(
@@ -31,8 +23,8 @@ pub(super) fn run_preflight_checks(
 ) -> Result<()> {
     let keyrings = RoutingKeyrings::load(&config.keyring)?;
     let mut random: Random = rand::make_rng();
-    let mut observer = Observer::start(interim_config, &keyrings, &mut random)?;
-    let predecessor = observer.find_member(config.site.reachable_address())?;
+    let mut reporter = start_reporter(interim_config, &keyrings, &mut random)?;
+    let predecessor = find_member(&mut reporter, config.site.reachable_address())?;
     let worker_count = config.workers as u8;
     let mut workers: Vec<_> = (0..worker_count).map(|it| (interim_config, it)).collect();
     if let Some(predecessor) = predecessor {
@@ -53,7 +45,7 @@ pub(super) fn run_preflight_checks(
         check.add_port(address, false, keyrings.site.clone(), &mut random);
     }
     match config.service.mode {
-        ReplyMode::Relay => observer.check_ports(check, &sockets),
+        ReplyMode::Relay => check_ports(&mut reporter, check, &sockets),
         ReplyMode::Direct => Ok(()),
     }
 }
@@ -75,70 +67,46 @@ fn check_service_addresses(config: &RouterConfig, predecessor: &MemberInfo) -> i
     }
 }
 
-impl Observer {
-    fn start(
-        config: &RouterConfig,
-        keyrings: &RoutingKeyrings,
-        random: &mut Random,
-    ) -> io::Result<Self> {
-        let endpoint = Endpoint {
-            site_address: config.site.reachable_address(),
-            incarnation: Incarnation::generate(random),
-            worker_count: 1,
-        };
-        let mut membership = create_membership(config, keyrings, endpoint, random)?;
-        membership.become_reporter();
-        Ok(Self {
-            membership,
-            socket: UdpSocket::bind(config.site.address, &SocketOptions::default())?,
-            poller: Poller::new()?,
-            batch: ReceiveBatch::new(BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
-        })
-    }
+fn start_reporter(
+    config: &RouterConfig,
+    keyrings: &RoutingKeyrings,
+    random: &mut Random,
+) -> io::Result<Reporter> {
+    let endpoint = Endpoint {
+        site_address: config.site.reachable_address(),
+        incarnation: Incarnation::generate(random),
+        worker_count: 1,
+    };
+    let membership = create_membership(config, keyrings, endpoint, random)?;
+    let socket = UdpSocket::bind(config.site.address, &SocketOptions::default())?;
+    Reporter::new(membership, socket)
+}
 
-    /// Sends what is due, waits for a timeout or a datagram on its own socket or on `other_sockets`, and
-    /// returns the time after that.
-    fn exchange_heartbeats(&mut self, other_sockets: &[UdpSocket]) -> io::Result<Instant> {
-        (self.membership).flush(read_clock(), |it| send_heartbeats(&self.socket, &it));
-        let timeout = self.membership.next_timeout() - read_clock();
-        drop((self.poller).wait(other_sockets.iter().chain([&self.socket]), timeout)?);
-        let now = read_clock();
-        self.batch.receive(&self.socket)?;
-        for datagram in self.batch.iter_mut() {
-            // Datagrams for an earlier process at this address are rejected.
-            let _ = self.membership.handle_datagram(now, datagram.payload);
-        }
-        self.membership.handle_timeout(now);
-        self.membership.poll_table(now);
-        Ok(now)
-    }
-
-    /// Waits until the site's members have answered, and returns the one at `site_address`.
-    fn find_member(&mut self, site_address: SocketAddr) -> io::Result<Option<MemberInfo>> {
-        let deadline = read_clock() + PREDECESSOR_TIMEOUT;
-        loop {
-            let is_overdue = self.exchange_heartbeats(&[])? >= deadline;
-            let member =
-                (self.membership.members()).find(|it| it.endpoint.site_address == site_address);
-            if is_overdue || member.is_some() && self.membership.has_contacted_members() {
-                return Ok(member.cloned());
-            }
+/// Waits until the site's members have answered, and returns the one at `site_address`.
+fn find_member(
+    reporter: &mut Reporter,
+    site_address: SocketAddr,
+) -> io::Result<Option<MemberInfo>> {
+    let deadline = read_clock() + PREDECESSOR_TIMEOUT;
+    loop {
+        reporter.flush(read_clock());
+        let is_overdue = reporter.receive_heartbeats(&[], Instant::NEVER)? >= deadline;
+        let membership = &reporter.membership;
+        let member = (membership.members()).find(|it| it.endpoint.site_address == site_address);
+        if is_overdue || member.is_some() && membership.has_contacted_members() {
+            return Ok(member.cloned());
         }
     }
+}
 
-    /// `sockets` are those of the ports of `check`.
-    fn check_ports(&mut self, mut check: PortCheck, sockets: &[UdpSocket]) -> Result<()> {
-        let mut now = read_clock();
-        loop {
-            if let Some(result) = check.poll(now, &mut self.membership) {
-                return Ok(result?);
-            }
-            now = self.exchange_heartbeats(sockets)?;
-            for (index, socket) in sockets.iter().enumerate() {
-                self.batch.receive(socket)?;
-                (self.batch.iter_mut())
-                    .for_each(|it| check.handle_datagram(now, index, it.payload));
-            }
+/// `sockets` are those of the ports of `check`.
+fn check_ports(reporter: &mut Reporter, mut check: PortCheck, sockets: &[UdpSocket]) -> Result<()> {
+    let mut now = read_clock();
+    loop {
+        if let Some(result) = check.poll(now, &mut reporter.membership) {
+            return Ok(result?);
         }
+        reporter.flush(read_clock());
+        now = reporter.receive_probes(&mut check, sockets)?;
     }
 }
