@@ -3,12 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use quic_handoff::Error;
 use quic_handoff::admin::{DrainPhase, NodeState, Request, Response};
-use quic_handoff::{Error, take_over_node};
-use quic_handoff_cluster::PortRange;
-use quic_handoff_probe::Probe;
 
-use crate::support::{ControlledProbe, Controls, Site, wait_until};
+use crate::support::{Controls, Site, wait_until};
 
 #[test]
 fn inspection_neither_freezes_nor_activates() {
@@ -167,13 +165,7 @@ fn expect_undone_upgrade(site: &mut Site, controls: Arc<Controls>) {
 
 /// Upgrades the first node to an application with `controls`, and waits until that has ended.
 fn run_upgrade(site: &mut Site, controls: Arc<Controls>) -> Result<(), Error> {
-    let mut ports = PortRange::reserve(16).unwrap();
-    let layout = &mut site.cluster.layout;
-    layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
-    layout.write_configs().unwrap();
-    let config_path = layout.node_config_path(0);
-    let create = move |_| Ok(ControlledProbe(Probe::default(), controls.clone()));
-    let upgrade = std::thread::spawn(move || take_over_node(&config_path, create));
+    let upgrade = site.start_upgrade(move |_| controls.clone());
     wait_until(|| upgrade.is_finished());
     upgrade.join().unwrap()
 }

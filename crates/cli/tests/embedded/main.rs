@@ -9,3 +9,4 @@ mod quinn_endpoint;
 mod support;
 mod targets;
 mod unread_input;
+mod upgrade_panics;

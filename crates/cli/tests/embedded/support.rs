@@ -1,14 +1,15 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use quic_handoff::admin::{DrainOptions, DrainProgress, NodeStatus, Request, Response};
 use quic_handoff::config::NodeConfig;
 use quic_handoff::{
-    Application, Connection, ConnectionKey, Delivery, Descriptor, Event, MessageId, Node, Notice,
-    Removal, RestoreError,
+    Application, Connection, ConnectionKey, Delivery, Descriptor, Error, Event, MessageId, Node,
+    Notice, Removal, RestoreError, ServerId, WorkerContext, take_over_node,
 };
-use quic_handoff_cluster::{Cluster, ClusterOptions, SERVER_NAME, SiteLayout};
+use quic_handoff_cluster::{Cluster, ClusterOptions, PortRange, SERVER_NAME, SiteLayout};
 use quic_handoff_load::{Generator, GeneratorOptions, TlsOptions, Workload};
 use quic_handoff_probe::{Probe, ProbeState};
 use tempfile::TempDir;
@@ -32,6 +33,8 @@ pub struct Controls {
     /// The calls of `activate` with these indices panic.
     pub panicking_activations: std::ops::Range<u64>,
     pub activation_count: AtomicU64,
+    /// With it, `restore` succeeds only this many more times.
+    pub restore_budget: Option<AtomicU64>,
     pub delays_handoffs: bool,
     /// With it, connections hold their input until the test lets this node read it.
     pub held_input: Option<HeldInput>,
@@ -101,6 +104,7 @@ impl Application for ControlledProbe {
         connection: &mut dyn Connection,
         event: Event<'_>,
     ) {
+        self.1.enter("handle_event");
         self.1.update_messages(|log| log.send_number(connection));
         match &self.1.held_input {
             Some(input) => input.handle_event(connection, event),
@@ -142,6 +146,10 @@ impl Application for ControlledProbe {
         self.1.enter("restore");
         if let Some(method) = self.1.panicking_method_after_restore {
             *self.1.panicking_method.lock().unwrap() = Some(method);
+        }
+        if let Some(budget) = &self.1.restore_budget {
+            (budget.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1)))
+                .map_err(|_| "restore_budget is 0")?;
         }
         self.0.restore(version, bytes)
     }
@@ -259,6 +267,29 @@ impl Site {
     pub fn drain(&self, index: usize) -> DrainProgress {
         let mut admin = self.cluster.connect_admin(index).unwrap();
         admin.run_drain(&DrainOptions::default(), |_| {}).unwrap()
+    }
+
+    /// Starts an upgrade in place of the first node. `get_controls` gets the server ID of each of its
+    /// two nodes. The thread runs until the upgrade fails or the new node stops.
+    pub fn start_upgrade(
+        &mut self,
+        get_controls: impl Fn(ServerId) -> Arc<Controls> + Send + Sync + 'static,
+    ) -> JoinHandle<Result<(), Error>> {
+        let mut ports = PortRange::reserve(16).unwrap();
+        let layout = &mut self.cluster.layout;
+        layout.nodes[0].site.upgrade_port = Some(ports.take_address(16).port());
+        layout.write_configs().unwrap();
+        let config_path = layout.node_config_path(0);
+        let create = move |context: WorkerContext| {
+            Ok(ControlledProbe(
+                Probe::default(),
+                get_controls(context.worker_id.server_id),
+            ))
+        };
+        std::thread::spawn(move || {
+            let _ports = ports;
+            take_over_node(&config_path, create)
+        })
     }
 
     /// Starts clients that each send 10 requests a second to node `index`, and waits until each has

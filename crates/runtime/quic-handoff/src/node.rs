@@ -149,6 +149,7 @@ impl Node {
             oldest_sample_time: read_clock().as_micros().into(),
             failed_reload_count: 0.into(),
             has_application_panicked: false.into(),
+            connection_panic_count: 0.into(),
         });
 
         let control_thread = ControlThread::new(
@@ -195,6 +196,25 @@ impl Node {
     /// Whether the application has panicked outside any connection, as of the latest status.
     pub(crate) fn has_application_panicked(&self) -> bool {
         (self.handle.0.has_application_panicked).load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Requests a status from each worker, and waits for those for at most `timeout`.
+    pub(crate) fn refresh_status(&self, timeout: Duration) {
+        let create_event = |reply| Event::Request(Request::GetStatus, Requester::Takeover, reply);
+        self.handle.0.control.call(timeout, create_event);
+    }
+
+    /// The connections that panics have closed, as of the latest status.
+    pub(crate) fn count_connection_panics(&self) -> u64 {
+        (self.handle.0.connection_panic_count).load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// The connections that have arrived by handoff.
+    pub(crate) fn count_arrivals(&self) -> u64 {
+        match self.handle.handle_request(Request::GetIdRotation) {
+            Response::IdRotation(status) => status.activated_connections,
+            _ => 0,
+        }
     }
 
     pub(crate) fn has_stopped(&self) -> bool {

@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub(crate) failed_reload_count: AtomicU64,
     /// The application has panicked outside any connection, so the node drains and then fails.
     pub(crate) has_application_panicked: AtomicBool,
+    /// The connections that panics have closed, as of the workers' latest statuses.
+    pub(crate) connection_panic_count: AtomicU64,
 }
 
 impl Shared {

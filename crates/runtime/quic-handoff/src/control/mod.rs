@@ -265,6 +265,9 @@ impl ControlThread {
                     report.sample_time,
                     report.status,
                 );
+                let statuses = self.controller.worker_statuses();
+                let panic_count = statuses.map(|it| it.counters.closes.panic).sum();
+                (self.shared.connection_panic_count).store(panic_count, Ordering::Relaxed);
             }
             Event::Request(request, requester, reply) => {
                 match self.admit_request(now, &request, requester) {

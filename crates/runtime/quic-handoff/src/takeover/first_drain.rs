@@ -21,6 +21,7 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A supervisor can restart the node each time that it exits. The last such process stays.
 const MAX_RESTART_COUNT: u32 = 3;
 const PANIC_REASON: &str = "the new process's application panicked outside any connection";
+const CLOSE_REASON: &str = "the new process closed too many connections";
 
 impl Takeover<'_> {
     pub(super) fn advance_predecessor(&mut self) -> Progress {
@@ -33,9 +34,11 @@ impl Takeover<'_> {
                 // If the interim node stays in standby, the shutdown uses the other nodes.
                 let _ = self.prepare_interim();
             }
-            if self.step == Step::HandingOver && self.interim.node.has_application_panicked() {
+            if self.step == Step::HandingOver
+                && let Some(reason) = self.poll_interim_panics()
+            {
                 // It fails during a shutdown, which goes on.
-                let _ = self.restore_predecessor(PANIC_REASON);
+                let _ = self.restore_predecessor(reason);
             }
             if self.step >= Step::HandingOver {
                 let timeout_ms = 2 * POLL_INTERVAL.as_millis() as u64;
@@ -53,7 +56,7 @@ impl Takeover<'_> {
                 return self.restore_predecessor(PANIC_REASON);
             }
             Step::HandingOver if is_drained && self.has_interim_closed_many() => {
-                return self.restore_predecessor("the new process closed too many connections");
+                return self.restore_predecessor(CLOSE_REASON);
             }
             Step::HandingOver if is_drained && !self.interim.node.has_stopped() => {
                 self.request_exit()
@@ -156,10 +159,18 @@ impl Takeover<'_> {
         Ok(())
     }
 
+    /// Why the handover in progress must be cancelled, if the interim node's application is broken.
+    fn poll_interim_panics(&self) -> Option<&'static str> {
+        let node = &self.interim.node;
+        let has_closed_many = (self.interim_panics).poll_during_drain(node, self.connection_count);
+        (node.has_application_panicked().then_some(PANIC_REASON))
+            .or(has_closed_many.then_some(CLOSE_REASON))
+    }
+
     /// Such a drain succeeds if no connection is left to take back.
     fn has_interim_closed_many(&self) -> bool {
         (self.predecessor.status.drain.iter()).any(|drain| 2 * drain.unrecovered > drain.moved)
-            || self.interim.describe_connection_panics().is_some()
+            || (self.interim_panics.describe_panics(&self.interim.node)).is_some()
     }
 
     /// Undoes the handover, because the new node would fail as the interim node has.
@@ -191,7 +202,7 @@ impl Takeover<'_> {
         tracing::warn!("another process has started the node meanwhile");
         self.restart_count += 1;
         (self.connection_count, self.predecessor.status) = (status.connections, status);
-        self.earlier_arrival_count = self.interim.count_arrivals();
+        self.earlier_arrival_count = self.interim.node.count_arrivals();
         self.start_step(Step::AwaitingContact);
         self.failure = match self.restart_count {
             ..=MAX_RESTART_COUNT => self.predecessor.reserve(&self.config).err(),
@@ -212,7 +223,7 @@ impl Takeover<'_> {
         if let Some(drain) = self.predecessor.get_final_drain() {
             return self.drains.push(drain.clone());
         }
-        let moved = (self.interim.count_arrivals()).saturating_sub(self.earlier_arrival_count);
+        let moved = (self.interim.node.count_arrivals()).saturating_sub(self.earlier_arrival_count);
         let lost = self.connection_count.saturating_sub(moved);
         self.drains.push(DrainProgress {
             phase: DrainPhase::Cancelled,

@@ -6,16 +6,13 @@ use quic_handoff_admin::{DrainOptions, DrainProgress, NodeState, Request, Respon
 use quic_handoff_config::NodeConfig;
 use quic_handoff_types::ServerId;
 
-use super::expect_status;
+use super::{POLL_INTERVAL, expect_members, expect_status};
 use crate::{Error, Node};
 
 /// No balancer has to react to its drain: it leaves the service address itself.
 const BALANCER_QUIET_PERIOD: Duration = Duration::from_millis(20);
 /// How long a node that never had a connection waits for the site to learn that it leaves.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The application is broken if panics close this many connections, and one in this many arrivals.
-const MIN_PANIC_COUNT: u64 = 2;
-const PANIC_SHARE_DIVISOR: u64 = 8;
 
 /// The settings of the interim node for the node of `config`.
 pub(crate) fn create_interim_config(config: &NodeConfig) -> Result<NodeConfig, Error> {
@@ -83,30 +80,36 @@ impl InterimNode {
             && self.node.has_application_panicked()
     }
 
-    /// Describes the connections that panics have closed, if they are too many for a client's own doing.
-    pub(super) fn describe_connection_panics(&self) -> Option<String> {
-        let status = expect_status(self.node.send_takeover_request(Request::GetStatus).ok()?);
-        let panic_count = *status.ok()?.counters.get("closed_connections.panic")?;
-        (panic_count >= MIN_PANIC_COUNT.max(self.count_arrivals() / PANIC_SHARE_DIVISOR)).then(
-            || format!("panics of the new process's application closed {panic_count} connections"),
-        )
-    }
-
-    /// The connections that have arrived by handoff.
-    pub(super) fn count_arrivals(&self) -> u64 {
-        match self.node.handle().handle_request(Request::GetIdRotation) {
-            Response::IdRotation(status) => status.activated_connections,
-            _ => 0,
-        }
+    /// The serving nodes of the site's other machines.
+    pub(super) fn list_other_nodes(&self, local_id: ServerId) -> Result<Vec<ServerId>, String> {
+        let members = expect_members(self.node.send_takeover_request(Request::ListMembers)?)?;
+        let serving = members.iter().filter(|it| it.state == NodeState::Serving);
+        let ids = serving.filter_map(|member| member.server_id);
+        Ok(ids.filter(|&id| id != local_id && id != self.id).collect())
     }
 
     /// Runs the drain that `request` starts, and succeeds if the node is then safe to stop.
-    pub(super) fn run_drain(&mut self, mut request: Request) -> Result<(), String> {
+    pub(super) fn run_drain(&mut self, request: Request) -> Result<(), String> {
+        self.run_drain_until(request, || false)
+    }
+
+    /// Like [`Self::run_drain`], but cancels the drain once `should_cancel` returns true.
+    pub(super) fn run_drain_until(
+        &mut self,
+        mut request: Request,
+        mut should_cancel: impl FnMut() -> bool,
+    ) -> Result<(), String> {
+        let timeout_ms = 2 * POLL_INTERVAL.as_millis() as u64;
         let progress = loop {
             match self.node.send_takeover_request(request)? {
                 Response::Progress(progress) if progress.phase.is_finished() => break progress,
-                _ => request = Request::WaitForDrain { timeout_ms: 1_000 },
+                Response::Progress(progress) if progress.remaining > 0 && should_cancel() => {
+                    // The next progress shows whether this has taken effect.
+                    let _ = self.node.send_takeover_request(Request::Undrain);
+                }
+                _ => {}
             }
+            request = Request::WaitForDrain { timeout_ms };
         };
         let result =
             (progress.phase.is_success().then_some(())).ok_or_else(|| progress.reasons.join("; "));

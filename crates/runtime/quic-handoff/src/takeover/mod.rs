@@ -21,6 +21,7 @@
 mod added_workers;
 mod first_drain;
 mod interim;
+mod panic_monitor;
 mod pause_meter;
 mod predecessor;
 mod second_drain;
@@ -41,6 +42,7 @@ use crate::{ApplicationError, Error, Node};
 use added_workers::check_added_workers;
 pub(crate) use interim::create_interim_config;
 use interim::{InterimNode, get_interim_id};
+use panic_monitor::PanicMonitor;
 use pause_meter::PauseMeter;
 use predecessor::{Predecessor, Presence};
 
@@ -100,6 +102,10 @@ struct Takeover<'a> {
     interim: InterimNode,
     successor: Option<Node>,
     is_successor_receiving: bool,
+    interim_panics: PanicMonitor,
+    successor_panics: PanicMonitor,
+    /// Whether the interim node has tried the other nodes, because of the new node's panics.
+    has_tried_other_nodes: bool,
     step: Step,
     step_time: Instant,
     retries: Option<Retries>,
@@ -148,6 +154,9 @@ pub(crate) fn take_over<A: Application>(
         pause_meter,
         successor: None,
         is_successor_receiving: false,
+        interim_panics: PanicMonitor::default(),
+        successor_panics: PanicMonitor::default(),
+        has_tried_other_nodes: false,
         step: Step::AwaitingContact,
         step_time: Instant::now(),
         retries: None,
@@ -234,8 +243,13 @@ impl Takeover<'_> {
 
     fn finish(mut self) -> Result<Node, Error> {
         reach_stage(self.interim.id, Stage::InterimNodeDrained);
-        if let Some(description) = self.interim.describe_connection_panics() {
+        if let Some(description) = self.interim_panics.describe_panics(&self.interim.node) {
             self.record_loss(description);
+        }
+        if let Some(node) = &self.successor
+            && let Some(description) = self.successor_panics.describe_panics(node)
+        {
+            self.record_loss(format!("{description} on the new node"));
         }
         drop(self.interim.node);
         self.drains.append(&mut self.interim.drains);

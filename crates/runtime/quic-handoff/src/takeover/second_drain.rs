@@ -100,7 +100,34 @@ impl Takeover<'_> {
         if self.interim.is_in_standby || self.interim.node.has_stopped() {
             return self.empty_interim();
         }
-        (self.interim).run_drain(Request::HandOver { successor })?;
+        let mut is_cancelled = false;
+        let result = (self.interim).run_drain_until(Request::HandOver { successor }, || {
+            is_cancelled = !self.has_tried_other_nodes
+                && self.successor.as_ref().is_some_and(|node| {
+                    (self.successor_panics).poll_during_drain(node, self.connection_count)
+                });
+            is_cancelled
+        });
+        match result {
+            Err(_) if is_cancelled => self.drain_to_other_nodes(),
+            result => result.map(ControlFlow::Break),
+        }
+    }
+
+    /// Keeps the remaining connections from a new node whose application is broken. There is one
+    /// attempt: the interim node cannot stay, so the new node gets those that no other node takes.
+    fn drain_to_other_nodes(&mut self) -> Progress {
+        self.has_tried_other_nodes = true;
+        let targets = self.interim.list_other_nodes(self.config.server_id)?;
+        if targets.is_empty() {
+            return Ok(ControlFlow::Continue(()));
+        }
+        self.interim.run_drain(Request::StartDrain(DrainOptions {
+            targets,
+            ..create_drain_options(self.config.drain.timeout, TimeoutAction::Keep)
+        }))?;
+        self.failure =
+            Some("the new node closed too many connections, so other nodes took the rest".into());
         Ok(ControlFlow::Break(()))
     }
 
@@ -143,9 +170,7 @@ impl Takeover<'_> {
     fn drain_interim(&mut self, timeout: Duration, on_timeout: TimeoutAction) -> Progress {
         let options = DrainOptions {
             preferred_targets: vec![self.config.server_id],
-            timeout_ms: timeout.as_millis().try_into().unwrap_or(u64::MAX),
-            on_timeout,
-            ..DrainOptions::default()
+            ..create_drain_options(timeout, on_timeout)
         };
         if self.interim.is_in_standby {
             self.interim.announce_departure(options);
@@ -160,5 +185,13 @@ impl Takeover<'_> {
             }
         }
         Ok(ControlFlow::Break(()))
+    }
+}
+
+fn create_drain_options(timeout: Duration, on_timeout: TimeoutAction) -> DrainOptions {
+    DrainOptions {
+        timeout_ms: timeout.as_millis().try_into().unwrap_or(u64::MAX),
+        on_timeout,
+        ..DrainOptions::default()
     }
 }
