@@ -1,13 +1,25 @@
 //! Gateway sessions on nodes and connectors of this build and of an earlier release.
 
+use std::path::PathBuf;
+
 use quic_handoff_cluster::Member;
 use quic_handoff_config::save_config;
 use quic_handoff_gateway::ConnectorConfig;
+use tokio::io::AsyncWriteExt;
+use tokio::task::JoinSet;
 
 use crate::closed_clients::fill_buffers;
 use crate::earlier_release::{build_earlier_release, build_revision};
 use crate::stream_ends::upload_bytes;
 use crate::support::*;
+
+fn build_previous_release() -> PathBuf {
+    build_revision(
+        "f22cd66",
+        "QUIC_HANDOFF_PREVIOUS_BINARY",
+        "previous-release",
+    )
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "needs the git history, and builds an earlier commit"]
@@ -56,11 +68,7 @@ async fn sessions_move_between_releases_with_a_connector_of_either() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "needs the git history, and builds an earlier commit"]
 async fn connector_upgrades_from_and_back_to_the_previous_release_with_full_buffers() {
-    let old_binary = build_revision(
-        "f22cd66",
-        "QUIC_HANDOFF_PREVIOUS_BINARY",
-        "previous-release",
-    );
+    let old_binary = build_previous_release();
     let mut site = GatewaySite::start();
     site.connector.member.binary = old_binary.clone();
     site.connector.member.restart().unwrap();
@@ -91,4 +99,40 @@ async fn connector_upgrades_from_and_back_to_the_previous_release_with_full_buff
     let (_send, _receive, mut socket) = backend.open_stream(&client).await;
     client.close(0u8.into(), b"");
     expect_socket_reset(&mut socket).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs the git history, and builds an earlier commit"]
+async fn replies_that_wait_for_the_link_survive_a_rollback_of_the_connector() {
+    let old_binary = build_previous_release();
+    let mut site = GatewaySite::start();
+    site.cluster.nodes[0].binary = old_binary.clone();
+    site.cluster.restart_node(0).unwrap();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut sockets, mut streams) = (Vec::new(), Vec::new());
+    for _ in 0..90 {
+        let (mut send, receive, mut socket) = backend.open_stream(&client).await;
+        send.finish().unwrap();
+        expect_end(&mut socket, b"").await;
+        sockets.push(socket);
+        streams.push(receive);
+    }
+    // The replies exceed the link's socket buffers, and each fits its channel, whose socket then closes.
+    let reply = vec![1; 120_000];
+    site.cluster.nodes[0].pause().unwrap();
+    for mut socket in sockets {
+        socket.write_all(&reply).await.unwrap();
+    }
+    let mut successor = site.connector.member.prepare_successor();
+    successor.binary = old_binary;
+    successor.start().unwrap();
+    wait_until(|| !site.connector.member.is_running()).await;
+    site.connector.member = successor;
+    site.cluster.nodes[0].resume().unwrap();
+    let mut readers = JoinSet::new();
+    for mut receive in streams {
+        let reply = reply.clone();
+        readers.spawn(async move { expect_end(&mut receive, &reply).await });
+    }
+    readers.join_all().await;
 }
