@@ -18,7 +18,7 @@ pub use cluster::Cluster;
 pub use description::{ClusterDescription, NodeDescription, RouterDescription};
 pub use layout::{ClusterOptions, SERVER_NAME, SiteLayout};
 pub use member::Member;
-pub use namespace::{Namespace, run_script};
+pub use namespace::{Namespace, run_in_new_namespace, run_script};
 pub use ports::PortRange;
 pub use process::{ResourceUsage, measure_process_usage, spawn_dependent_process};
 pub use threads::{ProcessThread, ThreadTimes};

@@ -59,6 +59,27 @@ pub fn run_script(script: &str) -> Result<()> {
     run_shell(&mut Command::new("sh"), script)
 }
 
+/// Runs the calling test again in a process with a new network namespace, and `test` there.
+pub fn run_in_new_namespace(test: impl FnOnce()) {
+    const MARKER: &str = "QUIC_HANDOFF_TEST_NAMESPACE";
+    if std::env::var_os(MARKER).is_some() {
+        return test();
+    }
+    let thread = std::thread::current();
+    let output = Command::new("unshare")
+        .arg("--net")
+        .arg(std::env::current_exe().unwrap())
+        .args(["--ignored", "--exact", thread.name().unwrap()])
+        .env(MARKER, "1")
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(
+        output.status.success() && text.contains("1 passed"),
+        "{text}"
+    );
+}
+
 fn run_shell(shell: &mut Command, script: &str) -> Result<()> {
     let output = shell.args(["-ec", script]).output()?;
     let error = String::from_utf8_lossy(&output.stderr);

@@ -2,10 +2,10 @@
 //! clients and a bridge, and is the gateway that routes the service addresses.
 
 use std::net::{IpAddr, SocketAddr};
-use std::process::Command;
 use std::time::Duration;
 
 use quic_handoff_admin::{DrainOptions, DrainPhase, NodeState};
+pub use quic_handoff_cluster::run_in_new_namespace;
 use quic_handoff_cluster::{Namespace, SiteLayout, run_script};
 use quic_handoff_config::{ReplyMode, ServiceConfig, XdpConfig};
 use quic_handoff_load::{Generator, GeneratorOptions};
@@ -302,25 +302,4 @@ fn create_member_namespace(index: usize) -> Namespace {
     );
     namespace.run_script(&script).unwrap();
     namespace
-}
-
-/// Runs the calling test again in a process with a new network namespace, and `test` there.
-pub fn run_in_new_namespace(test: impl FnOnce()) {
-    const MARKER: &str = "QUIC_HANDOFF_TEST_NAMESPACE";
-    if std::env::var_os(MARKER).is_some() {
-        return test();
-    }
-    let thread = std::thread::current();
-    let output = Command::new("unshare")
-        .arg("--net")
-        .arg(std::env::current_exe().unwrap())
-        .args(["--ignored", "--exact", thread.name().unwrap()])
-        .env(MARKER, "1")
-        .output()
-        .unwrap();
-    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(
-        output.status.success() && text.contains("1 passed"),
-        "{text}"
-    );
 }

@@ -19,5 +19,6 @@ mod monitoring;
 mod ports;
 mod programs;
 mod stream_ends;
+mod stream_ports;
 mod support;
 mod traffic;

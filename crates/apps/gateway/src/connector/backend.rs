@@ -21,6 +21,7 @@ use super::ports::{
     LOOPBACK_ALIASES, MIN_QUARANTINE_TIME, PortPair, PortQuarantine, QUARANTINE_TIME,
     is_loopback_alias,
 };
+use super::stream_ports::{ORPHAN_REUSE_DELAY, REUSE_DELAY, StreamPorts};
 use super::{Backend, BackendDatagramSocket, BackendStream, SocketId};
 use crate::link::{Epoll, enlarge_receive_buffer};
 use crate::protocol::{DropCounts, DropReason};
@@ -46,6 +47,7 @@ pub(super) struct Registry {
     pub is_owner: Cell<bool>,
     pub budget: Arc<DescriptorBudget>,
     pub quarantine: Arc<PortQuarantine>,
+    stream_ports: Arc<StreamPorts>,
     next_port_search_time: Cell<Instant>,
     failures: RefCell<Failures>,
 }
@@ -66,6 +68,7 @@ pub(super) struct BackendSocket {
     token: usize,
     registry: Rc<Registry>,
     resets_on_drop: bool,
+    held_port: Option<HeldPort>,
     /// The latest handover has sent it before its freeze.
     pub is_sent: Cell<bool>,
     /// The datagrams received since the socket was last empty or its drops were read.
@@ -74,11 +77,19 @@ pub(super) struct BackendSocket {
     overflow_count: u64,
 }
 
+/// A local TCP port that its socket releases when it closes.
+struct HeldPort {
+    backend: SocketAddr,
+    port: u16,
+    reuse_delay: Duration,
+}
+
 impl Registry {
     pub fn new(
         epoll: Epoll,
         budget: Arc<DescriptorBudget>,
         quarantine: Arc<PortQuarantine>,
+        stream_ports: Arc<StreamPorts>,
     ) -> Self {
         Self {
             epoll,
@@ -86,6 +97,7 @@ impl Registry {
             is_owner: Cell::new(false),
             budget,
             quarantine,
+            stream_ports,
             next_port_search_time: Cell::default(),
             failures: RefCell::default(),
         }
@@ -146,17 +158,17 @@ impl Failures {
 impl SocketBackend {
     fn connect(&self, id: SocketId, address: SocketAddr) -> io::Result<BackendSocket> {
         let socket = match self.0.budget.has_room_for_socket() {
-            true if id.channel.is_some() => open_tcp_socket(address),
-            true => open_udp_socket(address, &self.0),
+            true if id.channel.is_some() => open_tcp_socket(address, &self.0.stream_ports),
+            true => open_udp_socket(address, &self.0).map(|socket| (socket, None)),
             false => Err(Errno::MFILE.into()),
         };
-        (socket.and_then(|socket| self.register(id, socket)))
+        (socket.and_then(|(socket, held_port)| self.register(id, socket, held_port)))
             .inspect_err(|error| self.0.record_socket_failure(error))
     }
 
     /// Takes over a socket of the previous process, without any effect on it.
     pub fn adopt(&self, id: SocketId, socket: Socket) -> io::Result<BackendSocket> {
-        let mut socket = self.register(id, socket)?;
+        let mut socket = self.register(id, socket, None)?;
         if id.channel.is_none() {
             socket.overflow_count = count_receive_drops(&socket)?;
             if let Some(pair) = get_port_pair(&socket.socket) {
@@ -166,7 +178,12 @@ impl SocketBackend {
         Ok(socket)
     }
 
-    fn register(&self, id: SocketId, socket: Socket) -> io::Result<BackendSocket> {
+    fn register(
+        &self,
+        id: SocketId,
+        socket: Socket,
+        held_port: Option<HeldPort>,
+    ) -> io::Result<BackendSocket> {
         let flags = match id.channel {
             Some(_) => {
                 EventFlags::IN
@@ -183,6 +200,7 @@ impl SocketBackend {
             token: self.0.socket_ids.borrow_mut().insert(id),
             registry: self.0.clone(),
             resets_on_drop: id.channel.is_some(),
+            held_port,
             is_sent: Cell::new(false),
             burst_count: 0,
             overflow_count: 0,
@@ -192,12 +210,34 @@ impl SocketBackend {
     }
 }
 
-fn open_tcp_socket(address: SocketAddr) -> io::Result<Socket> {
+fn open_tcp_socket(
+    backend: SocketAddr,
+    ports: &StreamPorts,
+) -> io::Result<(Socket, Option<HeldPort>)> {
+    let (socket, bound_port) = ports.connect_socket(read_clock(), backend, |port| {
+        let socket = connect_tcp_socket(backend, port)?;
+        let local_address = socket.local_addr()?.as_socket();
+        Ok((socket, local_address.map_or(0, |it| it.port())))
+    })?;
+    let held_port = bound_port.map(|port| HeldPort {
+        backend,
+        port,
+        reuse_delay: REUSE_DELAY,
+    });
+    Ok((socket, held_port))
+}
+
+fn connect_tcp_socket(address: SocketAddr, local_port: Option<u16>) -> io::Result<Socket> {
     let socket = Socket::new(
         Domain::for_address(address),
         Type::STREAM.nonblocking(),
         None,
     )?;
+    if let Some(port) = local_port {
+        // Only a socket with this option can take the port from the TIME_WAIT of another that had it.
+        socket.set_reuse_address(true)?;
+        socket.bind(&SocketAddr::new(get_unspecified_host(address), port).into())?;
+    }
     socket.set_tcp_nodelay(true)?;
     // The backend sees a reset, not a clean end, even if this process is killed.
     socket.set_linger(Some(Duration::ZERO))?;
@@ -228,10 +268,7 @@ fn open_udp_socket(address: SocketAddr, registry: &Registry) -> io::Result<Socke
     let open_from = |local_address, min_age| {
         (connect_from(local_address).ok()).filter(|socket| claim_port(socket, min_age))
     };
-    let any_host: IpAddr = match address {
-        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
+    let any_host = get_unspecified_host(address);
     // Each datagram of a client without a socket comes here, so a failed search is not repeated at once.
     let (attempt_count, spare_attempt_count) = match now < registry.next_port_search_time.get() {
         true => (1, 0),
@@ -267,6 +304,13 @@ fn open_udp_socket(address: SocketAddr, registry: &Registry) -> io::Result<Socke
         (registry.next_port_search_time).set(now + PORT_SEARCH_INTERVAL);
     }
     spare_socket.ok_or_else(|| Errno::ADDRNOTAVAIL.into())
+}
+
+fn get_unspecified_host(address: SocketAddr) -> IpAddr {
+    match address {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
 }
 
 /// The backend's address, and the local one.
@@ -314,6 +358,10 @@ impl Drop for BackendSocket {
         if self.resets_on_drop && self.registry.is_owner.get() {
             // It fails only on a connection that has ended.
             let _ = rustix::net::connect_unspec(&self.socket);
+        }
+        if let Some(held) = &self.held_port {
+            let reuse_time = read_clock() + held.reuse_delay;
+            (self.registry.stream_ports).release(held.backend, held.port, reuse_time);
         }
         self.registry.budget.remove_socket();
         let id = self.registry.socket_ids.borrow_mut().remove(self.token);
@@ -375,6 +423,14 @@ impl BackendStream for BackendSocket {
 
     fn close(mut self) {
         self.resets_on_drop = false;
+        // The socket has a peer until the backend's FIN, and a new connection from its port would reset it.
+        if let Some((backend, local_address)) = get_addresses(&self.socket) {
+            self.held_port = Some(HeldPort {
+                backend,
+                port: local_address.port(),
+                reuse_delay: ORPHAN_REUSE_DELAY,
+            });
+        }
         // If this fails the backend sees a reset, which is the safe side.
         let _ = self.socket.set_linger(None);
     }
@@ -436,7 +492,12 @@ mod tests {
 
     fn quarantine_ports(backend_port: u16, ports: RangeInclusive<u16>) -> Registry {
         let budget = Arc::new(DescriptorBudget::new(1));
-        let registry = Registry::new(Epoll::new().unwrap(), budget, Arc::default());
+        let registry = Registry::new(
+            Epoll::new().unwrap(),
+            budget,
+            Arc::default(),
+            Arc::default(),
+        );
         for port in ports {
             let pair = PortPair {
                 backend_port,

@@ -19,6 +19,7 @@ mod session;
 mod shared;
 mod spare_ports;
 mod state;
+mod stream_ports;
 mod worker;
 
 use std::collections::VecDeque;

@@ -20,6 +20,7 @@ use super::descriptors::{DescriptorBudget, get_descriptor_limit};
 use super::handover::Takeover;
 use super::ports::PortQuarantine;
 use super::shared::{Monitor, Ports, Shared, WorkerPorts};
+use super::stream_ports::StreamPorts;
 use super::worker::{MAILBOX_TOKEN, Message, Worker};
 use crate::ConnectorConfig;
 use crate::link::{Epoll, Identity, Mailbox, MailboxSender};
@@ -139,6 +140,7 @@ impl RunningConnector {
         let mut channels = (takeover.iter_mut())
             .flat_map(|it| it.channels.drain(..).zip(std::iter::repeat(it.has_copies)));
         let quarantine = Arc::new(PortQuarantine::open(config, is_takeover));
+        let stream_ports = Arc::new(StreamPorts::default());
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
             .map(|ports| {
                 start_worker(
@@ -146,6 +148,7 @@ impl RunningConnector {
                     ports,
                     budget.clone(),
                     quarantine.clone(),
+                    stream_ports.clone(),
                     channels.next(),
                 )
             })
@@ -250,6 +253,7 @@ fn start_worker(
     ports: &WorkerPorts,
     budget: Arc<DescriptorBudget>,
     quarantine: Arc<PortQuarantine>,
+    stream_ports: Arc<StreamPorts>,
     channel: Option<(UnixStream, bool)>,
 ) -> Result<(MailboxSender<Message>, StartingWorker)> {
     let epoll = Epoll::new()?;
@@ -265,7 +269,15 @@ fn start_worker(
         // A send fails only if the start has been given up, and then no activation follows.
         let report = |result| _ = result_sender.send(result);
         let create_worker = || {
-            let mut worker = Worker::new(&config, epoll, mailbox, socket, budget, quarantine)?;
+            let mut worker = Worker::new(
+                &config,
+                epoll,
+                mailbox,
+                socket,
+                budget,
+                quarantine,
+                stream_ports,
+            )?;
             if let Some((channel, has_copies)) = channel {
                 let sockets = worker.receive_sockets(&channel, has_copies)?;
                 report(Ok(()));

@@ -25,6 +25,7 @@ use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
 use super::descriptors::DescriptorBudget;
 use super::ports::PortQuarantine;
+use super::stream_ports::StreamPorts;
 use super::{Connector, CopyProgress, LinkId, Readiness};
 use crate::ConnectorConfig;
 use crate::link::{
@@ -111,9 +112,10 @@ impl Worker {
         socket: Arc<UdpSocket>,
         budget: Arc<DescriptorBudget>,
         quarantine: Arc<PortQuarantine>,
+        stream_ports: Arc<StreamPorts>,
     ) -> io::Result<Self> {
         epoll.add(&socket, DATAGRAM_TOKEN, EventFlags::IN)?;
-        let registry = Rc::new(Registry::new(epoll, budget, quarantine));
+        let registry = Rc::new(Registry::new(epoll, budget, quarantine, stream_ports));
         let backend = SocketBackend(registry.clone());
         Ok(Self {
             connector: Connector::new(
@@ -268,7 +270,8 @@ impl Worker {
         self.close_sessions(now, id, closed_keys);
         match result {
             Ok(()) => self.connector.set_backlog_size(id, backlog_size),
-            Err(error) => self.remove_link(now, id, &error),
+            // Its frames can have taken long, which must not count against `resume_timeout`.
+            Err(error) => self.remove_link(read_clock(), id, &error),
         }
     }
 

@@ -23,7 +23,16 @@ fn create_worker() -> Worker {
     let mailbox = Mailbox::new(&epoll, MAILBOX_TOKEN).unwrap();
     let socket = Arc::new(bind_datagram_socket(address).unwrap());
     let budget = Arc::new(DescriptorBudget::new(1));
-    Worker::new(&config, epoll, mailbox, socket, budget, Arc::default()).unwrap()
+    Worker::new(
+        &config,
+        epoll,
+        mailbox,
+        socket,
+        budget,
+        Arc::default(),
+        Arc::default(),
+    )
+    .unwrap()
 }
 
 /// Returns the number of bytes that it has written.
