@@ -1,4 +1,4 @@
-# KB1: connections are lost in rollouts of overloaded machines (open)
+# KB1: connections are lost in rollouts of overloaded machines (partly fixed)
 
 **Found by** models running [rollouts of 400 machines](fleet-rollout.md#400-machines), which lost 48 to 4,780 connections, 335 of them by a reset.
 
@@ -24,9 +24,9 @@ A single starved source among healthy nodes did lose connections and frames by i
 
 **Test.** `rollout_of_a_site_with_a_starved_node_loses_no_connection`.
 
-## Still open: a target with a lossy link
+## Fixed: a target with a lossy link
 
-The 400 machines also had lossy links. In the simulator, a drain to a node whose link to the router is lossy ends safe to stop, and then loses connections that the source would have kept:
+The 400 machines also had lossy links. In the simulator, a drain to a node whose link to the router is lossy ended safe to stop, and then lost connections that the source would have kept:
 
 | Mode | Loss on that link | Lost of 40, in four seeds |
 |---|---|---|
@@ -37,6 +37,18 @@ The 400 machines also had lossy links. In the simulator, a drain to a node whose
 
 **Cause.** Path probes and confirmations are repeated until one succeeds, so they show that a path works and not how well. Nothing shows that the 400 machines lost their connections this way.
 
-**No fix was built.** It needs a loss rate for each path, from tens of probes before each drain, and a probe that a busy target answers late would count as lost and refuse a healthy drain.
+With real processes, 200 clients and random drops by nftables, `drain` exited with 0 and lost 106 at 50% and 197 at 60% in `relay` mode, and 54 at 70% in `direct` mode. Without a drain, 60% lost none.
 
-**Test.** `known_issue_drain_moves_connections_to_a_node_with_a_lossy_link`.
+**Fix.** A [loss check](../docs/targets.md#loss-checks) numbers its probes, which tells loss from lateness, and compares the target's link with the source's. Those three drains are now refused, and lose nothing.
+With a third node the drain uses that one, also if the router and the targets run an earlier release. In 600 simulated drains with 30 to 85% of loss, no connection was lost.
+
+**Attempt, which was not kept.** A check of every target before its first handoff, and every 500 ms after, delayed each healthy drain, and its probes took CPU time from overloaded nodes. Eight existing tests changed their result.
+So a check starts only once a path check has lost a probe, or while the drain waits for its last packets.
+
+**Tests.** The simulator's `lossy_targets`. `drain_leaves_no_connection_on_a_node_with_a_lossy_link` was the expected failure.
+
+**Cost.** No format or message changes. A drain whose only target loses over about 21% in each direction is refused, after 0.5 to 1.5 s. A healthy drain sends about 16 more datagrams for each target and relay,
+during the 20 ms for which it waits anyway. A drain with `--limit`, and a dry run, take that much longer. Neither was measured.
+
+**What remains.** SIGTERM with only a lossy peer still uses it, and loses some connections there: 1 of 200 at 25%. Joins must go to their group's node, and balancing moves stay on one node, so neither is checked.
+The cause of the losses on 400 machines is still unknown.

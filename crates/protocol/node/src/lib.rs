@@ -9,6 +9,7 @@ mod worker;
 
 pub use socket_pool::{SendSockets, SocketPool};
 pub use worker::{
-    CloseCounts, Command, ConnectionSummary, Counters, GroupSummary, JoinTarget, NodeShared,
-    Output, PathCheck, PathResult, ReplyMode, Status, Usage, Worker, WorkerConfig, WorkerLimits,
+    CloseCounts, Command, ConnectionSummary, Counters, GroupSummary, JoinTarget, LossCheck,
+    LossResult, NodeShared, Output, PathCheck, PathResult, ReplyMode, Status, Usage, Worker,
+    WorkerConfig, WorkerLimits,
 };

@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. Each test asserts the promise, and is expected to fail.
 
 use quic_handoff_load::Outcome::Completed;
-use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
+use quic_handoff_simulator::{Direction, LinkConditions, Member};
 
 use super::overload::{
     DRAIN_TIME, count_handshake_timeouts_after_crash, count_timeouts_on_target_without_replies,
@@ -45,42 +45,6 @@ fn known_issue_starved_source_leaves_connections_on_a_target_without_replies() {
         assert!(
             timeout_count == 0,
             "seed {seed}: {timeout_count} connections timed out on a target without replies"
-        );
-    }
-}
-
-/// All clients are on node 1. The link between the router and node 2 loses half of its packets.
-fn count_losses_beside_lossy_node(seed: u64, is_drained: bool) -> usize {
-    let mut scenario = create_site(seed, 2, 40);
-    scenario.ingress = Ingress::Relay;
-    let loss = Action::ImpairLink {
-        members: [Member::Router(0), Member::Node(2)],
-        direction: Direction::Both,
-        conditions: LinkConditions {
-            loss_rate: 0.5,
-            ..LinkConditions::default()
-        },
-        duration: millis(20_000),
-    };
-    scenario.add_action(Trigger::Time(millis(1_000)), loss);
-    if is_drained {
-        scenario.add_action(DRAIN_TIME, Action::drain(1));
-    }
-    run_scenario(&scenario).count_lost_connections()
-}
-
-/// Path checks and confirmations are repeated until one succeeds, so they measure no loss rate.
-#[test]
-#[should_panic(
-    expected = "connections were lost only because they moved to a node with a lossy link"
-)]
-fn known_issue_drain_moves_connections_to_a_node_with_a_lossy_link() {
-    for seed in 0..4 {
-        assert_eq!(count_losses_beside_lossy_node(seed, false), 0);
-        let lost_count = count_losses_beside_lossy_node(seed, true);
-        assert!(
-            lost_count == 0,
-            "{lost_count} connections were lost only because they moved to a node with a lossy link"
         );
     }
 }

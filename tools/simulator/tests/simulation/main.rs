@@ -17,6 +17,7 @@ mod large_drains;
 mod links;
 mod load;
 mod losses;
+mod lossy_targets;
 mod matches;
 #[cfg(debug_assertions)]
 mod mutations;

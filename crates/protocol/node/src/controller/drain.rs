@@ -241,6 +241,12 @@ impl Drain {
         self.longest_pause = site.pauses.longest_duration;
         site.paths.allows_partial = self.options.on_timeout == TimeoutAction::Close
             && now + PARTIAL_PATH_PERIOD >= self.deadline;
+        if site.paths.allows_partial
+            || self.is_upgrade(site)
+            || self.options.on_timeout == TimeoutAction::Close && site.iter_peers().count() == 1
+        {
+            site.paths.allow_loss();
+        }
         if self.has_started_workers {
             self.health.update(now, &self.targets, site, workers);
             // A connection that came back to a node that closes the rest would end.
@@ -340,6 +346,12 @@ impl Drain {
                 (workers.get_last_commit()).max(self.stop_conditions.get_acknowledgement_time());
         }
         let are_reached = (self.health).poll_paths(now, min_start_time.unwrap_or_default(), site);
+        // The measurement overlaps the tunnel's quiet period.
+        let is_ending = match self.is_full() {
+            true => self.stop_conditions.get_acknowledgement_time().is_some(),
+            false => self.count_unmoved(workers) == 0,
+        };
+        let is_loss_unknown = is_ending && !self.health.poll_loss_checks(site);
         let are_hash_targets_checked = !self.depends_on_hash_targets(site)
             || (site.paths).poll_hash_targets(now, site.server_id, site.membership.table());
         if self.health.has_absent_target() {
@@ -347,7 +359,7 @@ impl Drain {
         } else if !are_hash_targets_checked {
             Some("client packets may not reach every serving node")
         } else {
-            (!are_reached).then_some("client packets may not reach a target")
+            (!are_reached || is_loss_unknown).then_some("client packets may not reach a target")
         }
     }
 
@@ -722,13 +734,20 @@ impl Drain {
     }
 
     fn select_targets(&self, now: Instant, site: &mut SiteView, workers: &Workers) -> Selection {
-        site.select_targets(
-            now,
-            (self.count_unmoved(workers), workers.find_max_group_size()),
-            &self.options,
-            &self.targets,
-            &self.health,
-        )
+        let counts = (self.count_unmoved(workers), workers.find_max_group_size());
+        let selection =
+            site.select_targets(now, counts, &self.options, &self.targets, &self.health);
+        // A lossy link loses fewer connections than closing them does.
+        if self.options.on_timeout == TimeoutAction::Close
+            && !selection.plan.reasons.is_empty()
+            && selection.plan.targets.is_empty()
+            && site.paths.has_lossy_node()
+        {
+            tracing::warn!("the other targets lack room, so the drain uses those with lossy links");
+            site.paths.allow_loss();
+            return self.select_targets(now, site, workers);
+        }
+        selection
     }
 
     fn update_targets(&mut self, now: Instant, site: &mut SiteView, workers: &mut Workers) {

@@ -15,6 +15,7 @@ mod groups;
 mod handover;
 mod known_nodes;
 mod links;
+mod loss_record;
 mod losses;
 mod overload_recall;
 mod path_checks;
@@ -313,8 +314,12 @@ impl Controller {
         let selection = self
             .site
             .select_targets(now, counts, options, &[], &Default::default());
+        let targets = selection.ready_targets.iter();
+        let pending_count = targets
+            .filter(|&&id| !self.site.poll_loss_check(id))
+            .count();
         self.site.start_path_checks(now, &mut self.workers);
-        selection.is_complete().then(|| {
+        (selection.is_complete() && pending_count == 0).then(|| {
             let mut plan = selection.plan;
             self.site.apply_policy(options, &mut plan);
             plan
@@ -399,7 +404,13 @@ impl Controller {
         }
         self.supervise_handover(now);
         if !self.is_leaving() {
-            (self.stranded).move_connections(now, &mut self.site, &mut self.workers);
+            let is_drain_active = self.is_drain_active();
+            (self.stranded).move_connections(
+                now,
+                is_drain_active,
+                &mut self.site,
+                &mut self.workers,
+            );
         }
         (self.site.routing_lag).update_estimate(now, &self.site.membership);
         // Nodes take a drained node to hold nothing, so they must all know that it no longer is.

@@ -9,8 +9,9 @@ use quic_handoff_routing::{
 };
 use quic_handoff_types::{Instant, ServerId};
 
+use super::loss_record::LossRecord;
 use super::workers::Workers;
-use crate::{Command, PathCheck, PathResult, ReplyMode};
+use crate::{Command, LossCheck, PathCheck, PathResult, ReplyMode};
 
 /// A node in use is checked again at this interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,6 +30,8 @@ pub(super) struct PathChecks {
     check_count: u32,
     /// Whether a node counts as reached if only some of its workers are, or through some relays.
     pub(super) allows_partial: bool,
+    /// Whether a target must also pass a [`LossCheck`].
+    avoids_loss: bool,
 }
 
 struct Record {
@@ -39,6 +42,7 @@ struct Record {
     pending: Option<(u32, Instant, bool)>,
     /// The start and the verdict of the latest check that has ended.
     verdict: Option<(Instant, PathResult)>,
+    loss: LossRecord,
 }
 
 impl PathChecks {
@@ -56,6 +60,7 @@ impl PathChecks {
             is_check_due: false,
             pending: None,
             verdict: None,
+            loss: LossRecord::default(),
         });
         record.requested_at = now;
         record.is_check_due = record.pending.is_none()
@@ -76,6 +81,32 @@ impl PathChecks {
                 }
                 None => false,
             })
+    }
+
+    /// Whether the loss on a node's links allows more connections. They wait for its first measurement,
+    /// which starts once a path check has lost a probe.
+    pub(super) fn is_loss_acceptable(&self, server_id: ServerId) -> bool {
+        !self.avoids_loss || (self.records.get(&server_id)).is_none_or(|it| it.loss.is_acceptable())
+    }
+
+    /// Has the loss on a node's links measured, unless it has been. Returns whether the latest
+    /// measurement has ended and passed.
+    pub(super) fn poll_loss_check(&mut self, server_id: ServerId) -> bool {
+        !self.avoids_loss
+            || (self.records.get_mut(&server_id)).is_some_and(|it| it.loss.poll_pass())
+    }
+
+    /// Accepts lossy links until [`Self::forget_results`], because the connections have no better node.
+    pub(super) fn allow_loss(&mut self) {
+        self.avoids_loss = false;
+    }
+
+    pub(super) fn has_lossy_node(&self) -> bool {
+        (self.records.values()).any(|record| self.describe_loss(record).is_some())
+    }
+
+    fn describe_loss(&self, record: &Record) -> Option<String> {
+        record.loss.describe_failure().filter(|_| self.avoids_loss)
     }
 
     /// The nodes that have passed a check more recently than any client can have become overdue.
@@ -153,7 +184,7 @@ impl PathChecks {
             },
         ) = record.verdict?
         else {
-            return None;
+            return self.describe_loss(record);
         };
         let address = Channel::Tunnel.get_address(record.endpoint.site_address, worker_index);
         let sender = relay.map_or("this node".to_owned(), |relay| {
@@ -178,7 +209,7 @@ impl PathChecks {
     pub(super) fn forget_results(&mut self) {
         self.records.clear();
         self.checked_processes.clear();
-        self.allows_partial = false;
+        (self.allows_partial, self.avoids_loss) = (false, true);
     }
 
     /// Reads the worker's results, and forgets those of processes that have left `table`.
@@ -187,6 +218,16 @@ impl PathChecks {
             now < record.requested_at + RESULT_LIFETIME
                 && (table.get_node(server_id)).is_some_and(|node| node.endpoint == record.endpoint)
         });
+        for status in workers.statuses().take(1) {
+            for (server_id, record) in &mut self.records {
+                if let Some(&(id, result)) = status.loss_checks.get(server_id) {
+                    record.loss.record_result(id, result);
+                }
+                if (record.pending).is_some_and(|it| status.path_checks_with_loss.contains(&it.0)) {
+                    record.loss.record_lost_probe();
+                }
+            }
+        }
         let results = workers
             .statuses()
             .take(1)
@@ -216,7 +257,8 @@ impl PathChecks {
     ) {
         let table = membership.table();
         for (&target, record) in &mut self.records {
-            if !std::mem::take(&mut record.is_check_due) {
+            let is_loss_check_due = self.avoids_loss && record.loss.is_check_due(now);
+            if !record.is_check_due && !is_loss_check_due {
                 continue;
             }
             let routers = table.router_entries().iter().filter(|it| it.is_preferred);
@@ -229,6 +271,14 @@ impl PathChecks {
                 relays.extend(list_relay_nodes(table, local_id, target).map(Some));
             }
             self.check_count = self.check_count.wrapping_add(1);
+            if is_loss_check_due {
+                let (id, relays) = (self.check_count, relays.iter().flatten().copied().collect());
+                record.loss.record_start(now, id);
+                workers.send(0, Command::CheckLoss(LossCheck { id, target, relays }));
+            }
+            if !std::mem::take(&mut record.is_check_due) {
+                continue;
+            }
             record.pending = Some((self.check_count, now, false));
             let check = PathCheck {
                 id: self.check_count,

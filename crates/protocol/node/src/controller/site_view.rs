@@ -247,6 +247,11 @@ impl SiteView {
         (self.paths).start_checks(now, local, &self.membership, workers);
     }
 
+    /// See [`PathChecks::poll_loss_check`]. The two nodes of an upgrade share their machine's links.
+    pub(super) fn poll_loss_check(&mut self, target: ServerId) -> bool {
+        self.is_upgrade_peer(target) || self.paths.poll_loss_check(target)
+    }
+
     /// Chooses targets, dials those that have no link yet, and checks their paths.
     pub(super) fn select_targets(
         &mut self,
@@ -310,7 +315,8 @@ impl SiteView {
                 .get_dial_state(now, node.server_id, &node.endpoint)
             {
                 Some(DialState::Ready | DialState::Unusable { .. })
-                    if self.paths.is_reached(node.server_id, Instant::default()) =>
+                    if self.paths.is_reached(node.server_id, Instant::default())
+                        && self.paths.is_loss_acceptable(node.server_id) =>
                 {
                     ready_targets.push(node.server_id)
                 }

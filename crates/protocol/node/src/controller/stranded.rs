@@ -28,6 +28,7 @@ impl StrandedMover {
     pub(super) fn move_connections(
         &mut self,
         now: Instant,
+        is_drain_active: bool,
         site: &mut SiteView,
         workers: &mut Workers,
     ) {
@@ -56,6 +57,10 @@ impl StrandedMover {
             targets: vec![target],
             ..DrainOptions::default()
         };
+        // These clients would time out here.
+        if !is_drain_active {
+            site.paths.allow_loss();
+        }
         let selection = site.select_targets(now, (1, None), &options, &[], &Default::default());
         if !selection.is_complete() {
             return;

@@ -245,12 +245,20 @@ impl TargetHealth {
             if let Some(node) = site.membership.table().get_node(record.server_id) {
                 site.paths.request_check(now, node, min_start_time);
             }
-            let report = &record.report;
-            are_reached &= record.failure.is_some()
-                || report.confirmed_count + report.unconfirmed_count + report.unreported_count == 0
-                || site.paths.is_reached(record.server_id, min_start_time);
+            are_reached &=
+                !record.is_in_use() || site.paths.is_reached(record.server_id, min_start_time);
         }
         are_reached
+    }
+
+    /// Returns whether each live target that holds connections of this drain has passed a loss check.
+    pub(super) fn poll_loss_checks(&self, site: &mut SiteView) -> bool {
+        let records =
+            (self.records.values()).filter(|it| it.presence == Presence::Live && it.is_in_use());
+        records
+            .filter(|it| !site.poll_loss_check(it.server_id))
+            .count()
+            == 0
     }
 
     /// Whether a client may still use this node's IDs, because it has not confirmed its target.
@@ -353,6 +361,13 @@ impl Record {
             is_in_backoff: false,
             presence: Presence::Live,
         }
+    }
+
+    /// Whether it holds connections of this drain, and has not failed.
+    fn is_in_use(&self) -> bool {
+        let report = &self.report;
+        self.failure.is_none()
+            && report.confirmed_count + report.unconfirmed_count + report.unreported_count > 0
     }
 
     fn is_excluded(&self) -> bool {

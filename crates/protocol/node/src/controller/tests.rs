@@ -259,6 +259,9 @@ impl TestNode {
             Command::CheckPaths(check) => {
                 (status.path_checks).insert(check.target, (check.id, crate::PathResult::Passed));
             }
+            Command::CheckLoss(check) => {
+                (status.loss_checks).insert(check.target, (check.id, crate::LossResult::Passed));
+            }
             Command::CloseAll => {
                 status.drain_close_count += std::mem::take(&mut status.connection_count) as u64
             }

@@ -328,6 +328,7 @@ impl Record {
             || self.status.command_count < self.command_count
             || self.status.confirmations.unsettled_count > 0
             || (self.status.path_checks.values()).any(|(_, result)| result.is_pending())
+            || (self.status.loss_checks.values()).any(|it| it.1 == crate::LossResult::Pending)
         {
             self.sample_time + DRAIN_STATUS_INTERVAL
         } else {

@@ -94,6 +94,7 @@ impl<A: Application> Worker<A> {
                 self.handoff.set_accepting(handoffs);
             }
             Command::CheckPaths(check) => self.core.forwarder.prober.start_check(now, check),
+            Command::CheckLoss(check) => self.core.forwarder.loss_prober.start_check(now, check),
             Command::SetDrainDuration(duration) => self.handoff.set_drain_duration(duration),
             Command::SetPaceDeadline(deadline) => self.handoff.set_pace_deadline(deadline),
             Command::SetNeedsReserve(is_needed) => {
@@ -231,6 +232,8 @@ impl<A: Application> Worker<A> {
             drain: self.handoff.drain_status().clone(),
             confirmations: self.handoff.get_confirmation_status(),
             path_checks: self.core.forwarder.prober.list_results(),
+            path_checks_with_loss: self.core.forwarder.prober.list_checks_with_loss(),
+            loss_checks: self.core.forwarder.loss_prober.list_results(),
             usage: self.usage.clone(),
             dial_requests: (self.groups.join_targets.dial_requests.iter())
                 .chain(self.handoff.get_unknown_link_times())

@@ -9,6 +9,7 @@ use quic_handoff_types::{Instant, WorkerId};
 use super::Counters;
 use super::egress::Egress;
 use super::held::HeldPacket;
+use super::loss_probes::LossProber;
 use super::packet::Packet;
 use super::path_probes::{PathProber, ProbeRequest, send_relayed_probe};
 use super::unacknowledged::UnacknowledgedPackets;
@@ -20,8 +21,9 @@ const MIN_DEPARTURE_PROBE_COUNT: u8 = 8;
 pub(crate) struct Forwarder {
     local: WorkerId,
     unacknowledged: UnacknowledgedPackets,
-    /// Its probes use the same records.
+    /// The probes of these two use the same records.
     pub(crate) prober: PathProber,
+    pub(crate) loss_prober: LossProber,
 }
 
 impl Forwarder {
@@ -30,6 +32,7 @@ impl Forwarder {
             local,
             unacknowledged: UnacknowledgedPackets::new(packet_lifetime),
             prober: PathProber::new(local),
+            loss_prober: LossProber::new(local),
         }
     }
 
@@ -60,7 +63,9 @@ impl Forwarder {
 
     #[inline]
     pub(crate) fn next_timeout(&self) -> Instant {
-        (self.unacknowledged.next_timeout()).min(self.prober.next_timeout())
+        (self.unacknowledged.next_timeout())
+            .min(self.prober.next_timeout())
+            .min(self.loss_prober.next_timeout())
     }
 
     /// Sends a client datagram to `worker` until that acknowledges it, by `route` at first.
@@ -82,12 +87,18 @@ impl Forwarder {
 
     /// Acknowledges a forwarded packet or a probe, by the route that it took.
     pub(crate) fn send_ack(&mut self, tag: ForwardTag, egress: &mut Egress) {
-        if tag.origin == self.local && self.prober.handle_answer(tag.sequence) {
+        if tag.origin == self.local && self.handle_probe_answer(tag.sequence) {
             return;
         }
         let route = Route::from_byte(tag.route);
         let ack = RecordKind::ForwardAck(create_tag(self.local, tag.sequence, route));
         egress.send_record(tag.origin, route, ack, &[]);
+    }
+
+    /// Returns whether `sequence` is the number of a loss probe or a path probe.
+    #[inline]
+    fn handle_probe_answer(&mut self, sequence: u64) -> bool {
+        self.loss_prober.handle_answer(sequence) || self.prober.handle_answer(sequence)
     }
 
     /// Sends a path probe for a node that cannot reach a router. Returns `None` if `payload` is malformed.
@@ -116,7 +127,7 @@ impl Forwarder {
         egress: &mut Egress,
         counters: &mut Counters,
     ) {
-        if self.prober.handle_answer(ack.sequence) {
+        if self.handle_probe_answer(ack.sequence) {
             return;
         }
         let (worker, route) = (ack.origin, Route::from_byte(ack.route));
@@ -137,6 +148,7 @@ impl Forwarder {
         counters: &mut Counters,
     ) -> Vec<HeldPacket> {
         self.prober.poll(now, egress);
+        self.loss_prober.poll(now, egress);
         let mut departed_workers = Vec::new();
         counters.forward_timeouts += self.unacknowledged.poll(now, |worker, sequence, attempt| {
             for route in list_routes(attempt) {

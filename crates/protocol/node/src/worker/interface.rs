@@ -161,6 +161,8 @@ pub enum Command {
     },
     /// Starts a check, whose result [`Status::path_checks`](crate::Status::path_checks) reports.
     CheckPaths(super::PathCheck),
+    /// Starts a check, whose result [`Status::loss_checks`](crate::Status::loss_checks) reports.
+    CheckLoss(super::LossCheck),
     /// Sets the least time over which the next drain spreads thousands of handoffs.
     SetDrainDuration(Duration),
     /// Sets the time beyond which neither that nor `handoff.drain_duration` delays a handoff.

@@ -36,7 +36,9 @@ const MAX_PAIR_COUNT: usize = 64;
 /// With its tag, a probe is at least as long as the record of a client packet of 1,200 bytes.
 const PADDING: [u8; 1_232] = [0; 1_232];
 /// A probe's sequence number has this bit, the check's ID (32 bits) and the probe's index (16).
-const SEQUENCE_FLAG: u64 = 1 << 63;
+pub(super) const SEQUENCE_FLAG: u64 = 1 << 63;
+/// Marks the sequence number of every attempt but the first.
+const RETRY_FLAG: u64 = 1 << 48;
 /// Marks the index of a relay, in the probe that it returns to this worker.
 const RELAY_INDEX_FLAG: u16 = 1 << 15;
 
@@ -123,6 +125,8 @@ struct Check {
     probes: Vec<(usize, u8)>,
     unanswered_indexes: BTreeSet<u16>,
     has_answer: bool,
+    /// Whether a worker's first answer was to a retry. A worker that is only late answers in order.
+    has_lost_probe: bool,
     attempt: u32,
     retry_at: Instant,
 }
@@ -177,6 +181,7 @@ impl PathProber {
             unanswered_indexes: (0..probes.len() as u16).collect(),
             probes,
             has_answer: false,
+            has_lost_probe: false,
             attempt: 0,
             retry_at: now,
         };
@@ -190,6 +195,12 @@ impl PathProber {
         (checks.map(|(&target, check)| (target, (check.id, check.get_result())))).collect()
     }
 
+    /// The IDs of those checks that have lost a probe.
+    pub(crate) fn list_checks_with_loss(&self) -> BTreeSet<u32> {
+        let checks = self.checks.values().filter(|check| check.has_lost_probe);
+        checks.map(|check| check.id).collect()
+    }
+
     /// Records the answer with `sequence`, and returns whether that is a path probe's number.
     #[inline]
     pub(crate) fn handle_answer(&mut self, sequence: u64) -> bool {
@@ -199,7 +210,9 @@ impl PathProber {
         let (id, index) = ((sequence >> 16) as u32, sequence as u16);
         if let Some(check) = self.checks.values_mut().find(|check| check.id == id) {
             if index & RELAY_INDEX_FLAG == 0 {
-                check.has_answer |= check.unanswered_indexes.remove(&index);
+                let is_first_answer = check.unanswered_indexes.remove(&index);
+                check.has_answer |= is_first_answer;
+                check.has_lost_probe |= is_first_answer && sequence & RETRY_FLAG != 0;
             } else if let Some(relay) = check.relays.get_mut(usize::from(index ^ RELAY_INDEX_FLAG))
             {
                 relay.has_answered = true;
@@ -324,10 +337,11 @@ impl Check {
                 server_id: third_nodes[position],
                 index: 0,
             });
+        let flags = SEQUENCE_FLAG | (RETRY_FLAG * u64::from(self.attempt > 0));
         let mut send_probe = |index: u16, relay: &Relay, worker: WorkerId| {
             let tag = ForwardTag {
                 origin: local,
-                sequence: SEQUENCE_FLAG | u64::from(self.id) << 16 | u64::from(index),
+                sequence: flags | u64::from(self.id) << 16 | u64::from(index),
                 route: answer_route.to_byte(),
             };
             let Some(endpoint) = relay.endpoint else {

@@ -65,6 +65,10 @@ pub struct Status {
     pub confirmations: ConfirmationStatus,
     /// The ID and the state of the latest [`PathCheck`](crate::PathCheck) of each node.
     pub path_checks: BTreeMap<ServerId, (u32, super::PathResult)>,
+    /// The IDs of those that have lost a probe.
+    pub path_checks_with_loss: std::collections::BTreeSet<u32>,
+    /// The ID and the state of the latest [`LossCheck`](crate::LossCheck) of each node.
+    pub loss_checks: BTreeMap<ServerId, (u32, super::LossResult)>,
     /// The result of the latest [`Command::Survey`](crate::Command::Survey).
     pub usage: super::Usage,
     /// What the application's connections need outside the node.
