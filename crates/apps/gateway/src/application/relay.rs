@@ -541,9 +541,11 @@ impl Relay {
                 let sink = self.get_sink(state, key);
                 state.session.handle_data(connection, number, &data, sink);
             }
-            Frame::ChannelFailed(number, code) => {
+            Frame::ChannelFailed(number, code, offset) => {
                 let sink = self.get_sink(state, key);
-                state.session.handle_failure(connection, number, code, sink);
+                state
+                    .session
+                    .handle_failure(connection, number, code, offset, sink);
                 if state.session.has_pending_reset() {
                     self.resetting_keys.insert(key);
                 }

@@ -258,12 +258,17 @@ impl GatewaySession {
         connection: &mut dyn Connection,
         number: u64,
         code: u64,
+        offset: u64,
         sink: Sink<'_>,
     ) {
         let Some(index) = self.find_channel(number) else {
             return;
         };
         let channel = &mut self.channels[index];
+        // Frames of an earlier attachment were dropped, and the latest one repeats them and the failure.
+        if channel.pipe.get_received_offset() < offset {
+            return;
+        }
         if let Some(failure) = &mut channel.deferred_failure {
             failure.code = code;
         } else if connection.request_path().is_some()

@@ -179,7 +179,14 @@ impl<S: BackendStream> Channel<S> {
             false => (&mut self.is_stop_sent, ErrorCode::BackendClosed),
         };
         if !std::mem::replace(is_sent, true) {
-            output.push(key, Frame::ChannelFailed(self.number, code.to_u64()));
+            let offset = match code {
+                ErrorCode::BackendClosed => 0,
+                _ => self.pipe.get_output_offset(),
+            };
+            output.push(
+                key,
+                Frame::ChannelFailed(self.number, code.to_u64(), offset),
+            );
         }
     }
 

@@ -47,8 +47,9 @@ pub enum Frame<'a> {
     Data(u64, Data<'a>),
     /// Node: a channel is complete, or the client abandoned it.
     RemoveChannel(u64),
-    /// Connector: a channel's TCP connection failed, with this error code.
-    ChannelFailed(u64, u64),
+    /// Connector: a channel's TCP connection failed, with this error code. The failure follows the
+    /// output up to this offset. An offset of 0 is omitted, and earlier releases send none.
+    ChannelFailed(u64, u64, u64),
     /// Either side: a datagram. It travels unreliably.
     Datagram(&'a [u8]),
     /// Node: a datagram that arrived while the connection was frozen or gone.
@@ -111,7 +112,8 @@ impl<'a> Frame<'a> {
                 data.payload,
             ),
             Self::RemoveChannel(channel) => put(10, &[channel], &[]),
-            Self::ChannelFailed(channel, code) => put(11, &[channel, code], &[]),
+            Self::ChannelFailed(channel, code, 0) => put(11, &[channel, code], &[]),
+            Self::ChannelFailed(channel, code, offset) => put(11, &[channel, code, offset], &[]),
             Self::Datagram(payload) => put(12, &[], payload),
             Self::ReturnedDatagram(payload) => put(13, &[], payload),
             Self::Ping => put(14, &[], &[]),
@@ -161,7 +163,7 @@ impl<'a> Frame<'a> {
                 },
             ),
             10 => Self::RemoveChannel(get()?),
-            11 => Self::ChannelFailed(get()?, get()?),
+            11 => Self::ChannelFailed(get()?, get()?, get().unwrap_or(0)),
             12 => Self::Datagram(bytes),
             13 => Self::ReturnedDatagram(bytes),
             14 => Self::Ping,

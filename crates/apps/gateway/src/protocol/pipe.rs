@@ -97,6 +97,16 @@ impl Pipe {
         self.delivered_offset
     }
 
+    /// The input that has arrived without a gap.
+    pub(crate) fn get_received_offset(&self) -> u64 {
+        (self.delivered_offset).saturating_add(self.transient.undelivered.len() as u64)
+    }
+
+    /// The offset after all output so far.
+    pub(crate) fn get_output_offset(&self) -> u64 {
+        (self.confirmed_offset).saturating_add(self.unconfirmed.len() as u64)
+    }
+
     /// Whether all output so far has been sent on the current link.
     pub(crate) fn is_output_sent(&self) -> bool {
         self.transient.sent_length == self.unconfirmed.len()
@@ -143,10 +153,7 @@ impl Pipe {
 
     /// Drops the output so far, because nobody will read it.
     pub fn discard_unconfirmed(&mut self) {
-        self.confirm(
-            self.confirmed_offset
-                .saturating_add(self.unconfirmed.len() as u64),
-        );
+        self.confirm(self.get_output_offset());
     }
 
     /// Whether the output has ended.
@@ -236,11 +243,8 @@ impl Pipe {
     pub fn handle_data(&mut self, data: &Data<'_>) {
         self.confirm(data.confirmed_offset);
         let has_end = self.has_end();
+        let repeated_length = self.get_received_offset().checked_sub(data.offset);
         let undelivered = &mut self.transient.undelivered;
-        let received_offset = self
-            .delivered_offset
-            .saturating_add(undelivered.len() as u64);
-        let repeated_length = received_offset.checked_sub(data.offset);
         if let Some(bytes) = repeated_length.and_then(|length| data.payload.get(length as usize..))
             && !has_end
             && undelivered.len() + bytes.len() <= WINDOW_SIZE

@@ -55,7 +55,14 @@ fn frames_have_the_documented_encoding_and_only_datagrams_are_unreliable() {
             encode_frame(9, &[1, 2, 3], b"x"),
         ),
         (Frame::RemoveChannel(1), encode_frame(10, &[1], b"")),
-        (Frame::ChannelFailed(1, 2), encode_frame(11, &[1, 2], b"")),
+        (
+            Frame::ChannelFailed(1, 2, 0),
+            encode_frame(11, &[1, 2], b""),
+        ),
+        (
+            Frame::ChannelFailed(1, 2, 3),
+            encode_frame(11, &[1, 2, 3], b""),
+        ),
         (Frame::Datagram(b"x"), encode_frame(12, &[], b"x")),
         (Frame::ReturnedDatagram(b"x"), encode_frame(13, &[], b"x")),
         (Frame::Ping, encode_frame(14, &[], b"")),

@@ -69,3 +69,31 @@ fn browser_is_stopped_only_when_it_has_the_reply_or_reads_none_of_it() {
         }
     }
 }
+
+#[test]
+fn reset_waits_for_a_reply_that_arrived_during_an_aborted_handoff() {
+    let mut simulation = Simulation::start_traffic(0);
+    let (key, stream) = (ConnectionKey::from_bits(0), StreamId(0));
+    let channel = Some(0);
+    let id = SocketId { key, channel };
+    simulation.send_on_stream(0, stream, &[1; 1_000], None);
+    simulation.exchange_frames(0);
+    simulation.advance_handoff(0);
+    (0..2).for_each(|_| simulation.run_backend(id, 1 << 30));
+    simulation.exchange_frames(0);
+    simulation.backend.0.borrow()[&id].borrow_mut().has_failed = true;
+    simulation.run_backend(id, 0);
+    // No target has a link, so the source resumes, and then gets the previous attachment's failure.
+    (1..GATEWAY_COUNT).for_each(|node| simulation.toggle_link(node));
+    simulation.advance_handoff(0);
+    for _ in 0..3 {
+        simulation.run_until_idle();
+        simulation.now += Duration::from_millis(100);
+    }
+    let stream = &simulation.clients[0].connection.streams[&stream];
+    let expected = Some(End::Reset(ErrorCode::BackendReset.to_u64()));
+    assert_eq!(
+        (stream.received.len(), stream.received_end),
+        (1_005, expected)
+    );
+}
