@@ -34,6 +34,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_OVERFLOW_COUNT: u32 = 4;
 /// How often the kernel may choose a UDP port that is in quarantine, before other addresses are tried.
 const MAX_PORT_ATTEMPT_COUNT: usize = 32;
+/// This many of those attempts accept a port of `allowed_backends`, which can cover the ephemeral range.
+const MIN_ANY_PORT_ATTEMPT_COUNT: usize = 24;
 /// How many ports outside the ephemeral range one search tries.
 const MAX_SPARE_PORT_ATTEMPT_COUNT: usize = 256;
 const PORT_SEARCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -216,8 +218,15 @@ fn open_tcp_socket(
 ) -> io::Result<(Socket, Option<HeldPort>)> {
     let (socket, bound_port) = ports.connect_socket(read_clock(), backend, |port| {
         let socket = connect_tcp_socket(backend, port)?;
-        let local_address = socket.local_addr()?.as_socket();
-        Ok((socket, local_address.map_or(0, |it| it.port())))
+        let local_address = (socket.local_addr()?.as_socket()).ok_or(ErrorKind::InvalidData)?;
+        // The kernel chooses the backend's own address only if nothing listens there, and the socket
+        // then connects to itself.
+        if local_address.port() == backend.port()
+            && (local_address.ip() == backend.ip() || backend.ip().to_canonical().is_unspecified())
+        {
+            return Err(Errno::CONNREFUSED.into());
+        }
+        Ok((socket, local_address.port()))
     })?;
     let held_port = bound_port.map(|port| HeldPort {
         backend,
@@ -263,7 +272,10 @@ fn open_udp_socket(address: SocketAddr, registry: &Registry) -> io::Result<Socke
     };
     let (now, quarantine) = (read_clock(), &registry.quarantine);
     let claim_port = |socket: &Socket, min_age| {
-        get_port_pair(socket).is_some_and(|pair| quarantine.claim(now, pair, min_age))
+        // With the port of a stopped local backend, a socket would receive its own datagrams.
+        get_port_pair(socket).is_some_and(|pair| {
+            pair.local_address.port() != pair.backend_port && quarantine.claim(now, pair, min_age)
+        })
     };
     let open_from = |local_address, min_age| {
         (connect_from(local_address).ok()).filter(|socket| claim_port(socket, min_age))
@@ -274,8 +286,14 @@ fn open_udp_socket(address: SocketAddr, registry: &Registry) -> io::Result<Socke
         true => (1, 0),
         false => (MAX_PORT_ATTEMPT_COUNT, MAX_SPARE_PORT_ATTEMPT_COUNT),
     };
-    for _ in 0..attempt_count {
+    let has_backend_port = |socket: &Socket| {
+        get_port_pair(socket)
+            .is_some_and(|pair| quarantine.is_backend_port(pair.local_address.port()))
+    };
+    for remaining_count in (0..attempt_count).rev() {
         match connect_from((any_host, 0).into()) {
+            Ok(socket)
+                if remaining_count >= MIN_ANY_PORT_ATTEMPT_COUNT && has_backend_port(&socket) => {}
             Ok(socket) if claim_port(&socket, QUARANTINE_TIME) => return Ok(socket),
             Ok(_) => {}
             Err(error) if error.kind() == ErrorKind::AddrInUse => break,

@@ -128,10 +128,17 @@ impl PortQuarantine {
         }
     }
 
+    fn lock_spare_ports(&self) -> MutexGuard<'_, SparePorts> {
+        (self.spare_ports.lock()).unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn take_spare_port(&self, now: Instant) -> Option<u16> {
-        (self.spare_ports.lock())
-            .unwrap_or_else(PoisonError::into_inner)
-            .take_next(now)
+        self.lock_spare_ports().take_next(now)
+    }
+
+    /// Whether a backend may bind `port` later.
+    pub fn is_backend_port(&self, port: u16) -> bool {
+        self.lock_spare_ports().is_backend_port(port)
     }
 
     pub fn insert(&self, release_time: Instant, pair: PortPair) {

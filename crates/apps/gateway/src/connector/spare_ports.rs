@@ -29,6 +29,10 @@ impl SparePorts {
         }
     }
 
+    pub fn is_backend_port(&self, port: u16) -> bool {
+        self.backend_ports.iter().any(|range| range.contains(&port))
+    }
+
     /// The next port to try. It may be bound or in quarantine.
     pub fn take_next(&mut self, now: Instant) -> Option<u16> {
         if self.remaining_ports.is_empty() || now >= self.restart_time {
