@@ -27,6 +27,7 @@ pub(crate) struct Shared {
     pub drain_duration: Duration,
     /// Neither that nor [`Config::drain_duration`] delays a handoff beyond this time.
     pub pace_deadline: Instant,
+    pub group_priority: crate::GroupPriority,
     pub listings: Listings,
 }
 

@@ -15,8 +15,8 @@ use crate::redirect::Redirects;
 use crate::source::Source;
 use crate::target::Target;
 use crate::{
-    Capacity, Config, ConfirmationStatus, DrainStatus, Host, LoadBoard, Member, Route, Statistics,
-    TableSizes,
+    Capacity, Config, ConfirmationStatus, DrainStatus, GroupPriority, Host, LoadBoard, Member,
+    Route, Statistics, TableSizes,
 };
 
 const MIN_MESSAGE_SIZE: usize = 512;
@@ -67,6 +67,7 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
                 ),
                 drain_duration: Duration::ZERO,
                 pace_deadline: Instant::NEVER,
+                group_priority: GroupPriority::default(),
                 capacity: Capacity::new(LoadBoard::default(), local.index, config.worker_count),
                 config,
             },
@@ -165,6 +166,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
     /// still limits its pace.
     pub fn set_pace_deadline(&mut self, deadline: Instant) {
         self.shared.pace_deadline = deadline;
+    }
+
+    /// Restricts what a drain queues from now on, and where it sends it.
+    pub fn set_group_priority(&mut self, priority: GroupPriority) {
+        self.shared.group_priority = priority;
+        self.source.handle_arrival();
     }
 
     /// Sets [`Config::limit_divisor`].

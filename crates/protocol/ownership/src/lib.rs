@@ -49,4 +49,5 @@ pub use endpoint::HandoffEndpoint;
 pub use host::{Candidate, Host, Outcome, Refusal, Route, Snapshot, Step};
 pub use lookup::{Member, Search, encode_registrations};
 pub use placement::{generate_connection_key, select_worker};
+pub use source::GroupPriority;
 pub use statistics::{Distribution, DrainStatus, Statistics, TableSizes};

@@ -211,6 +211,23 @@ fn drain_is_refused_at_once_if_a_room_fits_no_single_target() {
     }
 }
 
+/// An even share of the small rooms would leave no peer with slots for the large one.
+#[test]
+fn small_rooms_do_not_take_the_slots_that_a_large_room_needs() {
+    for (seed, worker_count) in [(0, 1), (1, 2), (6, 1), (7, 2)] {
+        let text = "connection = { idle_timeout = '5s' }
+            rooms = { members = 2, largest_room = 20, chat_rate_hz = 0.1, chat_bytes = 40 }
+            class = [{ name = 'member', rtt_ms = 20 }]";
+        let mut scenario = Scenario::new(seed, Workload::parse(text).unwrap(), 200);
+        (scenario.node_count, scenario.worker_count) = (9, worker_count);
+        (scenario.peer_capacity, scenario.source_capacity) = (28, Some(1_000));
+        scenario.add_action(Trigger::Time(millis(2_000)), Action::Terminate(1));
+        let (progress, lost_count) = run_drain(&scenario);
+        assert_eq!((progress.moved, lost_count), (200, 0), "{progress:?}");
+        assert!(progress.elapsed_ms < 3_000.0, "{progress:?}");
+    }
+}
+
 /// The source keeps the connections that do not fit, and serves again while it has no peer.
 #[test]
 fn shutdown_that_waits_for_a_peer_counts_what_died_with_its_earlier_target() {

@@ -9,6 +9,7 @@ use quic_handoff_types::{Cost, Instant, ServerId, timing};
 use super::DrainTotals;
 use super::bypass::Bypass;
 use super::census::seal_issued_ids;
+use super::group_order::GroupOrder;
 use super::losses::may_time_out;
 use super::overload_recall::OverloadRecall;
 use super::site_view::{Selection, SiteView};
@@ -83,6 +84,7 @@ pub(super) struct Drain {
     balancer_check: BalancerCheck,
     health: TargetHealth,
     overload_recall: OverloadRecall,
+    group_order: GroupOrder,
     /// Set while a full drain has announced `Draining`.
     bypass: Option<Bypass>,
 }
@@ -139,6 +141,7 @@ impl Drain {
             balancer_check: BalancerCheck::default(),
             health: TargetHealth::default(),
             overload_recall: OverloadRecall::default(),
+            group_order: GroupOrder::default(),
             bypass: None,
             options,
         }
@@ -383,6 +386,8 @@ impl Drain {
             }
         } else if self.is_full() {
             site.set_state(MemberState::Draining);
+            let times = (now, self.compute_pace_deadline());
+            self.group_order = GroupOrder::start(times, &self.targets, site, workers);
             self.bypass = Some(Bypass::default());
             self.balancer_check.start(now, workers);
             let duration = site.routing_lag.compute_drain_duration();
@@ -788,6 +793,7 @@ impl Drain {
             tracing::info!(targets = ?self.targets, "the drain's targets changed");
             workers.broadcast(&Command::SetTargets(self.targets.clone()));
         }
+        self.group_order.update(now, &self.targets, site, workers);
     }
 
     fn start_round(&mut self, now: Instant, workers: &mut Workers) {
@@ -835,6 +841,7 @@ impl Drain {
         if self.has_started_workers {
             workers.broadcast(&Command::CancelDrain);
         }
+        self.group_order.release(workers);
         if self.health.uses_reserve {
             workers.broadcast(&Command::SetNeedsReserve(false));
         }

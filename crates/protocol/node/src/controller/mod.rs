@@ -11,6 +11,7 @@ mod census;
 mod demand;
 mod drain;
 mod environment;
+mod group_order;
 mod groups;
 mod handover;
 mod known_nodes;

@@ -26,6 +26,7 @@ pub(super) struct Candidate {
 }
 
 /// A candidate that can take connections.
+#[derive(Clone)]
 struct Target {
     candidate: Candidate,
     /// How many, by its limit and by its load.
@@ -33,10 +34,11 @@ struct Target {
 }
 
 /// Chooses targets for `connection_count` connections of the node `source`, which cost `demand`
-/// each, and predicts each target's share.
+/// each, and predicts each target's share. If possible, one of them has `min_free_count` free slots.
 pub(super) fn choose_targets(
     source: ServerId,
     (connection_count, demand): (u64, Demand),
+    min_free_count: u64,
     options: &DrainOptions,
     candidates: Vec<Candidate>,
 ) -> DrainPlan {
@@ -87,6 +89,14 @@ pub(super) fn choose_targets(
             .preferred_targets
             .contains(&target.candidate.server_id)
     };
+    let fits_group = |target: &Target| target.candidate.free_count >= min_free_count;
+    let group_target = (eligible.iter().filter(|target| fits_group(target)))
+        .max_by_key(|target| {
+            let candidate = &target.candidate;
+            let order = hash_pair(source, candidate.server_id);
+            (is_preferred(target), candidate.is_current_target, order)
+        })
+        .cloned();
     let preferred_capacity =
         sum_free_capacity(eligible.iter().filter(|target| is_preferred(target)));
     if preferred_capacity >= connection_count.max(1) {
@@ -110,6 +120,9 @@ pub(super) fn choose_targets(
         target_count += 1;
     }
     eligible.truncate(target_count);
+    if !eligible.iter().any(fits_group) {
+        eligible.extend(group_target);
+    }
     eligible.sort_by_key(|target| target.candidate.server_id);
 
     let free_capacity = sum_free_capacity(&eligible);
@@ -229,6 +242,7 @@ mod tests {
         let plan = choose_targets(
             ServerId(1),
             (connection_count, Demand::default()),
+            0,
             options,
             create_candidates(free_capacities),
         );
@@ -270,12 +284,25 @@ mod tests {
     }
 
     #[test]
+    fn targets_include_the_only_node_with_slots_for_the_largest_group() {
+        for index in 0..14 {
+            let mut free_counts = [130; 14];
+            free_counts[index] = 230;
+            let (demand, options) = ((240, Demand::default()), DrainOptions::default());
+            let candidates = create_candidates(&free_counts);
+            let plan = choose_targets(ServerId(1), demand, 150, &options, candidates);
+            assert!(plan.targets.iter().any(|it| it.free_capacity == 230));
+        }
+    }
+
+    #[test]
     fn simultaneous_drains_spread_over_the_site() {
         let targets: std::collections::BTreeSet<_> = (500..520)
             .flat_map(|source| {
                 choose_targets(
                     ServerId(source),
                     (100, Demand::default()),
+                    0,
                     &DrainOptions::default(),
                     create_candidates(&[1000; 380]),
                 )
@@ -300,6 +327,7 @@ mod tests {
             choose_targets(
                 ServerId(1),
                 (5, Demand::default()),
+                0,
                 &options,
                 create_candidates(&[0, 50])
             )

@@ -282,10 +282,13 @@ impl SiteView {
             let candidates: Vec<_> = candidates.collect();
             let max_free_count = find_max_free_count(options, &candidates);
             let demand = (connection_count, self.demand);
-            let mut plan = choose_targets(self.server_id, demand, options, candidates);
             // A drain with a limit leaves the groups that do not fit.
-            if let Some(size) = max_group_size.filter(|_| options.limit.is_none()) {
-                check_largest_group(&mut plan, size as u64, max_free_count);
+            let group_size = max_group_size.filter(|_| options.limit.is_none());
+            let min_free_count = group_size.unwrap_or(0) as u64;
+            let mut plan =
+                choose_targets(self.server_id, demand, min_free_count, options, candidates);
+            if group_size.is_some() {
+                check_largest_group(&mut plan, min_free_count, max_free_count);
             }
             plan
         };
@@ -333,7 +336,7 @@ impl SiteView {
 
     /// The two nodes of an upgrade share one limit, so a move between them adds no connection. Only a
     /// lower limit in the new file can refuse the old node's.
-    fn count_free_slots(&self, server_id: ServerId, node: &MemberInfo) -> u32 {
+    pub(super) fn count_free_slots(&self, server_id: ServerId, node: &MemberInfo) -> u32 {
         if self.is_upgrade_peer(server_id)
             && (self.server_id.is_interim() || node.capacity >= self.membership.local().capacity)
         {

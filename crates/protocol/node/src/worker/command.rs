@@ -97,6 +97,7 @@ impl<A: Application> Worker<A> {
             Command::CheckLoss(check) => self.core.forwarder.loss_prober.start_check(now, check),
             Command::SetDrainDuration(duration) => self.handoff.set_drain_duration(duration),
             Command::SetPaceDeadline(deadline) => self.handoff.set_pace_deadline(deadline),
+            Command::SetGroupPriority(priority) => self.handoff.set_group_priority(priority),
             Command::SetNeedsReserve(is_needed) => {
                 self.handoff.capacity_mut().needs_reserve = is_needed
             }

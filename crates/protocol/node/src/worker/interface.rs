@@ -167,6 +167,8 @@ pub enum Command {
     SetDrainDuration(Duration),
     /// Sets the time beyond which neither that nor `handoff.drain_duration` delays a handoff.
     SetPaceDeadline(Instant),
+    /// Sets the groups that move before anything else does.
+    SetGroupPriority(quic_handoff_ownership::GroupPriority),
     /// Sets whether the drain asks its targets for the capacity that they keep in reserve.
     SetNeedsReserve(bool),
     /// Starts to move connections.

@@ -16,6 +16,7 @@ use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 use self::batch::Batch;
 use self::overruns::Overruns;
 use self::precopy::{ChunkSender, Precopies, Precopy};
+pub use self::queue::GroupPriority;
 use self::queue::is_any_member_held;
 use self::scheduler::{Loads, Plan, Purpose, Scheduler};
 use crate::backoff::Backoff;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quic_handoff_types::{ConnectionKey, Instant};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::confirmation::Confirmations;
@@ -35,6 +35,15 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A blocked transmit queue stays empty only briefly before new packets block it again.
 const MAX_TRANSMIT_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The groups that a drain moves while everything else waits. The default restricts nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupPriority {
+    /// The fewest members of such a group.
+    pub min_member_count: usize,
+    /// The drain's targets that have too few free slots for it.
+    pub excluded_targets: Vec<ServerId>,
+}
 
 /// The queue and the counters of one drain.
 #[derive(Default)]
@@ -176,6 +185,10 @@ impl DrainQueue {
         let duration = (context.shared.config.drain_duration).max(context.shared.drain_duration);
         let interval = duration / paced_count as u32;
         self.pacing_interval = self.pacing_interval.min(interval);
+        let min_member_count = context.shared.group_priority.min_member_count;
+        if min_member_count > 0 {
+            keys.retain(|key| count_connections(context.host, *key) >= min_member_count);
+        }
         self.admitted.reserve(keys.len());
         (self.unsorted, self.sort_at) = (keys, context.now);
     }

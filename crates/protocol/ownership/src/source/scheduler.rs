@@ -464,7 +464,9 @@ impl Scheduler {
         if let Some(server_id) = retry_target.filter(|id| self.targets.contains(id)) {
             return to_choice(&server_id);
         }
-        let choices: Vec<_> = self.targets.iter().filter_map(to_choice).collect();
+        let excluded = &context.shared.group_priority.excluded_targets;
+        let targets = self.targets.iter().filter(|id| !excluded.contains(id));
+        let choices: Vec<_> = targets.filter_map(to_choice).collect();
         let total_weight: f64 = choices.iter().map(|choice| choice.weight).sum();
         let mut point = context.shared.random.random::<f64>() * total_weight;
         let drawn = choices.iter().find(|choice| {
