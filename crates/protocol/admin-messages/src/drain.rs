@@ -134,6 +134,9 @@ pub struct DrainProgress {
     pub max_snapshot_bytes: u64,
     /// Why the drain was refused or timed out, one sentence for each cause.
     pub reasons: Vec<String>,
+    /// The options of a drain that is in progress and is not a shutdown.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub options: Option<DrainOptions>,
 }
 
 impl DrainProgress {

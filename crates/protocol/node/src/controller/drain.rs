@@ -10,7 +10,7 @@ use super::DrainTotals;
 use super::bypass::Bypass;
 use super::census::seal_issued_ids;
 use super::group_order::GroupOrder;
-use super::losses::may_time_out;
+use super::losses::{ASSUMED_IDLE_TIMEOUT, may_time_out};
 use super::overload_recall::OverloadRecall;
 use super::site_view::{Selection, SiteView};
 use super::stop_conditions::{BalancerCheck, StopConditions};
@@ -49,8 +49,6 @@ const MAX_POLL_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(2)
 /// This long before its deadline, a shutdown leaves the directory's roster whatever else it waits
 /// for. A process that exits on the roster blocks joins until its death is proven.
 const DEPARTURE_PERIOD: Duration = Duration::from_secs(1);
-/// Stands for the idle timeout of connections that have all ended before any could move.
-const ASSUMED_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) struct Drain {
     options: DrainOptions,
@@ -80,6 +78,8 @@ pub(super) struct Drain {
     initial_totals: DrainTotals,
     /// The longest pause of this process while it had connections.
     longest_pause: Duration,
+    /// Whether a pause may have ended connections before they moved.
+    has_pause_losses: bool,
     stop_conditions: StopConditions,
     balancer_check: BalancerCheck,
     health: TargetHealth,
@@ -137,6 +137,7 @@ impl Drain {
             empty_round_count: 0,
             initial_totals: workers.sum_drains(),
             longest_pause: Duration::ZERO,
+            has_pause_losses: false,
             stop_conditions: StopConditions::new(now),
             balancer_check: BalancerCheck::default(),
             health: TargetHealth::default(),
@@ -213,6 +214,7 @@ impl Drain {
             lost: totals.lost_count,
             lost_groups: totals.lost_group_count + losses.group_count,
             has_unknown_losses: losses.is_uncertain
+                || self.has_pause_losses
                 || idle_timeout.is_some_and(|it| may_time_out(self.longest_pause, it)),
             closed: totals.closed_count,
             aborted: totals.aborted_count,
@@ -229,6 +231,7 @@ impl Drain {
             median_snapshot_bytes: totals.snapshot_sizes.0.value_at_quantile(0.5),
             max_snapshot_bytes: totals.snapshot_sizes.0.max(),
             reasons: Vec::new(),
+            options: (!self.is_forced).then(|| self.options.clone()),
         }
     }
 
@@ -242,6 +245,7 @@ impl Drain {
             return;
         }
         self.longest_pause = site.pauses.longest_duration;
+        self.has_pause_losses = site.pauses.may_have_closed_connections;
         site.paths.allows_partial = self.options.on_timeout == TimeoutAction::Close
             && now + PARTIAL_PATH_PERIOD >= self.deadline;
         if site.paths.allows_partial
@@ -848,6 +852,7 @@ impl Drain {
         let mut progress = DrainProgress {
             phase,
             reasons,
+            options: None,
             ..self.get_progress(now, workers)
         };
         progress.safe_to_stop_ms = (phase == DrainPhase::SafeToStop).then_some(progress.elapsed_ms);

@@ -11,9 +11,14 @@ use quic_handoff_ownership::TargetReport;
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ServerId, timing};
 
+use super::workers::Workers;
+use crate::worker::ENROLLMENT_DEPENDENCY;
+
 /// How long a process can be missing from the member table before its connections count as
 /// unrecovered. A pause, an overload or a lossy link removes a live node for seconds.
-const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Stands for the idle timeout of connections that have ended before they could move.
+pub(super) const ASSUMED_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An outage has lasted this long when it removes a process from the member table.
 const DETECTION_DURATION: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(7);
@@ -240,6 +245,11 @@ impl Holder {
 /// Whether a client with `idle_timeout` may have timed out in an `outage` of its connection's owner.
 pub(super) fn may_time_out(outage: Duration, idle_timeout: Duration) -> bool {
     outage >= idle_timeout.mul_f64(FATAL_OUTAGE_FRACTION)
+}
+
+/// See [`Holders::has_dependencies`].
+pub(super) fn has_dependencies(workers: &Workers) -> bool {
+    (workers.statuses().flat_map(|it| &it.dependencies)).any(|it| it != ENROLLMENT_DEPENDENCY)
 }
 
 fn add_counts(totals: &mut [u64; 2], counts: [u64; 2]) {

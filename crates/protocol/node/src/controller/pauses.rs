@@ -5,6 +5,7 @@ use std::time::Duration;
 use quic_handoff_types::Instant;
 
 use super::Controller;
+use super::losses::{ABSENCE_TIMEOUT, ASSUMED_IDLE_TIMEOUT, has_dependencies, may_time_out};
 
 #[derive(Default)]
 pub(super) struct Pauses {
@@ -12,6 +13,12 @@ pub(super) struct Pauses {
     poll_time: Option<Instant>,
     /// The longest interval between such a poll and the next, in the current drain or upgrade.
     pub(super) longest_duration: Duration,
+    /// Whether a pause in the current drain or upgrade may have ended connections before they moved.
+    pub(super) may_have_closed_connections: bool,
+    /// The connections that had ended by their idle timeout at the previous poll.
+    idle_close_count: u64,
+    /// Whether the connections had dependencies at the previous poll.
+    had_dependencies: bool,
 }
 
 impl Controller {
@@ -24,6 +31,16 @@ impl Controller {
             true => pauses.longest_duration.max(interval),
             false => Duration::ZERO,
         };
+        // The idle timeout of a connection that has ended is unknown, and may be the shortest.
+        let idle_close_count = (self.workers.statuses())
+            .map(|status| status.counters.closes.idle_timeout)
+            .sum();
+        pauses.may_have_closed_connections |= idle_close_count > pauses.idle_close_count
+            && may_time_out(pauses.longest_duration, ASSUMED_IDLE_TIMEOUT)
+            || pauses.had_dependencies && interval >= ABSENCE_TIMEOUT;
+        pauses.may_have_closed_connections &= is_measuring;
+        pauses.idle_close_count = idle_close_count;
+        pauses.had_dependencies = has_dependencies(&self.workers);
         // The connections that leave an interim node stay in its process.
         let has_connections =
             self.workers.count_connections() > 0 || is_interim && pauses.poll_time.is_some();

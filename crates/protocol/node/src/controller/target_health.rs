@@ -8,11 +8,10 @@ use quic_handoff_ownership::TargetReport;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::{Instant, ServerId};
 
-use super::losses::{Holders, Losses, Presence};
+use super::losses::{Holders, Losses, Presence, has_dependencies};
 use super::site_view::SiteView;
 use super::workers::Workers;
 use crate::Command;
-use crate::worker::ENROLLMENT_DEPENDENCY;
 
 // A failure is a client that answers the source but not the target. An outage of the client's own
 // that ends at that moment looks the same, so each rule needs several.
@@ -94,8 +93,7 @@ impl TargetHealth {
             (self.records.entry(node.endpoint.incarnation)).or_insert_with(create_record);
             self.holders.add_process(node);
         }
-        self.holders.has_dependencies |= (workers.statuses().flat_map(|it| &it.dependencies))
-            .any(|it| it != ENROLLMENT_DEPENDENCY);
+        self.holders.has_dependencies |= has_dependencies(workers);
         if !workers.have_started_drain() {
             return;
         }

@@ -18,3 +18,39 @@ fn pause_of_an_interim_node_before_its_drain_is_a_possible_loss() {
         assert_eq!(progress.has_losses(), expected, "{progress:?}");
     }
 }
+
+/// Whether node 0 reports losses after a pause of `pause_s` in its drain, during which `change`
+/// applies to its status. One connection remains, so its clients' idle timeout stays unknown.
+fn has_losses_after_pause(
+    pause_s: u64,
+    dependencies: &[&str],
+    change: impl FnOnce(&mut Status),
+) -> bool {
+    let mut site = Site::start(&[20, 0], |_, _| {});
+    site.nodes[0].is_stalled = true;
+    site.nodes[0].status.dependencies = dependencies.iter().map(|&it| it.into()).collect();
+    site.start_drain(0, DrainOptions::default());
+    site.run_for(Duration::from_secs(1));
+    site.now += Duration::from_secs(pause_s);
+    site.nodes[0].status.connection_count = 1;
+    site.nodes[0].status.dependencies = Default::default();
+    change(&mut site.nodes[0].status);
+    site.run_for(Duration::from_secs(1));
+    let progress = site.nodes[0].controller.get_drain_progress(site.now);
+    progress.unwrap().has_losses()
+}
+
+#[test]
+fn idle_timeouts_after_a_pause_are_a_possible_loss() {
+    for (pause_s, close_count, expected) in [(12, 19, true), (12, 0, false), (1, 19, false)] {
+        let close = |status: &mut Status| status.counters.closes.idle_timeout += close_count;
+        assert_eq!(has_losses_after_pause(pause_s, &[], close), expected);
+    }
+}
+
+#[test]
+fn pause_of_5_seconds_is_a_possible_loss_if_connections_have_dependencies() {
+    for (pause_s, expected) in [(12, true), (3, false)] {
+        assert_eq!(has_losses_after_pause(pause_s, &["game"], |_| {}), expected);
+    }
+}
