@@ -10,6 +10,6 @@
 
 **Test.** `losses::drain_is_refused_at_once_if_a_room_fits_no_single_target`.
 
-**Still open.** Several groups that fit one by one, but not together, still pass the plan.
+**Still open.** Several groups that fit one by one, but not together, still pass the plan. [KB312](kb312-small-rooms-take-the-slots-of-a-large-room.md) orders those that do fit.
 
 **Cost.** Each status reads every group's member count. That is not measured.
