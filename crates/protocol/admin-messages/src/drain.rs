@@ -136,7 +136,7 @@ pub struct DrainProgress {
     pub reasons: Vec<String>,
     /// The options of a drain that is in progress and is not a shutdown.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub options: Option<DrainOptions>,
+    pub options: Option<Box<DrainOptions>>,
 }
 
 impl DrainProgress {

@@ -231,7 +231,7 @@ impl Drain {
             median_snapshot_bytes: totals.snapshot_sizes.0.value_at_quantile(0.5),
             max_snapshot_bytes: totals.snapshot_sizes.0.max(),
             reasons: Vec::new(),
-            options: (!self.is_forced).then(|| self.options.clone()),
+            options: (!self.is_forced).then(|| self.options.clone().into()),
         }
     }
 
