@@ -156,3 +156,21 @@ fn listeners_survive_when_their_router_loses_only_its_link_to_the_clients() {
         );
     }
 }
+
+#[test]
+fn listeners_survive_when_all_routers_but_one_lose_their_link_to_the_clients() {
+    for router_count in [3, 6] {
+        let text =
+            "class = [{ name = 'listener', rtt_ms = 200, ticks = { rate_hz = 5, bytes = 100 } }]";
+        let mut scenario = Scenario::new(0, Workload::parse(text).unwrap(), 100);
+        (scenario.router_count, scenario.routing_lag) = (router_count, millis(300));
+        scenario.workload.connection.idle_timeout = millis(5_000);
+        scenario.workload.connection.keep_alive_interval = millis(0);
+        for index in 1..router_count {
+            let disconnect = Action::DisconnectRouter(index);
+            scenario.add_action(Trigger::Time(millis(3_000)), disconnect);
+        }
+        scenario.add_action(Trigger::Time(millis(10_000)), Action::Connect(1));
+        run_lossless(&scenario);
+    }
+}

@@ -321,6 +321,7 @@ impl Admission {
                 let is_sent = (core.egress).send_to_client(
                     key,
                     (client_address, packet.arrival.ingress),
+                    None,
                     Ecn::NotEct,
                     response,
                     output,

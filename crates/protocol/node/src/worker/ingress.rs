@@ -231,7 +231,7 @@ impl<A: Application> Core<A> {
             (trigger.arrival.client_address, trigger.arrival.ingress),
             &self.scratch[..length],
         );
-        let is_sent = (self.egress).send_to_client(key, address, Ecn::NotEct, reset, output);
+        let is_sent = (self.egress).send_to_client(key, address, None, Ecn::NotEct, reset, output);
         self.counters.stateless_resets += u64::from(is_sent);
         self.counters.dropped_packets += u64::from(!is_sent);
     }

@@ -339,7 +339,7 @@ impl<A: Application> Core<A> {
             MAX_DATAGRAMS_PER_TURN
         };
         let (mut datagram_count, mut sent_bytes) = (0, 0);
-        let mut other_ingress = None;
+        let (mut other_ingress, mut ping_ingresses) = (None, Vec::new());
         while datagram_count < max_datagram_count {
             let Some(transmit) = connection.poll_transmit(&mut context, &mut self.scratch) else {
                 // The router may have lost its link to the clients. One that only listens shows its new
@@ -347,7 +347,15 @@ impl<A: Application> Core<A> {
                 if self.egress.has_several_reply_routes()
                     && (metadata.reply_route).poll_silence(connection.count_silence_doublings(now))
                     && connection.is_established()
-                    && let Some(other) = self.egress.select_other_ingress(ingress)
+                {
+                    let rotation = metadata.reply_route.rotation;
+                    ping_ingresses =
+                        self.egress
+                            .select_ping_ingresses(metadata.key, ingress, rotation);
+                }
+                // After a PING that could not be sent, its router stays the next one in turn.
+                if other_ingress.is_none()
+                    && let Some(other) = ping_ingresses.pop()
                 {
                     connection.request_ping();
                     other_ingress = Some(other);
@@ -357,13 +365,13 @@ impl<A: Application> Core<A> {
             };
             datagram_count += 1;
             sent_bytes += transmit.length;
+            let route = &mut metadata.reply_route;
+            let reply_ingress = (other_ingress.take().inspect(|_| route.rotation.advance()))
+                .or(route.get_ingress(transmit.destination));
             let is_sent = self.egress.send_to_client(
                 metadata.key,
-                (
-                    transmit.destination,
-                    (other_ingress.take())
-                        .or(metadata.reply_route.get_ingress(transmit.destination)),
-                ),
+                (transmit.destination, reply_ingress),
+                Some(&mut route.rotation),
                 transmit.ecn,
                 &self.scratch[..transmit.length],
                 output,

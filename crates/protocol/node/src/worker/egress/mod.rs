@@ -18,8 +18,8 @@ use rustc_hash::FxHashMap;
 use super::path_probes::is_path_probe;
 use super::transmit_window::TransmitWindow;
 use super::{Output, ReplyMode};
-pub(crate) use reply_route::ReplyRoute;
 use reply_route::RouterSockets;
+pub(crate) use reply_route::{ReplyRoute, RouterRotation};
 use router_delay::RouterDelays;
 
 pub(crate) struct Egress {
@@ -36,6 +36,8 @@ pub(crate) struct Egress {
     pub(crate) router_delays: RouterDelays,
     /// Whether only some workers of the node have connections. Each then uses all router workers.
     pub(crate) is_node_concentrated: bool,
+    /// For the replies that belong to no connection.
+    stateless_rotation: RouterRotation,
 }
 
 impl Egress {
@@ -56,6 +58,7 @@ impl Egress {
             routers: RouterSockets::default(),
             router_delays: RouterDelays::default(),
             is_node_concentrated: false,
+            stateless_rotation: RouterRotation::default(),
         }
     }
 
@@ -89,17 +92,26 @@ impl Egress {
         self.reply_mode == ReplyMode::Relay && self.routers.has_several()
     }
 
-    /// Where to send a PING for a client that does not answer the replies through `ingress`.
-    pub(crate) fn select_other_ingress(&mut self, ingress: Option<IngressId>) -> Option<IngressId> {
-        self.routers.select_other_ingress(ingress?)
+    /// Where to send PINGs, last first, for a client that does not answer the replies through `ingress`.
+    pub(crate) fn select_ping_ingresses(
+        &self,
+        key: ConnectionKey,
+        ingress: Option<IngressId>,
+        rotation: RouterRotation,
+    ) -> Vec<IngressId> {
+        ingress.map_or_else(Vec::new, |ingress| {
+            self.routers.select_ping_ingresses(key, ingress, rotation)
+        })
     }
 
-    /// Sends a datagram from the service address, and returns whether there was a way to.
+    /// Sends a datagram from the service address, and returns whether there was a way to. `rotation` is
+    /// `None` for a stateless reply.
     #[inline]
     pub(crate) fn send_to_client(
         &mut self,
         key: ConnectionKey,
         (client_address, ingress): (SocketAddr, Option<IngressId>),
+        rotation: Option<&mut RouterRotation>,
         ecn: Ecn,
         datagram: &[u8],
         output: &mut impl Output,
@@ -115,7 +127,8 @@ impl Egress {
                     client_address,
                     ecn,
                 };
-                if let Some(router) = self.routers.select_fallback(ingress) {
+                let rotation = rotation.unwrap_or(&mut self.stateless_rotation);
+                if let Some(router) = self.routers.select_fallback(key, ingress, rotation) {
                     self.sender.push(&router, kind, datagram);
                 }
                 self.select_router(key, ingress).is_some_and(|router| {

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use quic_handoff_routing::{Channel, Destination, Endpoint, IngressId, MemberTable, RouterEntry};
 use quic_handoff_transport::Connection;
+use quic_handoff_types::ConnectionKey;
 use rustc_hash::FxHashMap;
 
 /// Where the packets of one connection enter the site.
@@ -17,6 +18,24 @@ pub(crate) struct ReplyRoute {
     other_path: Option<Box<(SocketAddr, IngressId)>>,
     /// The count at the latest [`Self::poll_silence`].
     doubling_count: u8,
+    /// Counts the packets that were sent through other routers, so that those take turns.
+    pub(crate) rotation: RouterRotation,
+}
+
+/// One connection's position in the sequence of alternative routers.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RouterRotation(u16);
+
+impl RouterRotation {
+    pub(crate) fn advance(&mut self) {
+        self.0 = self.0.wrapping_add(1);
+    }
+
+    /// The current one of `routers`. The first one depends on `key`, which spreads the load.
+    fn select_router<T>(self, key: ConnectionKey, routers: &[T]) -> Option<&T> {
+        let position = usize::from(key.to_bits() as u16) + usize::from(self.0);
+        routers.get(position.checked_rem(routers.len())?)
+    }
 }
 
 impl ReplyRoute {
@@ -25,6 +44,7 @@ impl ReplyRoute {
             ingress,
             other_path: None,
             doubling_count: 0,
+            rotation: RouterRotation::default(),
         }
     }
 
@@ -97,10 +117,11 @@ pub(crate) struct RouterSockets {
     by_ingress: FxHashMap<IngressId, Vec<Destination>>,
     /// For a connection whose ingress is not known, or is a router that this node has never heard.
     default: Vec<Destination>,
+    /// The routers of `default`.
+    default_routers: Vec<Endpoint>,
     entries: Vec<RouterEntry>,
     /// The ingresses whose service address no reachable router has, while some router is reachable.
     unreachable_ingresses: Vec<IngressId>,
-    fallback_count: usize,
 }
 
 impl RouterSockets {
@@ -110,6 +131,7 @@ impl RouterSockets {
             return;
         }
         self.default = list_sockets(members.routers().iter());
+        self.default_routers = members.routers().into();
         if self.entries != members.router_entries() {
             self.entries = members.router_entries().into();
             self.by_ingress.clear();
@@ -124,16 +146,44 @@ impl RouterSockets {
     /// reachable. A balancer that translates addresses may have moved the flow to any other router,
     /// and a client that only listens never shows to which one. So they take turns.
     #[inline]
-    pub(crate) fn select_fallback(&mut self, ingress: Option<IngressId>) -> Option<Destination> {
+    pub(crate) fn select_fallback(
+        &self,
+        key: ConnectionKey,
+        ingress: Option<IngressId>,
+        rotation: &mut RouterRotation,
+    ) -> Option<Destination> {
         ingress.filter(|ingress| self.unreachable_ingresses.contains(ingress))?;
-        let index = self.select_index(self.default.len());
-        self.default.get(index).copied()
+        let router = rotation.select_router(key, &self.default_routers)?;
+        rotation.advance();
+        let index = ((key.to_bits() >> 32) as u8).checked_rem(router.worker_count)?;
+        Some(router.get_destination(index, Channel::Tunnel))
     }
 
-    /// The ingress of another router than the one in use for `ingress`, if possible with the same service
-    /// address. They take turns.
+    /// The ingresses for the PINGs of one doubling of a silence, in reverse order. They are half of the
+    /// other routers, so two doublings reach each one, and the idle timeout may leave time for few more.
     #[cold]
-    pub(crate) fn select_other_ingress(&mut self, ingress: IngressId) -> Option<IngressId> {
+    pub(crate) fn select_ping_ingresses(
+        &self,
+        key: ConnectionKey,
+        ingress: IngressId,
+        mut rotation: RouterRotation,
+    ) -> Vec<IngressId> {
+        let others = self.list_other_ingresses(ingress).unwrap_or_default();
+        let select_next = |_| {
+            let other = rotation.select_router(key, &others).copied();
+            rotation.advance();
+            other
+        };
+        let mut selected: Vec<_> = (0..others.len().div_ceil(2))
+            .filter_map(select_next)
+            .collect();
+        selected.reverse();
+        selected
+    }
+
+    /// The ingresses of other routers than the one in use for `ingress`, if possible with the same
+    /// service address.
+    fn list_other_ingresses(&self, ingress: IngressId) -> Option<Vec<IngressId>> {
         let own = self.entries.iter().find(|it| it.ingress == Some(ingress));
         let own_endpoint = own.filter(|it| it.is_preferred)?.endpoint;
         let mut others: Vec<_> = (self.entries.iter())
@@ -143,14 +193,7 @@ impl RouterSockets {
         if others.iter().any(|it| it.has_same_service_address(ingress)) {
             others.retain(|it| it.has_same_service_address(ingress));
         }
-        others.get(self.select_index(others.len())).copied()
-    }
-
-    fn select_index(&mut self, count: usize) -> usize {
-        self.fallback_count += 1;
-        // Without mixing, a fixed order of connections would give each the same router every time.
-        let hash = (self.fallback_count as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        ((hash * count as u64) >> 32) as usize
+        Some(others)
     }
 
     #[inline]
@@ -216,6 +259,8 @@ mod tests {
 
     use super::*;
 
+    const KEY: ConnectionKey = ConnectionKey::from_bits(7);
+
     fn get_address(port: u16) -> SocketAddr {
         ([192, 0, 2, 1], port).into()
     }
@@ -239,6 +284,34 @@ mod tests {
     }
 
     #[test]
+    fn copies_of_one_connection_reach_each_router_in_turn() {
+        let entries = [1, 2, 3, 4].map(|router| RouterEntry {
+            endpoint: Endpoint {
+                site_address: get_address(100 * router),
+                incarnation: Incarnation(router.into()),
+                worker_count: 4,
+            },
+            ingress: Some(get_ingress(router, 443 + router)),
+            is_reachable: router > 1,
+            is_preferred: router > 1,
+        });
+        let table = MemberTable::new(
+            Vec::new(),
+            entries[1..].iter().map(|it| it.endpoint).collect(),
+        );
+        let mut routers = RouterSockets::default();
+        routers.update(&table.with_router_entries(entries.into()));
+        let mut rotations = [RouterRotation::default(); 30];
+        let rounds = [(); 3].map(|()| {
+            rotations.each_mut().map(|rotation| {
+                let fallback = routers.select_fallback(KEY, entries[0].ingress, rotation);
+                fallback.unwrap().incarnation.0
+            })
+        });
+        assert_eq!(rounds, [[3; 30], [4; 30], [2; 30]]);
+    }
+
+    #[test]
     fn dead_router_is_replaced_only_by_one_with_its_service_address() {
         // Routers 1 and 2 share a service address.
         let select = |dead_routers: &[u16], ingress| {
@@ -257,7 +330,8 @@ mod tests {
             routers.update(&table.with_router_entries(entries.into()));
             let sockets = routers.get_sockets(Some(ingress)).iter();
             let selected: Vec<_> = sockets.map(|socket| socket.incarnation.0).collect();
-            let fallback = routers.select_fallback(Some(ingress));
+            let fallback =
+                routers.select_fallback(KEY, Some(ingress), &mut RouterRotation::default());
             let expected = (dead_routers == [1, 2]).then_some(3);
             assert_eq!(fallback.map(|socket| socket.incarnation.0), expected);
             (selected, routers.can_reply(ingress))
