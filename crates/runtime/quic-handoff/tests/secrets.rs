@@ -191,10 +191,17 @@ impl rustls::KeyLog for KeyLog {
 }
 
 impl KeyLog {
-    /// Each 16 bytes of the secrets, of their later generations and of their packet keys.
+    /// Each 16 bytes of the secrets, of their later generations, and of their packet and header
+    /// protection keys.
     fn list_keys(&self) -> HashMap<[u8; 16], String> {
         let mut keys = HashMap::new();
         for (label, mut secret) in self.0.lock().unwrap().clone() {
+            // A key update does not change the header protection key.
+            for length in [16, 32] {
+                let header_key = expand_label(&secret, "quic hp", length);
+                let chunks = header_key.as_chunks().0.iter();
+                keys.extend(chunks.map(|&key| (key, format!("{label} header key"))));
+            }
             for _ in 0..GENERATION_COUNT {
                 let [short, long] =
                     [16, 32].map(|length| expand_label(&secret, "quic key", length));
@@ -248,6 +255,7 @@ fn drained_node_holds_no_key_of_its_connections() {
     assert_eq!(first.count_keys(&keys), BTreeMap::new(), "handshakes");
     let owner_counts = second.count_keys(&keys);
     assert!(owner_counts["SERVER_TRAFFIC_SECRET_0 secret"] >= 2 * CONNECTION_COUNT);
+    assert!(owner_counts["CLIENT_TRAFFIC_SECRET_0 header key"] >= 2 * CONNECTION_COUNT);
 
     first.run_command("serve");
     second.run_command("drain");

@@ -317,7 +317,7 @@ impl Prepared {
         let handshake = (handshake.as_ref())
             .map(|saved| Handshake::from_snapshot(saved, &recovery, paths.active.address, context))
             .transpose()?;
-        let connection = Box::new(Connection {
+        let mut connection = Box::new(Connection {
             phase: match handshake {
                 Some(_) => Phase::Handshaking,
                 None if close.is_some() => Phase::Drained,
@@ -334,9 +334,7 @@ impl Prepared {
                 .transpose()?,
             idle: IdleTimer::from_snapshot(require_present(idle_timer, "idle_timer")?, base),
             paths,
-            keys: (keys.as_ref())
-                .map(|keys| OneRttKeys::from_snapshot(keys, derived_keys, base))
-                .transpose()?,
+            keys: None,
             recovery,
             ack_frequency: ack_frequency
                 .as_ref()
@@ -363,6 +361,9 @@ impl Prepared {
                     .transpose()?,
             }),
         });
+        if let Some(saved) = keys {
+            OneRttKeys::restore_into(&mut connection.keys, saved, derived_keys, base)?;
+        }
         Ok(Self { connection, base })
     }
 

@@ -401,7 +401,7 @@ impl Connection {
             .handshake
             .iter()
             .try_for_each(Level::require_consumed)?;
-        let keys = self.keys.insert(handshake.tls.derive_one_rtt_keys()?);
+        let keys = handshake.tls.derive_one_rtt_keys(&mut self.keys)?;
         if let Some(level) = &handshake.handshake {
             keys.add_failures(level.failure_count);
         }

@@ -144,12 +144,12 @@ impl KeyDeriver {
     }
 }
 
-/// The keys of the Initial or the Handshake packet space.
+/// The keys of the Initial or the Handshake packet space. Moving them copies no secret.
 pub(crate) struct LongHeaderKeys {
     pub(crate) read: PacketKey,
-    pub(crate) read_header: HeaderKey,
+    pub(crate) read_header: Box<HeaderKey>,
     pub(crate) write: PacketKey,
-    pub(crate) write_header: HeaderKey,
+    pub(crate) write_header: Box<HeaderKey>,
 }
 
 impl LongHeaderKeys {
@@ -160,9 +160,9 @@ impl LongHeaderKeys {
         );
         Self {
             read: client.derive_packet_key(),
-            read_header: HeaderKey::new(suite, &client.derive_header_key()),
+            read_header: Box::new(HeaderKey::new(suite, &client.derive_header_key())),
             write: server.derive_packet_key(),
-            write_header: HeaderKey::new(suite, &server.derive_header_key()),
+            write_header: Box::new(HeaderKey::new(suite, &server.derive_header_key())),
         }
     }
 

@@ -489,12 +489,18 @@ impl OneRttKeys {
         }
     }
 
-    pub(crate) fn from_snapshot(
+    /// Restores the keys into `destination`, which must be on the heap. A returned value would leave
+    /// the header keys in the caller's stack frame.
+    pub(crate) fn restore_into(
+        destination: &mut Option<Self>,
         saved: &snapshot::Keys,
         derived: Option<DerivedKeys>,
         base: Instant,
-    ) -> Result<Self, InvalidField> {
-        run_and_clear_stack(|| Self::restore_keys(saved, derived, base))
+    ) -> Result<(), InvalidField> {
+        run_and_clear_stack(|| {
+            *destination = Some(Self::restore_keys(saved, derived, base)?);
+            Ok(())
+        })
     }
 
     fn restore_keys(

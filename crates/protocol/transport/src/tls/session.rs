@@ -188,10 +188,14 @@ impl TlsSession {
         }))
     }
 
-    pub(crate) fn derive_one_rtt_keys(&self) -> Result<OneRttKeys, TransportError> {
+    /// Writes the keys to `destination`, for the same reason as [`OneRttKeys::restore_into`].
+    pub(crate) fn derive_one_rtt_keys<'a>(
+        &self,
+        destination: &'a mut Option<OneRttKeys>,
+    ) -> Result<&'a mut OneRttKeys, TransportError> {
         let (suite, client, server) = self.get_secrets(Space::Application)?;
         Ok(run_and_clear_stack(|| {
-            OneRttKeys::new(suite, client.clone(), server.clone())
+            destination.insert(OneRttKeys::new(suite, client.clone(), server.clone()))
         }))
     }
 
