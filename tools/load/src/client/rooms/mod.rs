@@ -52,7 +52,6 @@ pub(super) struct RoomSession {
 
 struct ActiveMembership {
     verifier: MembershipVerifier,
-    joined_us: u64,
     leave_request_us: Option<u64>,
     voice_schedule: Schedule,
     chat_schedule: Schedule,
@@ -242,10 +241,11 @@ impl RoomSession {
                 },
                 None,
             ) => {
-                self.start_membership(
-                    MembershipVerifier::new(room_id, member_id, members, self.join_request_us),
-                    recorder,
-                );
+                let (request_us, joined_us) =
+                    (self.join_request_us, recorder.to_history_time(recorder.now));
+                let verifier =
+                    MembershipVerifier::new(room_id, member_id, members, request_us, joined_us);
+                self.start_membership(verifier, recorder);
                 (std::mem::take(&mut self.early_frames).into_iter())
                     .try_for_each(|frame| self.verify_datagram(&frame, recorder))
             }
@@ -320,7 +320,6 @@ impl RoomSession {
         };
         self.membership = Some(ActiveMembership {
             verifier,
-            joined_us: recorder.to_history_time(now),
             leave_request_us: None,
             voice_schedule,
             chat_schedule: Schedule::poisson(now, Some(chat_period), random),
@@ -354,7 +353,7 @@ impl RoomSession {
         summary.room_memberships.push(RoomMembership {
             name: self.get_room_name().to_owned(),
             room_id: membership.verifier.room_id,
-            period_us: (membership.joined_us, left_us),
+            period_us: (membership.verifier.joined_us, left_us),
         });
         self.is_visiting = !self.is_visiting;
         if self.is_finishing {

@@ -19,6 +19,8 @@ pub(super) struct MembershipVerifier {
     pub is_leaving: bool,
     /// When the member sent its JOIN. Frames from before that may have passed the room without it.
     join_request_us: u64,
+    /// When JOINED arrived. Every frame from after that has reached the room with this member in it.
+    pub joined_us: u64,
     members: BTreeSet<MemberId>,
     /// The members that have sent something, or that joined after this one.
     senders: BTreeMap<MemberId, Sender>,
@@ -32,6 +34,9 @@ struct Sender {
     next_chat_index: Option<u32>,
     /// The frames that have arrived or are in `missing_frames`.
     voice_range: Option<std::ops::Range<u32>>,
+    /// The first frame that is known to follow this member's join. An earlier one may have passed the
+    /// room before that join, even if it has overtaken a payload that passed after it.
+    first_due_index: Option<u32>,
     /// What it means if one of its frames is missing.
     gap_cause: GapCause,
 }
@@ -50,12 +55,14 @@ impl MembershipVerifier {
         member_id: MemberId,
         members: Vec<MemberId>,
         join_request_us: u64,
+        joined_us: u64,
     ) -> Self {
         Self {
             room_id,
             member_id,
             is_leaving: false,
             join_request_us,
+            joined_us,
             members: members.into_iter().collect(),
             senders: BTreeMap::new(),
             events: VecDeque::new(),
@@ -109,7 +116,7 @@ impl MembershipVerifier {
         match event {
             RoomEvent::MemberJoined => {
                 let sender = self.senders.entry(member_id).or_default();
-                sender.next_chat_index = Some(0);
+                (sender.next_chat_index, sender.first_due_index) = (Some(0), Some(0));
                 // A frame that overtook this event has started the range. All earlier ones are due too.
                 let range = sender.voice_range.get_or_insert(0..0);
                 for index in 0..std::mem::take(&mut range.start) {
@@ -210,15 +217,22 @@ impl MembershipVerifier {
             (_, true) => GapCause::SenderIsImpaired,
             _ => GapCause::Lost,
         };
+        if header.scheduled_us >= self.joined_us {
+            let index = sender.first_due_index.get_or_insert(header.voice_count);
+            *index = header.voice_count.min(*index);
+        }
         sender
     }
 
     /// The frames that never arrived: those of unimpaired speakers, and those of impaired ones.
     pub fn count_lost_frames(&self) -> (u64, u64) {
+        let is_due = |&(member_id, index): &(MemberId, u32)| {
+            (self.senders[&member_id].first_due_index).is_some_and(|first| index >= first)
+        };
         let count = |expected| {
             self.missing_frames
-                .values()
-                .filter(|&&it| it == expected)
+                .iter()
+                .filter(|&(frame, &cause)| cause == expected && is_due(frame))
                 .count() as u64
         };
         (count(GapCause::Lost), count(GapCause::SenderIsImpaired))
@@ -229,9 +243,11 @@ impl MembershipVerifier {
 mod tests {
     use super::*;
 
+    const JOINED_US: u64 = 100;
+
     /// Member 2, who has joined after member 1 and before member 3.
     fn create_verifier() -> MembershipVerifier {
-        let mut verifier = MembershipVerifier::new(7, 2, vec![1], 0);
+        let mut verifier = MembershipVerifier::new(7, 2, vec![1], 0, JOINED_US);
         for (sequence, member_id) in [(5, 2), (6, 3)] {
             (verifier.verify_event(sequence, member_id, RoomEvent::MemberJoined, b"join")).unwrap();
         }
@@ -279,6 +295,21 @@ mod tests {
                 verify(sequence, member_id, header).is_err(),
                 "{sequence} {member_id} {header:?}"
             );
+        }
+    }
+
+    /// Frame 6 overtakes frame 5, and passes the room between the member's JOIN and its join.
+    #[test]
+    fn frame_that_may_have_passed_before_the_join_is_not_lost_but_a_later_one_is() {
+        let mut verifier = create_verifier();
+        for (index, scheduled_us, lost_count) in [(5, 10, 0), (7, JOINED_US, 0), (9, 200, 1)] {
+            let header = PayloadHeader {
+                scheduled_us,
+                voice_count: index,
+                ..create_header(index)
+            };
+            verifier.verify_voice(1, &header).unwrap();
+            assert_eq!(verifier.count_lost_frames(), (lost_count, 0), "{index}");
         }
     }
 
