@@ -236,6 +236,16 @@ fn start_site_with_firewall(
 }
 
 fn drain_past_firewall(node_count: usize, condition: &str, workload: Option<&str>) -> Value {
+    drain_and_check_site(node_count, condition, workload, |_, _| {})
+}
+
+/// `check_site` gets the site and the drain's report, once the clients have stopped.
+fn drain_and_check_site(
+    node_count: usize,
+    condition: &str,
+    workload: Option<&str>,
+    check_site: impl FnOnce(&TestSite, &Value),
+) -> Value {
     let (mut site, _namespaces, clients) =
         start_site_with_firewall(node_count, condition, workload);
     let exit_code = if node_count == 2 { 3 } else { 0 };
@@ -248,16 +258,24 @@ fn drain_past_firewall(node_count: usize, condition: &str, workload: Option<&str
     for clients in clients {
         println!("{}", verify_clients(clients));
     }
-    outcome.parse_json()
+    let report = outcome.parse_json();
+    check_site(&site, &report);
+    report
 }
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn drain_avoids_a_target_whose_replies_are_dropped() {
     run_in_new_namespace(|| {
-        let report = drain_past_firewall(3, "", None);
+        let report = drain_and_check_site(3, "", None, |site, report| {
+            let arrival_count = site.get_status(1).unwrap().counters["incoming_handoffs.activated"];
+            assert!(arrival_count <= 16, "{arrival_count} arrivals, {report}");
+            // On busy cores, the drain also takes connections back from node 3.
+            let has_overloaded_target = has_logged(&site.nodes[0], "a target is overloaded");
+            let returned_count = report["returned"].as_u64().unwrap();
+            assert!(returned_count <= 16 || has_overloaded_target, "{report}");
+        });
         assert_eq!(report["confirmed"], 2 * CLIENT_COUNT);
-        assert!(report["returned"].as_u64().unwrap() <= 16, "{report}");
     });
 }
 
