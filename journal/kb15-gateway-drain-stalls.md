@@ -11,4 +11,4 @@ In six simulated sites, with a gateway at 65% to over 100% or with half of a cor
 Sixty real nodes on 2 cores do show the kind: a rollout of 12 at a time, restarts included, raised the largest stall of clients at 20 Hz from 180 to 1,187 ms.
 
 **Test.** `known_issue_gateway_drain_stalls_clients_when_other_threads_take_the_targets_core`. The simulator has no scheduler, so the test itself takes 80% of the target's core for 700 ms once
-connections arrive. It shows that the recall then comes too late, at a stall of about 570 ms. It does not show that a real connector takes that much.
+connections arrive. It shows that the recall then comes too late, at a stall of about 570 ms, while neither the drain nor that contention alone exceeds 300 ms. It does not show that a real connector takes that much.

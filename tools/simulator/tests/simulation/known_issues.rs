@@ -150,6 +150,12 @@ fn known_issue_gateway_drain_stalls_clients_when_other_threads_take_the_targets_
         percent: 20,
         duration: millis(700),
     };
+    for action in [Action::drain(1), contention.clone()] {
+        let mut control = scenario.clone();
+        control.add_action(DRAIN_TIME, action.clone());
+        let stall = compute_max_stall(&run_scenario(&control));
+        assert!(stall <= MAX_STALL, "{action:?} alone stalls {stall:?}");
+    }
     scenario
         .add_action(DRAIN_TIME, Action::drain(1))
         .add_action(arrival, contention);
