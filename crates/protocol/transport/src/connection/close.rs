@@ -55,6 +55,8 @@ pub(super) struct Closing {
     frame: CloseFrame,
     pub(super) is_frame_due: bool,
     received_count: u64,
+    /// Whether `deadline` has been postponed for a frame that was due.
+    is_extended: bool,
 }
 
 impl Closing {
@@ -191,6 +193,7 @@ impl Connection {
             is_frame_due: frame.is_some(),
             frame: frame.unwrap_or_default(),
             received_count: 0,
+            is_extended: false,
         }));
     }
 
@@ -238,12 +241,18 @@ impl Connection {
         }
     }
 
+    /// The closing period starts again once if a frame is still due, because the caller can be late.
     pub(super) fn handle_close_timeout(&mut self, now: Instant) {
+        let may_send = self.phase == Phase::Closing && !self.is_amplification_blocked();
         if let Some(closing) = self
             .closing
             .as_mut()
             .filter(|closing| closing.deadline <= now)
         {
+            if may_send && closing.is_frame_due && !closing.is_extended {
+                (closing.deadline, closing.is_extended) = (now + self.recovery.pto() * 3, true);
+                return;
+            }
             closing.deadline = Instant::NEVER;
             closing.is_frame_due = false;
             self.phase = Phase::Drained;

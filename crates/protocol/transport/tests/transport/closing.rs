@@ -76,6 +76,18 @@ fn data_before_a_close_frame_is_announced_first_and_one_close_replies() {
     assert!(client.send(&[Frame::Ping]).is_empty());
 }
 
+/// As when the callback that closes the connection has blocked the worker.
+#[test]
+fn close_is_sent_although_its_period_ends_before_the_first_transmission() {
+    let mut client = ScriptedClient::connect_default();
+    close_server(&mut client, "");
+    client.elapsed += Duration::from_secs(5);
+    assert_eq!(client.receive().len(), 1);
+    assert_eq!(client.send(&[Frame::Ping]).len(), 1);
+    client.wait(Duration::from_secs(5));
+    assert!(client.server.connection().is_drained());
+}
+
 #[test]
 fn close_is_repeated_with_new_packet_numbers_at_a_falling_rate() {
     let mut client = ScriptedClient::connect_default();
