@@ -222,6 +222,16 @@ impl<const LENGTH: usize> Keyring<LENGTH> {
         compute_fingerprint(self.iter_active_first())
     }
 
+    /// The fingerprints of these keys with each of them active.
+    pub(crate) fn list_compatible_fingerprints(&self) -> Vec<u32> {
+        let mut keyring = self.clone();
+        let compute = |key: &Key<LENGTH>| {
+            keyring.active = key.id;
+            keyring.compute_fingerprint()
+        };
+        self.keys.iter().map(compute).collect()
+    }
+
     /// Whether adding and activating keys leads from the keyring with `fingerprint` to this one.
     fn is_derived_from(&self, fingerprint: u32) -> bool {
         let mut earlier = self.clone();

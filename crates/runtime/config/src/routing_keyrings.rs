@@ -55,9 +55,11 @@ impl RoutingKeyrings {
         let mut site_keys: Vec<_> = (file.site_keys.iter_active_first())
             .map(|key| SiteKey::new(key.id, &key.secret))
             .collect();
+        let site = routing::SiteKeyring::new(site_keys.remove(0), site_keys)?
+            .with_compatible_fingerprints(file.site_keys.list_compatible_fingerprints());
         Ok(Self {
             connection_ids: Arc::new(IdKeyring::new(id_configs.remove(0), id_configs)?),
-            site: Arc::new(routing::SiteKeyring::new(site_keys.remove(0), site_keys)?),
+            site: Arc::new(site),
             fingerprints: file.compute_fingerprints(),
             file: Arc::new(file),
         })

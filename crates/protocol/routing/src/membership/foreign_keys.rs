@@ -6,13 +6,13 @@
 //! silent, so that it withholds no later newcomer in turn.
 //!
 //! An unreadable datagram is weak evidence: it may be for an earlier process at the local address, or from
-//! a newcomer at a seed's address. So an address that has lately used the local key counts for the node.
+//! a newcomer at a seed's address. So an address that has lately shown that it has the local key counts for the node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::fitness::Unfitness;
-use super::{Membership, Peer};
+use super::{MemberInfo, Membership, Peer};
 use crate::OpenError;
 
 /// The senders are not authenticated, so this bounds the reflected traffic.
@@ -36,7 +36,7 @@ struct ForeignSeed {
 #[derive(Default)]
 pub(super) struct Rejections {
     seeds: BTreeMap<SocketAddr, ForeignSeed>,
-    /// For each address that has lately used the local active key, the tick at which it last did.
+    /// For each address that has lately shown that it has the local active key, the tick at which it last did.
     same_key_ticks: BTreeMap<SocketAddr, u64>,
     /// Whether foreign seeds have ever withheld the local node.
     pub was_withheld: bool,
@@ -68,10 +68,11 @@ impl Membership {
         }
     }
 
-    /// Notes an authentic membership message from `source`, which has used the site key `key_id`. A sender
-    /// with another active key may have retired the local one.
-    pub(super) fn record_sender_key(&mut self, source: SocketAddr, key_id: u8) {
-        if key_id == self.sender.get_active_key_id() {
+    /// Notes an authentic membership message from `sender`, which has used the site key `key_id`. A sender
+    /// with another active key may have retired the local one, which its fingerprint shows.
+    pub(super) fn record_sender_key(&mut self, sender: &MemberInfo, key_id: u8) {
+        let (source, keyring) = (sender.endpoint.site_address, self.sender.get_keyring());
+        if keyring.is_accepted_by(key_id, sender.keyring_fingerprints.site_keys) {
             self.rejections
                 .same_key_ticks
                 .insert(source, self.tick_count);
@@ -125,7 +126,7 @@ impl Membership {
     }
 
     /// By how many the seeds that send only unreadable datagrams outnumber the members that are heard,
-    /// or that have lately used the local key.
+    /// or that have lately shown that they have the local key.
     pub(super) fn count_excess_foreign_seeds(&self) -> usize {
         let heard = self.peers.values().filter(|peer| peer.is_heard());
         let unheard =

@@ -84,7 +84,7 @@ impl Membership {
             {
                 continue;
             }
-            self.record_sender_key(info.endpoint.site_address, key_id);
+            self.record_sender_key(&info, key_id);
             if is_discovery {
                 self.answer_discovery(&info, heartbeat.requests_reply);
             } else if let Some(page) = heartbeat.feed_page {

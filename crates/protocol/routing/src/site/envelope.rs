@@ -56,6 +56,7 @@ impl fmt::Debug for SiteKey {
 pub struct SiteKeyring {
     /// The active key is first.
     keys: Vec<SiteKey>,
+    compatible_fingerprints: Vec<u32>,
 }
 
 impl SiteKeyring {
@@ -63,7 +64,25 @@ impl SiteKeyring {
     pub fn new(active: SiteKey, accepted: Vec<SiteKey>) -> Result<Self, KeyringError> {
         let keys: Vec<_> = [active].into_iter().chain(accepted).collect();
         check_unique_ids(keys.iter().map(SiteKey::id))?;
-        Ok(Self { keys })
+        Ok(Self {
+            keys,
+            compatible_fingerprints: Vec::new(),
+        })
+    }
+
+    /// Sets the `site_keys` fingerprints of the keyrings that have the same keys, whichever is active.
+    #[must_use]
+    pub fn with_compatible_fingerprints(self, compatible_fingerprints: Vec<u32>) -> Self {
+        Self {
+            compatible_fingerprints,
+            ..self
+        }
+    }
+
+    /// Whether a member is known to accept the active key, if it sends with the key `key_id` and
+    /// announces `fingerprint` for its site keys.
+    pub fn is_accepted_by(&self, key_id: u8, fingerprint: u32) -> bool {
+        key_id == self.active().id() || self.compatible_fingerprints.contains(&fingerprint)
     }
 
     pub(super) fn active(&self) -> &SiteKey {

@@ -119,6 +119,10 @@ impl SiteSender {
         }
     }
 
+    pub(crate) fn get_keyring(&self) -> &SiteKeyring {
+        &self.keyring
+    }
+
     pub(crate) fn get_active_key_id(&self) -> u8 {
         self.keyring.active().id()
     }

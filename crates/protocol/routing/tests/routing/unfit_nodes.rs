@@ -1,8 +1,9 @@
 //! Nodes that start with another node's server ID, or with old keys.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_routing::{JoinStatus, MemberState, Role};
+use quic_handoff_routing::{JoinStatus, MemberState, Membership, Role};
 use quic_handoff_types::{KeyringFingerprints, ServerId};
 
 use crate::create_site_keyring;
@@ -305,19 +306,33 @@ fn node_that_restarts_while_its_seed_cannot_hear_it_takes_traffic() {
     }
 }
 
+/// Loads the site keys 0 and 1, of which `active_id` is active, with fingerprints as a process has them.
+fn load_both_site_keys(member: &mut Membership, active_id: u8) {
+    let fingerprints = [10, 11];
+    let keyring = Arc::unwrap_or_clone(create_site_keyring(active_id, &[1 - active_id]));
+    member.set_keyring(Arc::new(
+        keyring.with_compatible_fingerprints(fingerprints.into()),
+    ));
+    member.set_keyring_fingerprints(KeyringFingerprints {
+        site_keys: fingerprints[usize::from(active_id)],
+        ..KeyringFingerprints::default()
+    });
+}
+
 #[test]
-#[should_panic(expected = "the node with valid keys is withheld")]
-fn known_issue_node_that_restarts_unheard_during_a_key_activation_is_withheld() {
-    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
-    site.seed_count = 2;
-    (site.members.iter_mut()).for_each(|it| it.set_keyring(create_site_keyring(0, &[1])));
-    site.run_for(3 * SECOND);
-    site.cut_links.insert((1, 0));
-    restart_node(&mut site, 1);
-    site.members[1].set_keyring(create_site_keyring(1, &[0]));
-    site.run_for(2 * SECOND);
-    let is_withheld = site.members[1].local().is_withheld;
-    assert!(!is_withheld, "the node with valid keys is withheld");
+fn node_that_restarts_unheard_during_a_key_activation_takes_traffic() {
+    for (seed_id, local_id) in [(0, 1), (1, 0)] {
+        let mut site = VirtualSite::start(2, 0, Duration::ZERO);
+        site.seed_count = 2;
+        (site.members.iter_mut()).for_each(|it| load_both_site_keys(it, seed_id));
+        site.run_for(3 * SECOND);
+        site.cut_links.insert((1, 0));
+        restart_node(&mut site, 1);
+        load_both_site_keys(&mut site.members[1], local_id);
+        site.run_for(2 * SECOND);
+        let is_withheld = site.members[1].local().is_withheld;
+        assert!(!is_withheld, "the node with valid keys is withheld");
+    }
 }
 
 /// As when the interim node of a second upgrade has another keyring.

@@ -1,7 +1,7 @@
 use std::fs::Permissions;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
-use quic_handoff_config::{IdFormat, RotationStep, SiteKeyring};
+use quic_handoff_config::{IdFormat, RotationStep, RoutingKeyrings, SiteKeyring};
 
 use crate::{Fixture, assert_error_contains};
 
@@ -101,4 +101,33 @@ fn saved_keyring_keeps_its_owner_mode_and_symbolic_link() {
         assert_eq!(get_access(), expected);
         assert_eq!(SiteKeyring::load(path).unwrap().site_keys.keys.len(), 2);
     }
+}
+
+#[test]
+fn fingerprint_shows_that_a_member_accepts_the_active_key_across_an_activation_only() {
+    let fixture = Fixture::generate();
+    let path = &fixture.node.keyring;
+    let mut keyring = SiteKeyring::load(path).unwrap();
+    let steps = [
+        RotationStep::Add,
+        RotationStep::Activate,
+        RotationStep::Retire,
+    ];
+    let [added, activated, retired] = steps.map(|step| {
+        keyring.rotate_site_keys(step).unwrap();
+        keyring.save(path).unwrap();
+        RoutingKeyrings::load(path).unwrap()
+    });
+    assert!(
+        added
+            .site
+            .is_accepted_by(1, activated.fingerprints.site_keys)
+    );
+    assert!(
+        activated
+            .site
+            .is_accepted_by(0, added.fingerprints.site_keys)
+    );
+    assert!(!added.site.is_accepted_by(1, retired.fingerprints.site_keys));
+    assert!(!added.site.is_accepted_by(1, 0));
 }
