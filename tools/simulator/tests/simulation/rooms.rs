@@ -401,8 +401,7 @@ mod mutations {
 
 /// Handoff messages cross a cut link through a third member, but a link's key needs a direct dial.
 #[test]
-#[should_panic(expected = "clients could not join across the cut link")]
-fn known_issue_joins_do_not_cross_a_cut_link_after_one_end_has_restarted() {
+fn joins_cross_a_cut_link_after_one_end_has_restarted() {
     let count_failures = |restarts: bool| {
         let mut scenario = Scenario::new(0, create_rooms_workload(), 12);
         scenario.node_count = 3;

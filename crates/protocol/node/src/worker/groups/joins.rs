@@ -14,6 +14,7 @@ use quic_handoff_ownership::Backoff;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
 
+use super::detours::compute_detour_time;
 use super::{GroupEntry, Groups};
 use crate::worker::core::Core;
 
@@ -25,6 +26,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Join {
     pub name: String,
     pub deadline: Instant,
+    /// From when it may move to a third node.
+    pub detour_at: Instant,
     hash: NameHash,
     retry: Backoff,
     /// Whether its latest query is unanswered.
@@ -77,6 +80,7 @@ impl<A: Application> Groups<A> {
             hash: NameHash::new(&name),
             name,
             deadline: now + timeout,
+            detour_at: compute_detour_time(now, timeout),
             retry: Backoff::start(now, FIRST_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
             is_asking: false,
             holder: None,

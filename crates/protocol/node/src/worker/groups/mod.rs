@@ -2,6 +2,7 @@
 
 mod balance;
 mod delivery;
+mod detours;
 mod join_targets;
 mod joins;
 mod members;
@@ -221,6 +222,9 @@ impl<A: Application> Worker<A> {
         let server_id = self.core.id.server_id;
         let dependencies = self.core.list_dependencies();
         let (handoff, host) = &mut self.borrow_handoff(now, output);
+        for (worker, key) in &mut moves {
+            *worker = (host.select_detour(*key, worker.server_id)).unwrap_or(*worker);
+        }
         moves.retain(|&(worker, key)| match worker.server_id {
             peer if peer == server_id => host.can_change_worker(key),
             peer => host.check_join_target(peer, &dependencies, &[key]),
