@@ -4,6 +4,7 @@ mod failures;
 mod firewalls;
 pub mod previous_release;
 mod routers;
+mod service_addresses;
 mod site;
 mod units;
 

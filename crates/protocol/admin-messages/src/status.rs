@@ -115,6 +115,9 @@ pub struct ProcessStatus {
     pub metrics_address: Option<SocketAddr>,
     /// Whether it, or a process that it has replaced in place, has known another node.
     pub has_had_peer: bool,
+    /// The service addresses on which it receives, if packets have come there or it hears no router.
+    /// `None` if its release does not report them.
+    pub balancer_addresses: Option<Vec<SocketAddr>>,
 }
 
 impl ProcessStatus {

@@ -247,6 +247,14 @@ impl ServiceConfig {
         }
     }
 
+    /// The addresses on which a node receives.
+    pub fn list_node_addresses(&self) -> &[SocketAddr] {
+        match self.mode == ReplyMode::Direct && self.nodes_receive {
+            true => &self.addresses,
+            false => &[],
+        }
+    }
+
     pub(crate) fn validate(&self) -> Validation {
         let ipv4_count = self.addresses.iter().filter(|a| a.is_ipv4()).count();
         require(

@@ -7,6 +7,7 @@ use quic_handoff_admin_messages::{DrainOptions, DrainPhase};
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId};
 
+use super::stop_conditions::may_have_balancer;
 use super::{Controller, DrainPolicy};
 
 /// The site keeps its number of serving machines, and no balancer has to react: the process leaves
@@ -57,6 +58,11 @@ impl Controller {
     /// Records that the process which this one has replaced knew another node.
     pub fn inherit_peer(&mut self) {
         self.site.has_had_peer = true;
+    }
+
+    /// Whether a process that replaces this one must receive on the service address too.
+    pub fn may_have_balancer(&self) -> bool {
+        may_have_balancer(&self.site, &self.workers)
     }
 
     pub(super) fn is_in_standby(&self) -> bool {

@@ -41,6 +41,12 @@ pub(super) struct StopConditions {
     tunnel_timer: QuietTimer,
 }
 
+/// Whether client packets may come to the node's own sockets on the service address.
+pub(super) fn may_have_balancer(site: &SiteView, workers: &Workers) -> bool {
+    site.reply_mode == ReplyMode::Direct
+        && (workers.get_last_service_packet().is_some() || !site.has_router())
+}
+
 impl StopConditions {
     pub(super) fn new(drain_start_time: Instant) -> Self {
         Self {
@@ -73,8 +79,7 @@ impl StopConditions {
             .filter_map(|status| status.last_tunnel_packet)
             .max();
         let last_service_packet = workers.get_last_service_packet();
-        let has_balancer = site.reply_mode == ReplyMode::Direct
-            && (last_service_packet.is_some() || !site.has_router());
+        let has_balancer = may_have_balancer(site, workers);
         if site.state() == MemberState::Serving || site.is_only_route(workers.have_connections()) {
             self.ready_time = now;
         }

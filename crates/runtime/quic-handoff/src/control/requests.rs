@@ -185,8 +185,13 @@ impl ControlThread {
         let metrics = self.collect_metrics();
         let mut process = self.shared.lock_process().clone();
         process.has_had_peer |= controller.has_had_peer();
+        let settings = self.shared.get_settings();
+        process.balancer_addresses = Some(match controller.may_have_balancer() {
+            true => settings.config.service.list_node_addresses().to_vec(),
+            false => Vec::new(),
+        });
         Response::Status(Box::new(NodeStatus {
-            server_id: self.shared.get_settings().config.server_id,
+            server_id: settings.config.server_id,
             state: controller.get_state(),
             connections: controller
                 .worker_statuses()

@@ -25,6 +25,7 @@ mod panic_monitor;
 mod pause_meter;
 mod predecessor;
 mod second_drain;
+mod service_check;
 
 use std::ops::ControlFlow;
 use std::path::Path;

@@ -9,6 +9,7 @@ use quic_handoff_admin::{DrainPhase, DrainProgress, MemberStatus, NodeStatus};
 use quic_handoff_config::NodeConfig;
 use quic_handoff_io::{XdpSender, bind_listener, is_supervised};
 
+use super::service_check::check_service;
 use super::{expect_members, expect_status, expect_success};
 use crate::Error;
 
@@ -85,7 +86,7 @@ impl Predecessor {
                     .into(),
             )
         } else {
-            Ok(())
+            check_service(&config.service, status)
         }
     }
 
