@@ -6,6 +6,7 @@ pub mod previous_release;
 mod routers;
 mod service_addresses;
 mod site;
+mod taken_resources;
 mod units;
 
 use std::os::unix::net::UnixDatagram;

@@ -7,6 +7,7 @@
 
 mod clock;
 mod descriptors;
+mod listeners;
 mod moderation;
 mod monitoring;
 mod poller;
@@ -26,8 +27,11 @@ mod xdp;
 
 pub use clock::{read_clock, read_thread_cpu_time};
 pub use descriptors::{open_with_reserve, reserve_descriptors};
+pub use listeners::check_listener_address;
 pub use moderation::Moderator;
-pub use monitoring::{Monitored, serve_monitoring, start_monitoring_server};
+pub use monitoring::{
+    Monitored, may_be_monitoring_server, serve_monitoring, start_monitoring_server,
+};
 pub use poller::{Poller, Waker};
 pub use process::{
     SmallPageGuard, disable_core_dumps, disable_transparent_huge_pages, is_supervised,

@@ -400,6 +400,7 @@ mod mutations {
 }
 
 /// Handoff messages cross a cut link through a third member, but a link's key needs a direct dial.
+/// So the connections move through the third node.
 #[test]
 fn joins_cross_a_cut_link_after_one_end_has_restarted() {
     let count_failures = |restarts: bool| {
@@ -431,6 +432,53 @@ fn joins_cross_a_cut_link_after_one_end_has_restarted() {
     assert_eq!(
         count_failures(true),
         0,
+        "clients could not join across the cut link"
+    );
+}
+
+/// Node 1 restarts while its links to `cut_nodes` are cut, and new clients then join rooms.
+fn count_failed_joins_after_restart(seed: u64, node_count: usize, cut_nodes: &[u16]) -> u64 {
+    let mut scenario = Scenario::new(seed, create_rooms_workload(), 12);
+    (scenario.node_count, scenario.worker_count) = (node_count as _, 1 + (seed % 2) as u8);
+    for &node in cut_nodes {
+        let cut = Action::ImpairLink {
+            members: [Member::Node(node), Member::Node(1)],
+            direction: Direction::Both,
+            conditions: quic_handoff_simulator::LinkConditions::CUT,
+            duration: millis(15_000),
+        };
+        scenario.add_action(Trigger::Time(millis(100)), cut);
+    }
+    let restart = Action::Kill {
+        member: Member::Node(1),
+        restart_after: Some(millis(100)),
+    };
+    scenario
+        .add_action(Trigger::Time(millis(2_000)), restart)
+        .add_action(Trigger::Time(millis(5_000)), Action::Connect(24));
+    let clients = run_passing(&scenario).clients;
+    // The first clients can have had a room on the killed process.
+    clients[12..]
+        .iter()
+        .map(|it| it.counters.failed_joins)
+        .sum()
+}
+
+#[test]
+fn joins_find_the_only_node_that_has_a_link_to_a_restarted_one() {
+    for seed in 0..2 {
+        assert_eq!(count_failed_joins_after_restart(seed, 4, &[2, 3]), 0);
+    }
+}
+
+/// Only the router reaches both nodes, and it holds no connection.
+#[test]
+#[should_panic(expected = "clients could not join across the cut link")]
+fn known_issue_joins_do_not_cross_the_cut_link_of_two_nodes_after_one_has_restarted() {
+    assert_eq!(count_failed_joins_after_restart(0, 2, &[]), 0);
+    let failure_count = count_failed_joins_after_restart(0, 2, &[0]);
+    assert_eq!(
+        failure_count, 0,
         "clients could not join across the cut link"
     );
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quic_handoff_admin::{self as admin, Client, NodeState, Request, Response, SiteTls};
 use quic_handoff_admin::{DrainPhase, DrainProgress, MemberStatus, NodeStatus};
 use quic_handoff_config::NodeConfig;
-use quic_handoff_io::{XdpSender, bind_listener, is_supervised};
+use quic_handoff_io::{XdpSender, check_listener_address, is_supervised, may_be_monitoring_server};
 
 use super::service_check::check_service;
 use super::{expect_members, expect_status, expect_success};
@@ -92,25 +92,30 @@ impl Predecessor {
 
     /// Checks that the node of `config` can bind the metrics port and the queues that this process does not release.
     pub(super) fn check_other_ports(&self, config: &NodeConfig) -> io::Result<()> {
-        // The last worker needs the most queues. This process may have that one.
-        if let Some(xdp) = &config.xdp
-            && let Err(error) = XdpSender::try_open(&xdp.interface, config.workers as u32 - 1)
-            && error.kind() != io::ErrorKind::ResourceBusy
-        {
-            return Err(error);
+        if let Some(xdp) = &config.xdp {
+            self.check_xdp_queues(&xdp.interface, config.workers as u32)?;
         }
-        let Some(address) = config.metrics_address else {
-            return Ok(());
+        let is_released = |listener: SocketAddr| match &self.status.process {
+            Some(process) if process.accepts_reservations => (process.metrics_address)
+                .is_some_and(|it| (it.ip(), it.port()) == (listener.ip(), listener.port())),
+            // Release `f22cd66` does not report its `metrics_address`.
+            _ => may_be_monitoring_server(listener),
         };
-        // Release `f22cd66` does not report its `metrics_address`.
-        let may_have_port = self.status.process.as_ref().is_some_and(|process| {
-            !process.accepts_reservations
-                || (process.metrics_address).is_some_and(|it| it.port() == address.port())
-        });
-        match bind_listener(address) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse && may_have_port => Ok(()),
-            result => result.map(drop),
-        }
+        (config.metrics_address).map_or(Ok(()), |it| check_listener_address(it, is_released))
+    }
+
+    /// Opens together the queues that this process does not have, because each locks memory.
+    fn check_xdp_queues(&self, interface: &str, queue_count: u32) -> io::Result<()> {
+        let common_count = queue_count.min(self.status.worker_count as u32);
+        let (first_sender, indexes) = match XdpSender::try_open(interface, 0) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                (None, common_count..queue_count)
+            }
+            result => (Some(result?), 1..queue_count),
+        };
+        let senders = indexes.map(|index| XdpSender::open(interface, index));
+        drop((senders.collect::<io::Result<Vec<_>>>()?, first_sender));
+        Ok(())
     }
 
     pub(super) fn is_reserved(&self) -> bool {

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use quic_handoff_config::RouterConfig;
 use quic_handoff_io::{
-    SocketOptions, UdpSocket, WatchedProcess, bind_listener, is_supervised, notify_supervisor,
+    SocketOptions, UdpSocket, WatchedProcess, check_listener_address, is_supervised,
+    notify_supervisor,
 };
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -125,11 +126,7 @@ fn check_predecessor(config: &RouterConfig, predecessor: RunningRouter) -> Resul
         "systemd runs the router, and would not know the new process; use `systemctl reload`"
     );
     if let Some(address) = config.metrics_address {
-        let may_have_port = details.is_none_or(|it| it.metrics_port == address.port());
-        match bind_listener(address) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse && may_have_port => {}
-            result => drop(result?),
-        }
+        check_listener_address(address, |listener| predecessor.may_have_listener(listener))?;
     }
     Ok(())
 }

@@ -5,7 +5,8 @@
 //! also binds the name without a suffix, which is the only one that release `f22cd66` knows.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
+use std::net::IpAddr;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::Path;
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_config::{RouterConfig, RoutingKeyrings};
-use quic_handoff_io::{is_supervised, read_program_id};
+use quic_handoff_io::{is_supervised, may_be_monitoring_server, read_program_id};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -42,11 +43,13 @@ pub struct RunningRouter {
     stream: UnixStream,
 }
 
-/// The four bytes that follow a router's fingerprint.
+/// The four bytes that follow a router's fingerprint, and the rest of its greeting.
 pub(super) struct Details {
     pub is_supervised: bool,
     /// The port of its `metrics_address`, or 0.
     pub metrics_port: u16,
+    /// The IP address of its `metrics_address`, as text after those bytes. Earlier releases omit it.
+    pub metrics_ip: Option<IpAddr>,
     /// Whether it would refuse its keyring file as that is now.
     pub refuses_keyring: bool,
 }
@@ -105,6 +108,16 @@ impl RunningRouter {
         Ok(())
     }
 
+    /// Whether the TCP listener with the address `listener` can be the router's.
+    pub(super) fn may_have_listener(&self, listener: std::net::SocketAddr) -> bool {
+        let details = self.details.as_ref();
+        details.is_none_or(|it| it.metrics_port == listener.port())
+            && (details.and_then(|it| it.metrics_ip)).map_or_else(
+                || may_be_monitoring_server(listener),
+                |ip| ip == listener.ip(),
+            )
+    }
+
     /// Asks the router to leave. Any byte does that.
     pub(super) fn request_exit(mut self) -> io::Result<()> {
         self.stream.write_all(&[1])
@@ -113,22 +126,26 @@ impl RunningRouter {
     fn read_greeting(
         config: &RouterConfig,
         pid: u32,
-        mut stream: UnixStream,
+        stream: UnixStream,
         has_details: bool,
     ) -> io::Result<Self> {
         stream.set_nonblocking(false)?;
         stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
         let (mut fingerprint, mut details) = ([0; 8], [0; 4]);
-        stream.read_exact(&mut fingerprint)?;
+        // The greeting is one write, so the first read gets all of it.
+        let mut reader = BufReader::new(&stream);
+        reader.read_exact(&mut fingerprint)?;
         if has_details {
-            stream.read_exact(&mut details)?;
+            reader.read_exact(&mut details)?;
         }
+        let metrics_ip = String::from_utf8_lossy(reader.buffer()).parse().ok();
         Ok(Self {
             pid,
             is_current: fingerprint == compute_fingerprint(config),
             details: has_details.then(|| Details {
                 is_supervised: details[0] != 0,
                 metrics_port: u16::from_be_bytes([details[1], details[2]]),
+                metrics_ip,
                 refuses_keyring: details[3] != 0,
             }),
             stream,
@@ -188,10 +205,12 @@ pub(super) fn start_listeners(config: &RouterConfig, lifecycle: &Arc<Lifecycle>)
     let name = format!("{plain_name}{SUFFIX_SEPARATOR}{suffix:016x}");
     let greeting = [fingerprint.clone(), details].concat();
     let path = config.keyring.clone();
+    let metrics_ip = (config.metrics_address).map_or(String::new(), |it| it.ip().to_string());
     let create_greeting = move |lifecycle: &Lifecycle| {
         [
             &greeting[..],
             &[is_keyring_refused(lifecycle, &path).into()],
+            metrics_ip.as_bytes(),
         ]
         .concat()
     };
