@@ -6,7 +6,7 @@
 
 **Cause.** Handoff messages pass through a third member, but their key comes from a direct TLS connection between the two processes.
 
-**Fix.** A join already moves with its connection. If the group's node is reachable only through a relay and has no link, the connection moves to a random
+**Fix.** A join already moves with its connection. If the group's node is reachable only through a relay and has no link, the connection moves to that relay if it is a node, or else to a random
 node that has a link to the local one, and the join goes on there. Each such step waits as long as the join has lasted, and at least 0.1 s, so a join makes at most six.
 
 **Tests.** `rooms::joins_cross_a_cut_link_after_one_end_has_restarted` and `joins_find_the_only_node_that_has_a_link_to_a_restarted_one`.

@@ -436,13 +436,13 @@ fn joins_cross_a_cut_link_after_one_end_has_restarted() {
     );
 }
 
-/// Node 1 restarts while its links to `cut_nodes` are cut, and new clients then join rooms.
+/// Node 2 restarts while its links to `cut_nodes` are cut, and new clients then join rooms.
 fn count_failed_joins_after_restart(seed: u64, node_count: usize, cut_nodes: &[u16]) -> u64 {
     let mut scenario = Scenario::new(seed, create_rooms_workload(), 12);
     (scenario.node_count, scenario.worker_count) = (node_count as _, 1 + (seed % 2) as u8);
     for &node in cut_nodes {
         let cut = Action::ImpairLink {
-            members: [Member::Node(node), Member::Node(1)],
+            members: [Member::Node(node), Member::Node(2)],
             direction: Direction::Both,
             conditions: quic_handoff_simulator::LinkConditions::CUT,
             duration: millis(15_000),
@@ -450,24 +450,22 @@ fn count_failed_joins_after_restart(seed: u64, node_count: usize, cut_nodes: &[u
         scenario.add_action(Trigger::Time(millis(100)), cut);
     }
     let restart = Action::Kill {
-        member: Member::Node(1),
+        member: Member::Node(2),
         restart_after: Some(millis(100)),
     };
     scenario
         .add_action(Trigger::Time(millis(2_000)), restart)
-        .add_action(Trigger::Time(millis(5_000)), Action::Connect(24));
-    let clients = run_passing(&scenario).clients;
-    // The first clients can have had a room on the killed process.
-    clients[12..]
-        .iter()
-        .map(|it| it.counters.failed_joins)
-        .sum()
+        .add_action(Trigger::Time(millis(5_000)), Action::Connect(24))
+        // The run then outlasts the timeout of those joins.
+        .add_action(Trigger::Time(millis(10_500)), Action::Undrain(1));
+    let clients = run_lossless(&scenario).clients;
+    clients.iter().map(|it| it.counters.failed_joins).sum()
 }
 
 #[test]
 fn joins_find_the_only_node_that_has_a_link_to_a_restarted_one() {
     for seed in 0..2 {
-        assert_eq!(count_failed_joins_after_restart(seed, 4, &[2, 3]), 0);
+        assert_eq!(count_failed_joins_after_restart(seed, 4, &[1, 3]), 0);
     }
 }
 
@@ -476,7 +474,7 @@ fn joins_find_the_only_node_that_has_a_link_to_a_restarted_one() {
 #[should_panic(expected = "clients could not join across the cut link")]
 fn known_issue_joins_do_not_cross_the_cut_link_of_two_nodes_after_one_has_restarted() {
     assert_eq!(count_failed_joins_after_restart(0, 2, &[]), 0);
-    let failure_count = count_failed_joins_after_restart(0, 2, &[0]);
+    let failure_count = count_failed_joins_after_restart(0, 2, &[1]);
     assert_eq!(
         failure_count, 0,
         "clients could not join across the cut link"

@@ -49,7 +49,13 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
                 && matches!(node.state, MemberState::Serving | MemberState::Cordoned)
                 && has_link(node)
         });
-        let workers = candidates.flat_map(NodeEntry::workers);
+        // Only the relay is known to reach `holder`, but it can be a router.
+        let relay_id = members.get_relay(holder).and_then(|it| it.role.server_id());
+        let relay = candidates
+            .clone()
+            .find(|node| Some(node.server_id) == relay_id);
+        let workers = (candidates.filter(|&node| relay.is_none_or(|it| it == node)))
+            .flat_map(NodeEntry::workers);
         workers.choose(&mut self.core.transport.random)
     }
 }
