@@ -1,10 +1,13 @@
 //! `drain`.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
-use quic_handoff_admin::{DrainOptions, DrainPhase, DrainPlan, DrainProgress, TimeoutAction};
+use anyhow::{Result, ensure};
+use quic_handoff_admin::{
+    DrainOptions, DrainPhase, DrainPlan, DrainProgress, NodeStatus, TimeoutAction,
+};
 use quic_handoff_types::ServerId;
 
 use crate::output::{format_list, print_json, print_progress, print_result};
@@ -45,12 +48,12 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct DeadlineOptions {
-    /// The deadline of a drain
-    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
-    timeout: Duration,
-    /// What happens to connections that remain at the deadline
-    #[arg(long, value_name = "ACTION", default_value = "keep")]
-    on_timeout: OnTimeout,
+    /// The deadline of a drain [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+    /// What happens to connections that remain at the deadline [default: keep]
+    #[arg(long, value_name = "ACTION")]
+    on_timeout: Option<OnTimeout>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -63,14 +66,43 @@ enum OnTimeout {
 
 impl DeadlineOptions {
     pub fn to_drain_options(&self) -> DrainOptions {
+        self.override_options(DrainOptions::default())
+    }
+
+    fn override_options(&self, options: DrainOptions) -> DrainOptions {
+        let convert = |timeout: Duration| timeout.as_millis().try_into().unwrap_or(u64::MAX);
         DrainOptions {
-            timeout_ms: self.timeout.as_millis().try_into().unwrap_or(u64::MAX),
+            timeout_ms: self.timeout.map_or(options.timeout_ms, convert),
             on_timeout: match self.on_timeout {
-                OnTimeout::Keep => TimeoutAction::Keep,
-                OnTimeout::Close => TimeoutAction::Close,
+                None => options.on_timeout,
+                Some(OnTimeout::Keep) => TimeoutAction::Keep,
+                Some(OnTimeout::Close) => TimeoutAction::Close,
             },
-            ..DrainOptions::default()
+            ..options
         }
+    }
+
+    /// Fails if a full drain of the node with `status` would join one that has other values for the
+    /// options that were given, `targets` among them.
+    pub fn check_running_drain(&self, status: &NodeStatus, targets: &[ServerId]) -> Result<()> {
+        let running = (status.drain.as_ref()).and_then(|drain| drain.options.as_deref());
+        let Some(running) = running.filter(|options| options.limit.is_none()) else {
+            return Ok(());
+        };
+        let requested = self.override_options(running.clone());
+        let has_other_targets = !targets.is_empty()
+            && BTreeSet::from_iter(targets) != BTreeSet::from_iter(&running.targets);
+        for (name, is_different) in [
+            ("--target", has_other_targets),
+            ("--timeout", requested.timeout_ms != running.timeout_ms),
+            ("--on-timeout", requested.on_timeout != running.on_timeout),
+        ] {
+            ensure!(
+                !is_different,
+                "a drain with another `{name}` is in progress; omit the option to join it, or cancel it with `undrain`"
+            );
+        }
+        Ok(())
     }
 }
 
@@ -82,6 +114,7 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
     };
     let (mut client, status) = arguments.selection.connect()?;
     let server_id = status.server_id;
+    (arguments.deadline).check_running_drain(&status, &options.targets)?;
     if arguments.dry_run {
         let plan = client.plan_drain(&options)?;
         if arguments.json {

@@ -66,6 +66,7 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
         if members.iter().any(|other| {
             other.server_id == Some(server_id.toggle_interim())
                 && other.address.ip() == address.ip()
+                && other.state != NodeState::Drained
         }) {
             continue;
         }

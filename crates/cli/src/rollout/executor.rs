@@ -307,6 +307,7 @@ impl<'a> Executor<'a> {
             preferred_targets,
             ..self.arguments.deadline.to_drain_options()
         };
+        (self.arguments.deadline).check_running_drain(&client.get_status()?, &[])?;
         let drain = client.run_drain(&options, |_| {})?;
         self.record_drain(node, &drain);
         self.update_record(node, |record| record.draining_incarnation = None)?;

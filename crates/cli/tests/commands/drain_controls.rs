@@ -1,5 +1,9 @@
 //! The options of `drain`, and the commands that inspect and balance a site.
 
+use std::time::Duration;
+
+use quic_handoff_admin::{DrainOptions, DrainPhase};
+
 use crate::support::*;
 
 #[test]
@@ -193,4 +197,43 @@ fn site_status_lists_nodes_and_routers() {
     assert_eq!(roles, ["node", "node", "router"]);
     let table = site.run_as_admin("status --site").expect_success().stdout;
     assert!(table.contains("nodes 2, routers 1"), "{table}");
+}
+
+#[test]
+fn suspended_client_takes_no_later_state_for_the_result_of_its_drain() {
+    let site = TestSite::start_with(2, |it| it.routing_lag = Duration::from_secs(1), |_| {});
+    let clients = site.connect_clients_to_node(0, 20);
+    let variants: [&[_]; 2] = [&["undrain", "drain --limit 1"], &["drain", "undrain"]];
+    for mut commands in variants {
+        let run_commands = |_: &_| {
+            for command in std::mem::take(&mut commands) {
+                site.run_on_node(0, command).expect_success();
+            }
+        };
+        let mut admin = site.connect_admin(0).unwrap();
+        let progress = (admin.run_drain(&DrainOptions::default(), run_commands)).unwrap();
+        assert_eq!(progress.phase, DrainPhase::Cancelled, "{progress:?}");
+        assert_eq!(site.get_status(0).unwrap().state.to_string(), "serving");
+    }
+    verify_clients(clients);
+}
+
+#[test]
+fn second_command_cannot_join_a_drain_with_other_options() {
+    let site = TestSite::start(2);
+    let clients = site.connect_clients_to_node(0, 20);
+    let first = "drain --detach --target 22 --on-timeout close --timeout 10m";
+    site.run_on_node(0, first).expect_success();
+    for command in [
+        "drain --detach --target 2",
+        "drain --dry-run --on-timeout keep",
+        "drain --detach --timeout 1h",
+    ] {
+        (site.run_on_node(0, command)).expect_failure(1, &["another `--", "undrain"]);
+    }
+    site.run_on_node(0, first).expect_success();
+    site.run_on_node(0, "drain --detach").expect_success();
+    site.run_on_node(0, "undrain").expect_success();
+    site.run_on_node(0, "drain --target 2").expect_success();
+    assert_eq!(verify_clients(clients).moved_count, 20);
 }

@@ -1,18 +1,20 @@
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quic_handoff_types::{ConnectionKey, ServerId};
 
 use crate::{
-    Channel, DrainOptions, DrainPlan, DrainProgress, IdRotationStatus, MemberStatus, NodeStatus,
-    Protocol, Request, Response, SiteTls,
+    Channel, DrainOptions, DrainPhase, DrainPlan, DrainProgress, IdRotationStatus, MemberStatus,
+    NodeState, NodeStatus, Protocol, Request, Response, SiteTls,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than any wait that a node imposes by itself.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// A client that gets no progress for this long may have missed the end of its drain.
+const MAX_PROGRESS_DELAY: Duration = PROGRESS_INTERVAL.saturating_mul(2);
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -91,9 +93,25 @@ impl Client {
         mut report_progress: impl FnMut(&DrainProgress),
     ) -> Result<DrainProgress, Error> {
         let mut progress = self.start_drain(options)?;
+        let mut was_delayed = false;
         while !progress.phase.is_finished() {
+            let start_time = Instant::now();
             report_progress(&progress);
             progress = self.wait_for_drain(PROGRESS_INTERVAL)?;
+            was_delayed |= start_time.elapsed() > MAX_PROGRESS_DELAY;
+        }
+        // The node reports its latest drain, which an operator may have replaced or ended meanwhile.
+        let is_superseded = match progress.phase {
+            DrainPhase::LimitReached => options.limit.is_none(),
+            DrainPhase::SafeToStop if was_delayed => {
+                (self.get_status()).is_ok_and(|status| status.state != NodeState::Drained)
+            }
+            _ => false,
+        };
+        if is_superseded {
+            progress.phase = DrainPhase::Cancelled;
+            progress.safe_to_stop_ms = None;
+            progress.reasons = vec!["another command has ended the drain".into()];
         }
         Ok(progress)
     }

@@ -72,6 +72,16 @@ fn rebalance_plans_no_transfer_for_an_interim_node() {
 }
 
 #[test]
+fn rebalance_includes_a_node_whose_upgrade_has_just_ended() {
+    let mut site = UpgradableSite::start(2, |_| {});
+    let _clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);
+    site.upgrade_first_node().expect_success();
+    let outcome = site.site.run_as_admin("rebalance --dry-run --json");
+    let plan = outcome.expect_success().parse_json();
+    assert_eq!(plan["transfers"][0]["source"], 1, "{plan}");
+}
+
+#[test]
 fn interim_node_that_cannot_join_takes_no_packet_and_exits() {
     let mut site = UpgradableSite::start(1, |options| {
         (options.mode, options.router_count) = (ReplyMode::Direct, 0)
