@@ -1,10 +1,14 @@
 //! Gateway sessions on nodes and connectors of this build and of an earlier release.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use quic_handoff_cluster::Member;
 use quic_handoff_config::save_config;
 use quic_handoff_gateway::ConnectorConfig;
+use quic_handoff_gateway::protocol::ErrorCode;
+use quinn::ReadError;
+use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 
@@ -19,6 +23,14 @@ fn build_previous_release() -> PathBuf {
         "QUIC_HANDOFF_PREVIOUS_BINARY",
         "previous-release",
     )
+}
+
+async fn roll_back_connector(site: &mut GatewaySite, old_binary: PathBuf) {
+    let mut successor = site.connector.member.prepare_successor();
+    successor.binary = old_binary;
+    successor.start().unwrap();
+    wait_until(|| !site.connector.member.is_running()).await;
+    site.connector.member = successor;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -123,11 +135,7 @@ async fn replies_that_wait_for_the_link_survive_a_rollback_of_the_connector() {
     for mut socket in sockets {
         socket.write_all(&reply).await.unwrap();
     }
-    let mut successor = site.connector.member.prepare_successor();
-    successor.binary = old_binary;
-    successor.start().unwrap();
-    wait_until(|| !site.connector.member.is_running()).await;
-    site.connector.member = successor;
+    roll_back_connector(&mut site, old_binary).await;
     site.cluster.nodes[0].resume().unwrap();
     let mut readers = JoinSet::new();
     for mut receive in streams {
@@ -135,4 +143,33 @@ async fn replies_that_wait_for_the_link_survive_a_rollback_of_the_connector() {
         readers.spawn(async move { expect_end(&mut receive, &reply).await });
     }
     readers.join_all().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs the git history, and builds an earlier commit"]
+async fn backend_reset_stays_a_reset_after_a_rollback_of_the_connector() {
+    let old_binary = build_previous_release();
+    let mut site = GatewaySite::start();
+    let (backend, client) = (site.start_backend().await, site.connect_client().await);
+    let (mut send, mut receive, mut socket) = backend.open_stream(&client).await;
+    // The client reads nothing, so the connector's socket keeps a part of the reply.
+    while tokio::time::timeout(QUIET_TIME, socket.write_all(&[1; 10_000]))
+        .await
+        .is_ok()
+    {}
+    SockRef::from(&socket)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    drop(socket);
+    // A write takes the socket's error, after which a read reports an end.
+    wait_for(async {
+        while send.write_all(b"more").await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+    roll_back_connector(&mut site, old_binary).await;
+    let result = wait_for(receive.read_to_end(usize::MAX)).await;
+    let expected = ReadError::Reset(encode_code(ErrorCode::BackendReset));
+    assert_eq!(result.map(|bytes| bytes.len()), Err(expected.into()));
 }

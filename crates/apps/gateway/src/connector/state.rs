@@ -7,6 +7,7 @@ use quic_handoff_application::ConnectionKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::channel::Channel;
 use super::linger::Linger;
 use super::{Backend, BackendSession, Connector, LinkId, SocketId};
 
@@ -68,6 +69,13 @@ impl<B: Backend> Connector<B> {
             (streams.chain(datagram_socket.map(|it| (None, SessionSocket::Datagram(it)))))
                 .map(move |(channel, socket)| (SocketId { key, channel }, socket))
         })
+    }
+
+    /// Whether the TCP socket `id` has reported its reset, and stays only for the bytes before it.
+    pub(super) fn is_socket_reset(&self, id: SocketId) -> bool {
+        (self.sessions.get(&id.key))
+            .and_then(|session| session.channels.get(session.find_channel(id.channel?)?))
+            .is_some_and(Channel::is_reset)
     }
 
     /// Reads the parts of [`save_sessions`](Self::save_sessions) into a new connector, and returns

@@ -72,18 +72,20 @@ impl Worker {
         }
     }
 
-    /// Unless it `moves_all_links`, one of version 1 stays, and its node dials again.
-    pub(super) fn send_state(&mut self, channel: &UnixStream, moves_all_links: bool) {
+    /// Unless the new process `reads_extensions`, a link of version 1 stays, and its node dials again.
+    /// A socket that was reset stays too, because that process would take its end for a FIN.
+    pub(super) fn send_state(&mut self, channel: &UnixStream, reads_extensions: bool) {
         reach_step(HandoverStep::Frozen);
         let progress = std::mem::take(&mut self.copy_progress);
         let result = (self.connector).omit_copied_bytes(&progress, |connector, omitted| {
             let (links, mut descriptors): (Vec<_>, Vec<_>) = (self.links.values())
                 .filter(|link| link.end.stream.is_movable())
-                .filter(|link| moves_all_links || !link.end.stream.is_version_1())
+                .filter(|link| reads_extensions || !link.end.stream.is_version_1())
                 .map(|link| ((&link.end, &link.peer), link.socket.as_fd()))
                 .unzip();
             let mut sockets = Vec::new();
-            for (id, socket) in list_sockets(connector) {
+            let is_movable = |id| reads_extensions || !connector.is_socket_reset(id);
+            for (id, socket) in list_sockets(connector).filter(|(id, _)| is_movable(*id)) {
                 sockets.push((id, socket.is_sent.get()));
                 descriptors.extend((!socket.is_sent.get()).then(|| socket.as_fd()));
             }
