@@ -244,3 +244,21 @@ fn known_issue_silent_backend_on_another_machine_is_reset_before_it_reads() {
     let is_reset = socket.borrow().is_reset;
     assert!(!is_reset, "the reset precedes the backend's read");
 }
+
+/// A reset would discard the acknowledged bytes that its machine has not taken.
+#[test]
+#[should_panic(expected = "a write-only backend has no reset after 15 s")]
+fn known_issue_write_only_backend_with_a_full_receive_buffer_is_reset_late() {
+    let mut simulation = Simulation::close_after_upload(None);
+    simulation.run_backend(SOCKET, 10_000);
+    let socket = simulation.backend.0.borrow()[&SOCKET].clone();
+    socket.borrow_mut().unread_length = 10_000;
+    for _ in 0..15 {
+        socket.borrow_mut().received.push(1);
+        socket.borrow_mut().echoed_length += 1;
+        simulation.run_backend(SOCKET, 0);
+        simulation.advance_connector_time(Duration::from_secs(1));
+    }
+    let is_reset = socket.borrow().is_reset;
+    assert!(is_reset, "a write-only backend has no reset after 15 s");
+}
