@@ -51,7 +51,7 @@ impl Worker {
             failures.extend(result.err().map(|error| (*id, error)));
         }
         for (id, error) in failures {
-            self.remove_link(now, id, &error);
+            self.remove_link(id, &error);
         }
         now + CHECK_INTERVAL
     }

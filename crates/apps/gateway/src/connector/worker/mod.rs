@@ -171,11 +171,11 @@ impl Worker {
                 self.connector.handle_readiness(id, readiness);
             }
             // The answers leave before the next requests take their system calls.
-            self.flush(now);
+            self.flush();
             for token in events.iter().map(|event| event.data.u64()) {
                 match token {
                     DATAGRAM_TOKEN => self.read_packets(now),
-                    MAILBOX_TOKEN if !self.read_mailbox(now) => {
+                    MAILBOX_TOKEN if !self.read_mailbox() => {
                         if !self.registry.is_owner.get() {
                             // The process exits, and must not compete with its successor meanwhile.
                             std::mem::forget(self);
@@ -190,7 +190,7 @@ impl Worker {
                 link_check_time = self.check_links();
             }
             self.connector.handle_timeout(now);
-            self.flush(now);
+            self.flush();
             self.send_copies();
         }
     }
@@ -203,7 +203,7 @@ impl Worker {
     }
 
     /// Returns whether to keep running.
-    fn read_mailbox(&mut self, now: Instant) -> bool {
+    fn read_mailbox(&mut self) -> bool {
         for message in self.mailbox.take_messages() {
             match message {
                 Message::Link(link) => match self.register_link(link) {
@@ -229,7 +229,7 @@ impl Worker {
                     reads_extensions,
                 } => {
                     self.connector.announce_closing_support(reads_extensions);
-                    self.flush(now);
+                    self.flush();
                     self.registry.is_owner.set(false);
                     self.send_state(&channel, reads_extensions);
                     if resume.recv().is_err() {
@@ -270,8 +270,7 @@ impl Worker {
         self.close_sessions(now, id, closed_keys);
         match result {
             Ok(()) => self.connector.set_backlog_size(id, backlog_size),
-            // Its frames can have taken long, which must not count against `resume_timeout`.
-            Err(error) => self.remove_link(read_clock(), id, &error),
+            Err(error) => self.remove_link(id, &error),
         }
     }
 
@@ -285,7 +284,7 @@ impl Worker {
         }
     }
 
-    fn remove_link(&mut self, now: Instant, id: LinkId, error: &io::Error) {
+    fn remove_link(&mut self, id: LinkId, error: &io::Error) {
         if let Some(link) = self.links.remove(&id) {
             tracing::info!(peer = link.peer, %error, "link is down");
             // The other process of a handover can still have a copy of the socket.
@@ -294,6 +293,8 @@ impl Worker {
             let _ = link.socket.shutdown(Shutdown::Both);
             self.registry.budget.remove_link();
             self.counters.failure_count += 1;
+            // A long pass or a pause before this must not count against `resume_timeout`.
+            let now = read_clock();
             match is_closed {
                 true => self.connector.remove_closed_link(now, id),
                 false => self.connector.remove_link(now, id),
@@ -343,7 +344,7 @@ impl Worker {
         Some(length)
     }
 
-    fn flush(&mut self, now: Instant) {
+    fn flush(&mut self) {
         let mut failures = Vec::new();
         self.connector.flush(|id, output| {
             let link = self.links.get_mut(&id).expect("every output has a link");
@@ -353,7 +354,7 @@ impl Worker {
             failures.extend(result.err().map(|error| (id, error)));
         });
         for (id, error) in failures {
-            self.remove_link(now, id, &error);
+            self.remove_link(id, &error);
         }
     }
 }
