@@ -509,3 +509,17 @@ fn planned_stop_of_another_node_does_not_prolong_the_wait_for_silent_clients() {
         "{progress:?}"
     );
 }
+
+/// The site has more nodes than a drain uses, and one client confirms one of them.
+#[test]
+fn silent_clients_move_to_the_confirmed_target_instead_of_trying_further_nodes() {
+    for seed in 0..3 {
+        let mut scenario = create_direct_drain(seed, 20, 13);
+        scenario.workload.connection.idle_timeout = millis(30_000);
+        scenario.actions[0].0 = Trigger::Time(millis(1_000));
+        scenario.add_action(START, cut_clients(12, Direction::Both, 6_000));
+        let progress = run_lossless(&scenario).drains.remove(0).progress;
+        assert!((1..=12).contains(&progress.returned), "{progress:?}");
+        assert_eq!(progress.targets.len(), 1, "{progress:?}");
+    }
+}

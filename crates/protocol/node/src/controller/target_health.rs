@@ -149,11 +149,15 @@ impl TargetHealth {
     }
 
     pub(super) fn get_exclusion_reason(&self, incarnation: Incarnation) -> Option<String> {
-        let record = self.records.get(&incarnation)?;
-        let failure = record.failure.as_ref().map(|failure| failure.0.clone());
-        let is_avoided = record.avoidance == Avoidance::Active;
+        let record = self.records.get(&incarnation);
+        let failure = record.and_then(|it| Some(it.failure.as_ref()?.0.clone()));
+        // Recalled silent clients would confirm no other node either, and would visit each in turn.
+        let is_avoided = match record {
+            Some(record) if record.is_trusted => record.avoidance == Avoidance::Active,
+            _ => (self.records.values()).any(|it| it.avoidance == Avoidance::Active),
+        };
         (failure.or_else(|| is_avoided.then(|| "no client has confirmed it".to_owned())))
-            .or_else(|| (record.is_in_backoff).then(|| "it was overloaded repeatedly".to_owned()))
+            .or_else(|| (record?.is_in_backoff).then(|| "it was overloaded repeatedly".to_owned()))
     }
 
     /// Excludes the targets for which `is_in_backoff` is true, until the next call.
