@@ -41,6 +41,8 @@ const PARTIAL_PATH_PERIOD: Duration = Duration::from_secs(5);
 /// How long after its last commit a drain waits for unconfirmed clients, if client packets may not
 /// reach some target. A client that has tried that target answers only at its next probe timeout.
 const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a drain with connections waits for another node to return, once all have failed.
+const LAST_NODE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The extra time that a drain gets to become safe to stop, after it closed connections or the
 /// application last took their input.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -67,6 +69,8 @@ pub(super) struct Drain {
     capacity_errors: Vec<String>,
     /// Since when the targets' load has left too little room, and the connections that then remained.
     shortage: Option<(Instant, u64)>,
+    /// Since when every other node has been absent or drained.
+    last_node_time: Option<Instant>,
     /// Whether the workers have got a [`Command::StartDrain`], which a deferred shutdown may have.
     has_started_workers: bool,
     /// Whether the deadline has passed, so that the remaining connections are closed.
@@ -131,6 +135,7 @@ impl Drain {
             next_selection: now,
             capacity_errors: Vec::new(),
             shortage: None,
+            last_node_time: None,
             has_started_workers: false,
             is_closing: false,
             poll_time: now,
@@ -281,7 +286,16 @@ impl Drain {
         let unmet_condition = (self.stop_conditions).poll_unmet_condition(now, site, workers);
         let unmet_target_condition = self.poll_unmet_target_condition(now, site, workers);
         let unmet_condition = unmet_condition.or(unmet_target_condition);
+        self.last_node_time = (self.is_last_node(site)).then(|| self.last_node_time.unwrap_or(now));
         match self.stage {
+            Stage::Moving { .. }
+                if (self.last_node_time).is_some_and(|time| now - time >= LAST_NODE_TIMEOUT)
+                    && workers.are_settled()
+                    && let Some(reason) = self.find_lack_of_nodes(site) =>
+            {
+                site.set_state(self.initial_state);
+                self.finish(now, DrainPhase::Refused, vec![reason], workers);
+            }
             Stage::Connecting => self.advance_connecting(now, site, workers),
             Stage::Confirming { announcement_time } => {
                 self.advance_confirming(now, announcement_time, site, workers)
@@ -612,6 +626,20 @@ impl Drain {
             && (site.iter_peers()).all(|(_, node)| node.state == MemberState::Drained)
     }
 
+    /// Why too few nodes would now remain, if the drain can still be refused for that.
+    fn find_lack_of_nodes(&self, site: &SiteView) -> Option<String> {
+        let can_refuse = self.is_full() && !self.is_forced && !self.is_closing;
+        site.check_serving_nodes().err().filter(|_| can_refuse)
+    }
+
+    /// The state after a drain that has failed halfway. New clients need some node.
+    fn select_state_after_failure(&self, site: &SiteView) -> MemberState {
+        match self.is_forced || site.has_peer_in_state(MemberState::Serving) {
+            true => MemberState::Cordoned,
+            false => self.initial_state,
+        }
+    }
+
     /// Gives the failed targets another attempt, because the others lack capacity. A drain that
     /// may close connections keeps trying until its deadline.
     fn retry_failed_targets(&mut self, now: Instant, site: &mut SiteView, workers: &mut Workers) {
@@ -623,7 +651,7 @@ impl Drain {
             if self.is_full() {
                 site.set_state(match self.get_progress(now, workers).moved {
                     0 => self.initial_state,
-                    _ => MemberState::Cordoned,
+                    _ => self.select_state_after_failure(site),
                 });
             }
             let reasons = self.capacity_errors.clone();
@@ -645,6 +673,10 @@ impl Drain {
         let may_close =
             self.options.on_timeout == TimeoutAction::Close && self.is_full() && !self.is_closing;
         let has_started = matches!(self.stage, Stage::Moving { .. });
+        if has_started && let Some(reason) = self.find_lack_of_nodes(site) {
+            site.set_state(self.initial_state);
+            return self.finish(now, DrainPhase::Refused, vec![reason], workers);
+        }
         if may_close && (has_started || self.is_forced && self.phase() == DrainPhase::Starting) {
             if !has_started {
                 site.set_state(MemberState::Draining);
@@ -662,9 +694,12 @@ impl Drain {
             return;
         }
         let (state, mut reasons) = match self.stage {
-            Stage::Moving { .. } => (MemberState::Cordoned, self.describe_remaining(now, workers)),
+            Stage::Moving { .. } => (
+                self.select_state_after_failure(site),
+                self.describe_remaining(now, workers),
+            ),
             Stage::Emptied => (
-                MemberState::Cordoned,
+                self.select_state_after_failure(site),
                 Vec::from_iter(unmet_condition.map(str::to_owned)),
             ),
             _ => (

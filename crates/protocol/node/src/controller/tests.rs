@@ -3,6 +3,7 @@
 
 mod duplicates;
 mod groups;
+mod last_node;
 mod link_keys;
 mod load;
 mod pauses;
