@@ -9,8 +9,9 @@
 **Fix.** A node reports the service addresses on which it receives, if packets have come there or it hears no router. The takeover fails at once unless the new node receives on each.
 Earlier releases report none. If such a node hears no router, the takeover tests whether the new service addresses are bound.
 
-**Tests.** The three in `upgrade::service_addresses`.
+**Tests.** Those in `upgrade::service_addresses`.
 
-**Limit.** For an old process of an earlier release, the check misses a balancer beside routers, and the removal of one of two addresses.
+**Still open.** For an old process of an earlier release, the check misses a balancer beside routers, and the removal of one of two addresses:
+`known_issue_upgrade_from_the_previous_release_misses_a_balancer_beside_a_router`.
 
 **Cost.** Such a change needs a drain and a restart. The status has the new field `process.balancer_addresses`.

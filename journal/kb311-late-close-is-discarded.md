@@ -2,7 +2,7 @@
 
 **Found by** a model testing drains to an application that panics.
 
-**Symptom.** Now and then one client of a panicking node got a stateless reset instead of INTERNAL_ERROR.
+**Symptom.** Up to 3 of 10 clients of a panicking node got a stateless reset instead of INTERNAL_ERROR, in 2 of 3 runs.
 
 **Cause.** The closing period of 3 PTO started at the time that the worker had read before the callback. A panic that prints a backtrace can take longer.
 The worker fires timers before it sends, and the end of the period discarded the unsent frame. An application's `close` in a slow callback had the same fault.

@@ -1,8 +1,10 @@
 //! Upgrades to a `[service]` table with which the node would receive less than before.
 
+use std::net::UdpSocket;
 use std::path::PathBuf;
 
-use quic_handoff_config::{NodeConfig, ReplyMode};
+use quic_handoff_cluster::PortRange;
+use quic_handoff_config::{NodeConfig, ReplyMode, ServiceConfig};
 
 use super::previous_release::build_previous_release;
 use super::site::UpgradableSite;
@@ -22,7 +24,7 @@ fn node_of_the_previous_release_stays_if_the_new_one_would_not_receive() {
 #[test]
 fn node_that_only_a_router_reaches_may_stop_receiving() {
     let mut site = UpgradableSite::start(1, |_| {});
-    let mut ports = quic_handoff_cluster::PortRange::reserve(1).unwrap();
+    let mut ports = PortRange::reserve(1).unwrap();
     site.edit_first_config(|config| {
         (config.service.mode, config.service.nodes_receive) = (ReplyMode::Direct, true);
         config.service.addresses = vec![ports.take_address(1)];
@@ -31,6 +33,36 @@ fn node_that_only_a_router_reaches_may_stop_receiving() {
     site.edit_first_config(|_| {});
     site.upgrade_first_node().expect_success();
     verify_clients(site.site.connect_clients(10));
+}
+
+#[test]
+fn node_that_a_balancer_reaches_beside_a_router_stays() {
+    check_balancer_beside_router(get_binary());
+}
+
+/// That release reports neither the addresses on which it receives nor their packets.
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+#[should_panic(expected = "the upgrade has closed the balancer's socket")]
+fn known_issue_upgrade_from_the_previous_release_misses_a_balancer_beside_a_router() {
+    check_balancer_beside_router(build_previous_release());
+}
+
+fn check_balancer_beside_router(old_binary: PathBuf) {
+    let mut ports = PortRange::reserve(1).unwrap();
+    let address = ports.take_address(1);
+    let mut site = UpgradableSite::start_with(
+        1,
+        |options| options.binary = old_binary,
+        |layout| layout.nodes[0].service = ServiceConfig::new(vec![address], ReplyMode::Direct),
+    );
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.send_to(&[0x40; 100], address).unwrap();
+    site.edit_first_config(|config| config.service.nodes_receive = false);
+    let outcome = site.upgrade_first_node();
+    let is_bound = UdpSocket::bind(address).is_err();
+    assert!(is_bound, "the upgrade has closed the balancer's socket");
+    outcome.expect_failure(1, &["would not receive"]);
 }
 
 /// The node has no connection, so the drain's own checks cannot refuse the upgrade.

@@ -24,6 +24,28 @@ fn processes_of_the_previous_release_stay_if_another_program_has_the_metrics_add
     check_metrics_addresses(build_previous_release());
 }
 
+/// That release does not report its `metrics_address`, and the router's listener answers as its own would.
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+#[should_panic(expected = "the old process has left for a node that cannot start")]
+fn known_issue_upgrade_from_the_previous_release_accepts_a_routers_metrics_address() {
+    let mut ports = PortRange::reserve(1).unwrap();
+    let address = Some(ports.take_address(1));
+    let site = UpgradableSite::start_with(
+        1,
+        |options| options.binary = build_previous_release(),
+        |layout| layout.routers[0].metrics_address = address,
+    );
+    site.edit_first_config(|config| config.metrics_address = address);
+    let upgrade = site.start_first_upgrade();
+    upgrade.wait_for_log("cannot bind TCP address");
+    let is_running = site.site.get_status(0).is_ok();
+    assert!(
+        is_running,
+        "the old process has left for a node that cannot start"
+    );
+}
+
 #[test]
 #[ignore = "needs root, iproute2 and util-linux"]
 fn old_process_stays_if_the_xdp_queues_of_all_workers_exceed_the_locked_memory() {
