@@ -9,7 +9,7 @@ use quic_handoff_config::{AnyConfig, NodeKeyring, Role, SiteCredentials, SiteKey
 use quic_handoff_gateway::ConnectorConfig;
 
 use crate::application::BuiltinApplication;
-use crate::output::{format_list, print_result};
+use crate::output::{format_list, print_outcome};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -23,7 +23,8 @@ pub enum Command {
 
 pub fn run_config(command: Command) -> Result<()> {
     let Command::Check { config } = command;
-    print_result(format_args!("valid: {}", check_config(&config)?))
+    print_outcome(format_args!("valid: {}", check_config(&config)?));
+    Ok(())
 }
 
 /// Returns a description of the file.

@@ -10,7 +10,7 @@ use quic_handoff_gateway::ConnectorConfig;
 use quic_handoff_gateway::connector::{ConnectorRequest, ConnectorStatus, call_connector};
 use serde::Serialize;
 
-use crate::output::{format_list, print_result, print_table};
+use crate::output::{format_list, print_outcome, print_table};
 use crate::site::NodeSelection;
 
 /// A connector, as the nodes see it.
@@ -41,11 +41,11 @@ pub fn call_selected_connector(
     call_connector(&ConnectorConfig::load(path)?, request).map(Some)
 }
 
-pub fn print_connector_state(status: &ConnectorStatus) -> Result<()> {
-    print_result(format_args!(
+pub fn print_connector_state(status: &ConnectorStatus) {
+    print_outcome(format_args!(
         "the connector at {} is {}, with {} sessions",
         status.address, status.state, status.sessions
-    ))
+    ));
 }
 
 pub fn print_connector(status: &ConnectorStatus) -> Result<()> {

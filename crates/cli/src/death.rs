@@ -10,7 +10,7 @@ use quic_handoff_config::NodeConfig;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::ServerId;
 
-use crate::output::{format_list, print_result};
+use crate::output::{format_list, print_outcome};
 use crate::site::{Site, parse_server_id};
 
 #[derive(clap::Args)]
@@ -39,15 +39,17 @@ pub fn run_report_exit(arguments: &ReportArguments) -> Result<()> {
     {
         (config.server_id, config.site) = (interim_id, site);
         if let Some(dead) = prove_exit(&config).ok().filter(|dead| !dead.is_empty()) {
-            print_death(interim_id, dead)?;
+            print_death(interim_id, dead);
         }
     }
     if dead.is_empty() {
-        return print_result(format_args!(
+        print_outcome(format_args!(
             "node {server_id} had drained, or the site knows of its exit already"
         ));
+        return Ok(());
     }
-    print_death(server_id, dead)
+    print_death(server_id, dead);
+    Ok(())
 }
 
 pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
@@ -88,7 +90,8 @@ pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
         }
     }
     if !dead.is_empty() {
-        return print_death(server_id, dead.into_iter().collect());
+        print_death(server_id, dead.into_iter().collect());
+        return Ok(());
     }
     if let Some(error) = refusal {
         return Err(error);
@@ -107,7 +110,7 @@ pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
     )
 }
 
-fn print_death(server_id: ServerId, mut dead: Vec<u64>) -> Result<()> {
+fn print_death(server_id: ServerId, mut dead: Vec<u64>) {
     dead.retain(|incarnation| *incarnation != Incarnation::UNKNOWN.0);
     let details = match dead.is_empty() {
         true => String::new(),
@@ -116,7 +119,7 @@ fn print_death(server_id: ServerId, mut dead: Vec<u64>) -> Result<()> {
             format_list(dead.into_iter().map(Incarnation))
         ),
     };
-    print_result(format_args!(
+    print_outcome(format_args!(
         "the site knows that node {server_id} is dead{details}"
-    ))
+    ));
 }

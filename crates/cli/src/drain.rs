@@ -10,7 +10,9 @@ use quic_handoff_admin::{
 };
 use quic_handoff_types::ServerId;
 
-use crate::output::{format_list, print_json, print_progress, print_result};
+use crate::output::{
+    format_list, print_json, print_json_outcome, print_outcome, print_progress, print_result,
+};
 use crate::site::{NodeSelection, parse_server_id};
 
 const EXIT_REFUSED: u8 = 3;
@@ -152,12 +154,12 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
     };
     let summary = format!("node {server_id}: {}", describe_drain(&progress));
     if arguments.json {
-        print_json(&progress)?;
+        print_json_outcome(&progress)?;
     }
     if arguments.json || exit_status != 0 {
         print_progress(summary);
     } else {
-        print_result(summary)?;
+        print_outcome(summary);
     }
     Ok(ExitCode::from(exit_status))
 }

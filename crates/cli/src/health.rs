@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use quic_handoff_config::read_metrics_address;
 
-use crate::output::print_result;
+use crate::output::print_outcome;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -32,7 +32,8 @@ pub fn run_health(arguments: &Arguments) -> Result<()> {
         "/{endpoint} answered {:?}",
         status_line.trim_end()
     );
-    print_result(endpoint)
+    print_outcome(endpoint);
+    Ok(())
 }
 
 fn fetch_status_line(address: SocketAddr, endpoint: &str) -> std::io::Result<String> {

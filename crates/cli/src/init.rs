@@ -13,7 +13,7 @@ use quic_handoff_types::ServerId;
 
 use crate::gateway::{check_backend_argument, create_gateway_config, export_connector};
 use crate::lock::lock_path;
-use crate::output::print_result;
+use crate::output::print_outcome;
 
 pub const ADMIN_FILE: &str = "admin.toml";
 const MAX_SEEDS: usize = 8;
@@ -143,13 +143,14 @@ pub fn run_init(arguments: Arguments) -> Result<()> {
         let entry = entry?;
         std::fs::rename(entry.path(), directory.join(entry.file_name()))?;
     }
-    print_result(format_args!(
+    print_outcome(format_args!(
         "Wrote site {} to {}.\n\
          Copy each of its subdirectories to its machine, as /etc/quic-handoff.\n\
          Keep the rest private: site-ca.key issues certificates, and {ADMIN_FILE} controls the site.",
         arguments.site_name,
         directory.display()
-    ))
+    ));
+    Ok(())
 }
 
 fn check_ports_are_disjoint(arguments: &Arguments) -> Result<()> {
@@ -242,9 +243,10 @@ pub fn run_certificate(command: CertificateCommand) -> Result<()> {
     let mut files = SiteFiles::open(&directory, &admin.site_name)?;
     files.validity = Validity::from_days(days);
     let issued = files.renew_credentials(role)?;
-    print_result(format_args!(
+    print_outcome(format_args!(
         "Wrote {} and {}, valid for {days} days.",
         issued.certificate.display(),
         issued.private_key.display()
-    ))
+    ));
+    Ok(())
 }

@@ -6,7 +6,7 @@ use quic_handoff_config::AnyConfig;
 use quic_handoff_gateway::connector::ConnectorRequest;
 
 use crate::connector::{call_selected_connector, print_connector_state};
-use crate::output::print_result;
+use crate::output::print_outcome;
 use crate::site::NodeSelection;
 
 pub fn run_undrain(selection: &NodeSelection) -> Result<()> {
@@ -14,6 +14,7 @@ pub fn run_undrain(selection: &NodeSelection) -> Result<()> {
         Some(status) => print_connector_state(&status),
         None => print_state(&selection.connect()?.0.undrain()?),
     }
+    Ok(())
 }
 
 pub fn run_cordon(selection: &NodeSelection) -> Result<()> {
@@ -21,6 +22,7 @@ pub fn run_cordon(selection: &NodeSelection) -> Result<()> {
         Some(status) => print_connector_state(&status),
         None => print_state(&selection.connect()?.0.cordon()?),
     }
+    Ok(())
 }
 
 pub fn run_reload(selection: &NodeSelection) -> Result<()> {
@@ -29,15 +31,16 @@ pub fn run_reload(selection: &NodeSelection) -> Result<()> {
         "a connector reads its credentials for each link, and its file again with `upgrade`"
     );
     let status = selection.connect()?.0.reload_config()?;
-    print_result(format_args!(
+    print_outcome(format_args!(
         "node {} has reloaded its settings, certificates and keyrings",
         status.server_id
-    ))
+    ));
+    Ok(())
 }
 
-fn print_state(status: &NodeStatus) -> Result<()> {
-    print_result(format_args!(
+fn print_state(status: &NodeStatus) {
+    print_outcome(format_args!(
         "node {} is {}, with {} connections",
         status.server_id, status.state, status.connections
-    ))
+    ));
 }

@@ -12,6 +12,20 @@ pub fn print_result(text: impl Display) -> Result<()> {
     Ok(quic_handoff_history::print_result(text)?)
 }
 
+/// Prints one line for a command whose exit status reports an action or a check. If the write fails,
+/// the error and the line go to standard error, so that the exit status stays true.
+pub fn print_outcome(text: impl Display) {
+    if let Err(error) = print_result(&text) {
+        print_progress(format_args!("error: {error}; the result is: {text}"));
+    }
+}
+
+/// Like [`print_outcome`], for one JSON value.
+pub fn print_json_outcome(value: &impl Serialize) -> Result<()> {
+    print_outcome(serde_json::to_string(value)?);
+    Ok(())
+}
+
 /// Prints one JSON value on one line.
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     print_result(serde_json::to_string(value)?)

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::drain::describe_drain;
-use crate::output::{print_json, print_progress, print_result};
+use crate::output::{print_outcome, print_progress, print_result};
 use crate::rollout::is_taking_over;
 use crate::site::{NodeAddress, Site};
 
@@ -111,23 +111,25 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
         moved += progress.moved;
         max_freeze_ms = max_freeze_ms.max(progress.max_freeze_ms);
     }
-    if arguments.json {
-        print_json(
-            &json!({ "transfers": transfers, "moved": moved, "max_freeze_ms": max_freeze_ms }),
-        )
+    let text = if arguments.json {
+        json!({ "transfers": transfers, "moved": moved, "max_freeze_ms": max_freeze_ms })
+            .to_string()
     } else if transfers.is_empty() {
-        print_result(format_args!(
+        format!(
             "every serving node is within {}% of its share",
             arguments.tolerance
-        ))
+        )
     } else if arguments.dry_run {
         let count: u64 = transfers.iter().map(|transfer| transfer.connections).sum();
-        print_result(format_args!("a rebalance would move {count} connections"))
+        format!("a rebalance would move {count} connections")
     } else {
-        print_result(format_args!(
-            "moved {moved} connections; freeze time {max_freeze_ms:.1} ms maximum"
-        ))
+        format!("moved {moved} connections; freeze time {max_freeze_ms:.1} ms maximum")
+    };
+    if arguments.dry_run {
+        return print_result(text);
     }
+    print_outcome(text);
+    Ok(())
 }
 
 /// The scarcest resource of a busy site, or else connections by connection limit.

@@ -17,7 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::drain::{EXIT_LOST, describe_drain};
 use crate::logging::read_log_options;
-use crate::output::{print_progress, print_result};
+use crate::output::{print_outcome, print_progress};
 use crate::site::NodeSelection;
 use crate::supervision::{read_main_pid, spawn_orphan, spawn_watcher};
 
@@ -105,7 +105,8 @@ fn reload_router(pid: u32, note: &str) -> Result<()> {
     let process = i32::try_from(pid).ok().and_then(Pid::from_raw);
     let process = process.with_context(|| format!("{pid} is not a process ID"))?;
     kill_process(process, Signal::HUP)?;
-    print_result(format_args!("the router has reloaded{note}"))
+    print_outcome(format_args!("the router has reloaded{note}"));
+    Ok(())
 }
 
 fn upgrade_node(arguments: &Arguments) -> Result<ExitCode> {
@@ -118,10 +119,13 @@ fn upgrade_node(arguments: &Arguments) -> Result<ExitCode> {
     {
         match client.reload_config() {
             Ok(_) if status.process.is_none() => {
-                print_result("the node has reloaded; its release needs a restart for an upgrade")?;
+                print_outcome("the node has reloaded; its release needs a restart for an upgrade");
                 return Ok(ExitCode::SUCCESS);
             }
-            Ok(_) => return print_result("the node has reloaded").map(|()| ExitCode::SUCCESS),
+            Ok(_) => {
+                print_outcome("the node has reloaded");
+                return Ok(ExitCode::SUCCESS);
+            }
             Err(error) if status.process.is_none() => return Err(error.into()),
             // The new process reports the error again, unless the change only needs a restart.
             Err(error) => print_progress(format_args!("the node cannot reload: {error}")),
@@ -241,6 +245,6 @@ fn replace_process<T>(
         watcher.wait_for_exit(WATCHER_TIMEOUT);
     }
     let value = result?;
-    print_result(format_args!("the {role} now runs as process {pid}"))?;
+    print_outcome(format_args!("the {role} now runs as process {pid}"));
     Ok(value)
 }

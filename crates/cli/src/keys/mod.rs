@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::init::ADMIN_FILE;
 use crate::lock::lock_path;
-use crate::output::{print_progress, print_result};
+use crate::output::{print_outcome, print_progress};
 use crate::site::Site;
 use copies::{check_copies, list_copies};
 use preconditions::{
@@ -92,10 +92,11 @@ pub fn run_keys(arguments: &Arguments) -> Result<()> {
         Step::Activate => ("is active", " Then run `keys retire`."),
         Step::Retire => ("is the only key", ""),
     };
-    print_result(format_args!(
+    print_outcome(format_args!(
         "Key {key_id} {outcome}. Copy {} to every member that has it, and reload them.{next_step}",
         path.display()
-    ))
+    ));
+    Ok(())
 }
 
 /// Returns the ID of the newest key, and the new content of the keyring at `path`.

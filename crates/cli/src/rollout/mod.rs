@@ -16,7 +16,7 @@ use quic_handoff_types::ServerId;
 
 use crate::drain::DeadlineOptions;
 use crate::lock::lock_path;
-use crate::output::{format_list, print_json, print_progress, print_result};
+use crate::output::{format_list, print_json_outcome, print_outcome, print_progress};
 use crate::site::{NodeAddress, Site, parse_server_id, select_nodes};
 pub use executor::is_taking_over;
 use executor::{Executor, Report};
@@ -87,9 +87,9 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     report.absent.extend(absent);
     report.elapsed_ms = start_time.elapsed().as_secs_f64() * 1e3;
     if arguments.json {
-        print_json(&report)?;
+        print_json_outcome(&report)?;
     } else {
-        print_result(describe_report(&report))?;
+        print_outcome(describe_report(&report));
     }
     if report.failures.is_empty() {
         std::fs::remove_file(&state_path)
