@@ -31,9 +31,9 @@ pub enum CloseReason {
         /// The reason phrase, which is untrusted text.
         reason: String,
     },
-    /// [`Connection::close`] was called.
+    /// [`Connection::close`] was called, or [`Connection::abort`] with `NO_ERROR`.
     Application,
-    /// The server detected an error, or [`Connection::abort`] was called.
+    /// The server detected an error, or [`Connection::abort`] was called with one.
     Transport(TransportError),
     /// Nothing arrived within the idle timeout.
     IdleTimeout,
@@ -128,12 +128,11 @@ impl Connection {
     #[cold]
     pub fn abort(&mut self, now: Instant, error: TransportError) {
         let frame = CloseFrame::new(error.code.0, Some(error.frame_type), &error.reason);
-        self.enter_closed_phase(
-            now,
-            Phase::Closing,
-            CloseReason::Transport(error),
-            Some(frame),
-        );
+        let reason = match error.code == ErrorCode::NO_ERROR {
+            true => CloseReason::Application,
+            false => CloseReason::Transport(error),
+        };
+        self.enter_closed_phase(now, Phase::Closing, reason, Some(frame));
     }
 
     /// Follows the client's close. One CONNECTION_CLOSE in reply lets it stop repeating its own
