@@ -87,6 +87,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
+    /// Repeats the pending and the failed lookups, because another process has a member's server ID.
+    pub fn restart_lookups(&mut self) {
+        self.lookups.restart_queries();
+        self.request_poll();
+    }
+
     /// Stops waiting for the targets that are proven dead: a frozen batch resumes, and a committed
     /// one is lost. `has_dead_target` tells whether a frozen or committed connection has one.
     pub fn handle_target_deaths(&mut self, has_dead_target: impl Fn(ConnectionKey) -> bool) {

@@ -149,7 +149,7 @@ impl<P> Lookups<P> {
     }
 
     /// A node that returns from a pause may own a key whose last query has already been sent.
-    fn restart_queries(&mut self) {
+    pub fn restart_queries(&mut self) {
         self.schedule.clear();
         self.failures.end_backoffs();
         self.has_new_member = true;

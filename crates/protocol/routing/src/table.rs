@@ -111,6 +111,7 @@ pub struct MemberTable {
     has_drain: bool,
     mtu_limit: Option<usize>,
     nodes_without_ingress: Vec<ServerId>,
+    withheld_processes: Vec<Incarnation>,
     deaths: Arc<DeathTable>,
     /// Chooses the node for an ID whose issuer is gone, by connection limit.
     key_hash: Rendezvous,
@@ -155,6 +156,7 @@ impl MemberTable {
             may_await_verdict: false,
             mtu_limit: None,
             nodes_without_ingress: Vec::new(),
+            withheld_processes: Vec::new(),
             deaths: Arc::default(),
             handshake_hash: key_hash.clone(),
             key_hash,
@@ -222,6 +224,18 @@ impl MemberTable {
     pub(crate) fn with_nodes_without_ingress(mut self, server_ids: Vec<ServerId>) -> Self {
         self.nodes_without_ingress = server_ids;
         self
+    }
+
+    /// Sets the processes for which [`Self::is_withheld`] is true.
+    pub fn with_withheld_processes(mut self, processes: Vec<Incarnation>) -> Self {
+        self.withheld_processes = processes;
+        self
+    }
+
+    /// Whether `node` is another node that takes no traffic and has no connections. The IDs with its
+    /// server ID are then another process's.
+    pub fn is_withheld(&self, node: &NodeEntry) -> bool {
+        self.withheld_processes.contains(&node.endpoint.incarnation)
     }
 
     pub(crate) fn with_deaths(mut self, deaths: Arc<DeathTable>) -> Self {

@@ -41,6 +41,10 @@ impl<A: Application> Worker<A> {
                         self.handoff.handle_source_departure(now, node.server_id);
                     }
                 }
+                // A paused node that returns takes its server ID back from a duplicate.
+                if (table.nodes().iter()).any(|node| self.core.egress.has_restarted(node)) {
+                    self.handoff.restart_lookups();
+                }
                 // A drained node can be stopped at any moment, so no redirect may name it.
                 let members: Vec<_> = (table.nodes().iter())
                     .filter(|node| node.state != MemberState::Drained)

@@ -203,9 +203,10 @@ impl<A: Application> Core<A> {
         })
     }
 
-    /// The worker that issued `id`, if that is another one, and is live and not drained.
+    /// The worker that issued `id`, if that is another one, and is live, and neither drained nor withheld.
     fn find_remote_issuer(&self, id: &DecodedId) -> Option<WorkerId> {
-        let node = self.egress.members().get_node(id.worker.server_id)?;
+        let members = self.egress.members();
+        let node = (members.get_node(id.worker.server_id)).filter(|it| !members.is_withheld(it))?;
         let is_routable =
             node.state != MemberState::Drained && id.worker.index < node.endpoint.worker_count;
         (is_routable && id.worker != self.id).then_some(id.worker)

@@ -17,7 +17,7 @@ const SOURCE: u16 = 1;
 const TARGET: u16 = 2;
 const THIRD_NODE: u16 = 3;
 
-fn create_node_entry(server_id: u16, is_reachable: bool) -> NodeEntry {
+pub fn create_node_entry(server_id: u16, is_reachable: bool) -> NodeEntry {
     NodeEntry {
         server_id: ServerId(server_id),
         endpoint: Endpoint {
@@ -39,7 +39,7 @@ pub fn set_members(fixture: &mut Fixture, nodes: &[(u16, bool)]) {
     (fixture.worker).handle_command(fixture.network.now, Command::SetMembers(table.into()));
 }
 
-fn deliver_handoff_messages(sender: &mut Fixture, receiver: &mut Fixture) {
+pub fn deliver_handoff_messages(sender: &mut Fixture, receiver: &mut Fixture) {
     let network = &mut receiver.network;
     for (_, _, mut datagram) in sender.network.site_datagrams.drain(..) {
         (receiver.worker).handle_site_datagram(

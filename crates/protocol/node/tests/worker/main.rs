@@ -4,5 +4,6 @@ mod admission;
 mod application;
 mod handoffs;
 mod isolation;
+mod lookups;
 mod resets;
 mod support;

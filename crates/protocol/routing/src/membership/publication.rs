@@ -131,15 +131,20 @@ impl Membership {
         });
         let is_direct = |peer: &Peer| self.local.role == Role::Router || peer.is_reachable();
         // A bypassed node gets the packets of its remaining connections only through another node.
+        // A withheld node has none. Its server ID may be a paused node's, whose packets it would lose.
+        let is_withheld = |info: &MemberInfo| info.is_withheld && info.load == 0;
+        let is_bypassed = |info: &MemberInfo| info.is_bypassed || is_withheld(info);
         let can_bypass = self.local.role == Role::Router
             && peers.iter().any(|peer| {
                 let info = &peer.info;
-                info.role != Role::Router && info.state != MemberState::Drained && !info.is_bypassed
+                info.role != Role::Router
+                    && info.state != MemberState::Drained
+                    && !is_bypassed(info)
             });
         let nodes = (self.local.to_node_entry(true).into_iter())
             .chain(peers.iter().filter_map(|peer| {
                 let mut entry = peer.info.to_node_entry(is_direct(peer))?;
-                if peer.info.is_bypassed && can_bypass {
+                if is_bypassed(&peer.info) && can_bypass {
                     entry.state = MemberState::Drained;
                 }
                 Some(entry)
@@ -157,11 +162,14 @@ impl Membership {
             .filter_map(|info| info.role.server_id())
             .filter(|_| self.local.role == Role::Router)
             .collect();
+        let withheld_processes = (peers.iter().filter(|peer| is_withheld(&peer.info)))
+            .map(|peer| peer.info.endpoint.incarnation);
         let mut table = MemberTable::new(nodes, self.select_routers())
             .without_key_routes_to(&nodes_with_other_keys)
             .with_handshake_weights(|server_id| weights[&Some(server_id)])
             .with_router_entries(self.list_router_entries())
             .with_nodes_without_ingress(nodes_without_ingress.collect())
+            .with_withheld_processes(withheld_processes.collect())
             .with_deaths(self.deaths().clone())
             .with_mtu_limit(self.compute_mtu_limit());
         match self.local.role {

@@ -6,7 +6,7 @@ use quic_handoff_routing::{MemberState, Role};
 use quic_handoff_types::ServerId;
 
 use crate::deaths::{SECOND, count_verdicts, get_incarnation, restart_node, wait_for_verdicts};
-use crate::virtual_site::VirtualSite;
+use crate::virtual_site::{VirtualSite, get_address};
 
 fn restart_in_turn(site: &mut VirtualSite, indexes: &[usize]) {
     for &index in indexes {
@@ -183,4 +183,25 @@ fn restarts_do_not_extend_the_hour_for_which_a_silent_router_is_remembered() {
         assert!(elapsed < 3610 * SECOND);
     }
     assert!(elapsed > 3590 * SECOND, "{elapsed:?}");
+}
+
+#[test]
+fn router_hashes_the_ids_of_a_paused_node_past_its_duplicate() {
+    const ROUTER: usize = 3;
+    const DUPLICATE: usize = 4;
+    let mut site = VirtualSite::start(3, 1, Duration::ZERO);
+    site.stopped.insert(2);
+    site.start_member(DUPLICATE, Role::Node(ServerId(2)));
+    site.run_for(3 * SECOND);
+    let get_issuer_address = |site: &VirtualSite| {
+        let node = site.get_entry(ROUTER, 2)?;
+        (node.state != MemberState::Drained).then_some(node.endpoint.site_address)
+    };
+    assert_eq!(get_issuer_address(&site), None);
+    let table = site.members[0].table();
+    assert!(table.is_withheld(table.get_node(ServerId(2)).unwrap()));
+    site.stopped.clear();
+    site.run_until(SECOND, |site| {
+        get_issuer_address(site) == Some(get_address(2))
+    });
 }
