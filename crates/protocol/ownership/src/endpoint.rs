@@ -368,7 +368,8 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
             Message::Mail(bytes) => context.host.handle_mail(origin, bytes),
             Message::Abort(handoff_id) => target.handle_abort(context, handoff_id),
             Message::Query(query) => {
-                let recalled_keys = answer_confirmation_query(context, peer, query);
+                let recalled_keys =
+                    answer_confirmation_query(context, peer, query, |key| source.is_in_batch(key));
                 source.move_connections(context, origin, &recalled_keys, false);
             }
             Message::Report(report) => context.shared.confirmations.handle_report(now, report),

@@ -61,6 +61,27 @@ fn confirmed_rooms_come_back_beside_a_silent_node_if_the_last_path_check_fails()
     assert_rooms_come_back(&scenario);
 }
 
+/// Node 2 reaches no client. It pauses before the COMMIT of its first return, which node 1 then releases.
+fn create_released_return(seed: u64) -> Scenario {
+    let mut scenario = create_scenario(seed, 3);
+    let trigger = Trigger::Step {
+        node: 2,
+        step: quic_handoff_ownership::Step::Committed,
+        skip_count: 0,
+    };
+    let (member, duration) = (Member::Node(2), millis(257));
+    scenario.add_action(START, Action::DropReplies(2));
+    scenario.add_action(trigger, Action::Pause { member, duration });
+    scenario
+}
+
+#[test]
+fn room_whose_return_is_released_is_recalled_again() {
+    for seed in 0..4 {
+        assert_rooms_come_back(&create_released_return(seed));
+    }
+}
+
 /// Node 1 of 9 has one room, and drains after 1 s.
 fn create_single_room(seed: u64, member_count: u32) -> Scenario {
     let mut scenario = create_scenario(seed, 9);

@@ -63,10 +63,12 @@ pub(super) fn encode_query(entries: impl Iterator<Item = (ConnectionKey, Instruc
 }
 
 /// Sends the REPORT for `query`, and returns the connections that `source` wants back.
+/// `is_in_handoff` tells whether a connection is in a batch of this worker, which a RELEASE can restore.
 pub(crate) fn answer_confirmation_query<H: Host>(
     context: &mut Context<'_, H>,
     source: Peer,
     query: Exchange<'_>,
+    is_in_handoff: impl Fn(ConnectionKey) -> bool,
 ) -> Vec<ConnectionKey> {
     let (mut body, mut recalled_keys) = (Vec::new(), Vec::new());
     for mut entry in query.body.chunks_exact(9).take(MAX_QUERY_COUNT) {
@@ -81,6 +83,8 @@ pub(crate) fn answer_confirmation_query<H: Host>(
                 || instruction == Instruction::AwaitReconfirmation as u8)
         {
             observation = Observation::Absent;
+        } else if matches!(observation, Observation::Absent) && is_in_handoff(key) {
+            observation = Observation::Suspended;
         } else if matches!(observation, Observation::Absent)
             && let Some(redirect) = context.shared.redirects.get(context.now, key)
             && redirect.owner.server_id == context.shared.local.server_id

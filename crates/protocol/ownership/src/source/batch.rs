@@ -218,6 +218,11 @@ impl Batch {
                 record_loss(context, queue, entry);
                 continue;
             }
+            // The check of an earlier arrival has ended with the COMMIT.
+            for (key, epoch) in entry.list_connections() {
+                let arrivals = &mut context.shared.arrivals;
+                arrivals.record_activation(context.now, key, epoch.saturating_add(2));
+            }
             record_return(
                 context,
                 queue,

@@ -313,6 +313,12 @@ impl<F> Source<F> {
         }
     }
 
+    /// Whether the connection `key` is frozen, or committed without an answer.
+    pub fn is_in_batch(&self, key: ConnectionKey) -> bool {
+        let entries = (self.machine.list_batches()).flat_map(|(_, batch)| &batch.entries);
+        (entries.flat_map(|entry| entry.list_connections())).any(|it| it.0 == key)
+    }
+
     /// Finishes the batch that committed `key`, if an OFFER brings it back at a later epoch.
     pub fn handle_offered_epoch<H: Host<Frozen = F>>(
         &mut self,
