@@ -175,7 +175,10 @@ pub fn describe_drain(progress: &DrainProgress) -> String {
             progress.safe_to_stop_ms.unwrap_or(progress.elapsed_ms)
         ),
         DrainPhase::LimitReached => "limit reached".to_owned(),
-        DrainPhase::Refused if progress.moved + progress.returned == 0 => {
+        DrainPhase::Refused
+            if progress.moved + progress.returned + progress.closed == 0
+                && !progress.has_losses() =>
+        {
             return format!("refused: {}", progress.reasons.join("; "));
         }
         DrainPhase::Refused => "refused".to_owned(),
@@ -266,6 +269,16 @@ fn describe_plan(plan: &DrainPlan) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refusal_names_the_connections_that_its_first_batch_lost() {
+        let progress = DrainProgress {
+            phase: DrainPhase::Refused,
+            lost: 16,
+            ..DrainProgress::default()
+        };
+        assert!(describe_drain(&progress).contains("16 lost"));
+    }
 
     #[test]
     fn dry_run_says_that_connections_without_a_target_would_be_closed() {

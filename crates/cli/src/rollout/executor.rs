@@ -475,7 +475,9 @@ impl<'a> Executor<'a> {
             let reason = match self.site.connect(node) {
                 Ok((mut client, status)) => {
                     let is_old_process = Some(status.incarnation) == old_incarnation;
-                    if is_old_process && !self.arguments.no_restart {
+                    if is_old_process && self.arguments.in_place {
+                        "no new process has taken over; `systemctl reload` starts one only for a changed executable or file".to_owned()
+                    } else if is_old_process && !self.arguments.no_restart {
                         "its process has not restarted; pass --no-restart if that is intended"
                             .to_owned()
                     } else if is_taking_over(&status) {
