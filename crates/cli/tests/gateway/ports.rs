@@ -60,10 +60,15 @@ async fn check_ports_across_a_crash(is_reboot: bool) {
             if is_reboot {
                 prepare_reboot(&mut site, &senders).await;
             }
+            // quinn replaces a close's reason if a stateless reset follows, so each is read at once.
+            let spawn_check = |client| {
+                tokio::spawn(async move { expect_close(&client, ErrorCode::SessionLost).await })
+            };
+            let checks: Vec<_> = open_clients.drain(..).map(spawn_check).collect();
             site.connector.member.kill().unwrap();
             site.connector.member.start().unwrap();
-            for client in open_clients.drain(..) {
-                expect_close(&client, ErrorCode::SessionLost).await;
+            for check in checks {
+                check.await.unwrap();
             }
         }
         let clients = connect_batch(&site, &backend, &mut senders).await;
