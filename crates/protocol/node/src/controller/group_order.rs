@@ -17,6 +17,8 @@ pub(super) struct GroupOrder {
     /// What the workers have been told.
     priority: GroupPriority,
     end_time: Instant,
+    /// The node's connections and its peers' free slots at the start.
+    initial_counts: (u64, u64),
 }
 
 impl GroupOrder {
@@ -29,13 +31,15 @@ impl GroupOrder {
     ) -> Self {
         let mut order = Self {
             priority: GroupPriority::default(),
+            initial_counts: (workers.count_connections(), sum_free_counts(site)),
             end_time: now + MAX_PRIORITY_DURATION.min((pace_deadline - now) / 2),
         };
         order.prioritize_largest(targets, site, workers);
         order
     }
 
-    /// Goes on to the next size once the workers have moved or given up what they had queued.
+    /// Goes on to the next size once the workers have moved or given up what they had queued, and none of
+    /// that can come back.
     pub(super) fn update(
         &mut self,
         now: Instant,
@@ -50,14 +54,16 @@ impl GroupOrder {
         if now >= self.end_time {
             self.release(workers);
         } else if workers.have_applied_commands()
-            && workers.statuses().all(|status| status.drain.is_finished)
+            && workers
+                .statuses()
+                .all(|it| it.drain.is_finished && it.confirmations.unsettled_count == 0)
         {
             self.prioritize_largest(targets, site, workers);
         } else {
             let excluded_targets = list_excluded(&list_free_counts(targets, site), member_count);
             let priority = GroupPriority {
-                min_member_count: member_count,
                 excluded_targets,
+                ..self.priority
             };
             self.set_priority(priority, workers);
         }
@@ -69,13 +75,21 @@ impl GroupOrder {
     }
 
     fn prioritize_largest(&mut self, targets: &[ServerId], site: &SiteView, workers: &mut Workers) {
-        let member_count = workers.find_max_group_size().unwrap_or(0);
         let free_counts = list_free_counts(targets, site);
-        if !needs_priority(&free_counts, member_count, workers.count_connections()) {
+        let max_member_count = free_counts.iter().map(|it| it.1).max().unwrap_or(0) as usize;
+        let sizes = (workers.statuses())
+            .filter_map(|it| it.group_sizes.range(..=max_member_count).next_back());
+        let member_count = sizes.max().copied().unwrap_or(0);
+        // A connection that has left still needs a slot until its target's heartbeat shows it.
+        let shown_count = self.initial_counts.1.saturating_sub(sum_free_counts(site));
+        let connection_count =
+            (workers.count_connections()).max(self.initial_counts.0.saturating_sub(shown_count));
+        if !needs_priority(&free_counts, member_count, connection_count) {
             return self.release(workers);
         }
         let priority = GroupPriority {
             min_member_count: member_count,
+            max_member_count,
             excluded_targets: list_excluded(&free_counts, member_count),
         };
         self.set_priority(priority, workers);
@@ -92,6 +106,13 @@ impl GroupOrder {
 fn list_free_counts(targets: &[ServerId], site: &SiteView) -> Vec<(ServerId, u64)> {
     let peers = site.iter_peers().filter(|(id, _)| targets.contains(id));
     (peers.map(|(id, node)| (id, site.count_free_slots(id, node).into()))).collect()
+}
+
+fn sum_free_counts(site: &SiteView) -> u64 {
+    (site
+        .iter_peers()
+        .map(|(id, node)| u64::from(site.count_free_slots(id, node))))
+    .sum()
 }
 
 /// Whether a group of `member_count` fits a target now, and the rest of the node's `connection_count`

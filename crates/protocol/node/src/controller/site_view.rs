@@ -225,9 +225,9 @@ impl SiteView {
             && !self.has_peer_in_state(MemberState::Serving)
     }
 
-    /// Whether a balancer has no other node through which to reach this one's connections.
+    /// Whether a balancer has no other node through which to reach this draining one's connections.
     pub(super) fn is_only_route(&self, has_connections: bool) -> bool {
-        matches!(self.state(), MemberState::Draining | MemberState::Cordoned)
+        self.state() == MemberState::Draining
             && has_connections
             && !self.has_peer_in_state(MemberState::Serving)
     }

@@ -2,6 +2,7 @@
 //! all its connections at once unless it is told to refuse.
 
 mod duplicates;
+mod group_order;
 mod groups;
 mod last_node;
 mod link_keys;

@@ -197,12 +197,14 @@ impl<A: Application> Worker<A> {
     /// The worker's state.
     pub fn get_status(&self) -> Status {
         let count = |category| self.core.table.count(category);
+        let group_sizes = self.groups.list_sizes();
         Status {
             command_count: self.command_count,
             drain_close_count: self.drain_close_count,
             connection_count: count(Category::Established) + count(Category::Frozen),
             group_count: self.groups.count_groups(),
-            max_group_size: self.groups.find_max_size(),
+            max_group_size: group_sizes.last().copied(),
+            group_sizes,
             discarded_group_count: self.groups.discarded_count,
             can_hold_groups: self.groups.directory.can_hold_groups(),
             handshake_count: count(Category::Handshaking),

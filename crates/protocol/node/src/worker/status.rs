@@ -1,6 +1,6 @@
 //! What a worker reports about itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub struct Status {
     pub group_count: usize,
     /// The most members of a running group, if any runs.
     pub max_group_size: Option<usize>,
+    /// The member counts that running groups have.
+    pub group_sizes: BTreeSet<usize>,
     /// The groups without members that [`Command::CloseAll`](crate::Command::CloseAll) has ended.
     pub discarded_group_count: u64,
     /// Whether the node is enrolled in the directory of groups.

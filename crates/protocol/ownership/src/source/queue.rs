@@ -41,6 +41,8 @@ const MAX_TRANSMIT_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub struct GroupPriority {
     /// The fewest members of such a group.
     pub min_member_count: usize,
+    /// The most. A larger group fits no target.
+    pub max_member_count: usize,
     /// The drain's targets that have too few free slots for it.
     pub excluded_targets: Vec<ServerId>,
 }
@@ -185,9 +187,10 @@ impl DrainQueue {
         let duration = (context.shared.config.drain_duration).max(context.shared.drain_duration);
         let interval = duration / paced_count as u32;
         self.pacing_interval = self.pacing_interval.min(interval);
-        let min_member_count = context.shared.group_priority.min_member_count;
-        if min_member_count > 0 {
-            keys.retain(|key| count_connections(context.host, *key) >= min_member_count);
+        let priority = &context.shared.group_priority;
+        if priority.min_member_count > 0 {
+            let sizes = priority.min_member_count..=priority.max_member_count;
+            keys.retain(|key| sizes.contains(&count_connections(context.host, *key)));
         }
         self.admitted.reserve(keys.len());
         (self.unsorted, self.sort_at) = (keys, context.now);

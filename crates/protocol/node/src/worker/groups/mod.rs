@@ -108,9 +108,9 @@ impl<A: Application> Groups<A> {
     }
 
     /// The most members of a running group, if any runs.
-    pub(crate) fn find_max_size(&self) -> Option<usize> {
+    pub(crate) fn list_sizes(&self) -> BTreeSet<usize> {
         let running = self.entries.values().filter(|entry| entry.group.is_some());
-        running.map(|entry| entry.members.len()).max()
+        running.map(|entry| entry.members.len()).collect()
     }
 
     #[inline]
