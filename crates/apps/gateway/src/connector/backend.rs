@@ -170,7 +170,14 @@ impl SocketBackend {
 
     /// Takes over a socket of the previous process, without any effect on it.
     pub fn adopt(&self, id: SocketId, socket: Socket) -> io::Result<BackendSocket> {
-        let mut socket = self.register(id, socket, None)?;
+        let held_port = (id.channel.and_then(|_| get_addresses(&socket)))
+            .map(|(backend, local_address)| HeldPort {
+                backend,
+                port: local_address.port(),
+                reuse_delay: REUSE_DELAY,
+            })
+            .filter(|it| (self.0.stream_ports).adopt(read_clock(), it.backend, it.port));
+        let mut socket = self.register(id, socket, held_port)?;
         if id.channel.is_none() {
             socket.overflow_count = count_receive_drops(&socket)?;
             if let Some(pair) = get_port_pair(&socket.socket) {
@@ -524,6 +531,40 @@ mod tests {
             registry.quarantine.insert(read_clock(), pair);
         }
         registry
+    }
+
+    #[test]
+    fn port_of_an_adopted_stream_is_not_tried_until_the_stream_closes() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        // The kernel's choice always fails, so the secondary ports are tried from the highest.
+        let connect = |ports: &StreamPorts, now, tried_ports: &mut Vec<u16>| {
+            let result = ports.connect_socket(now, address, |port| {
+                let port = port.ok_or(Errno::ADDRNOTAVAIL)?;
+                tried_ports.push(port);
+                Ok((connect_tcp_socket(address, Some(port))?, port))
+            });
+            result.unwrap()
+        };
+        let (socket, port) = connect(&StreamPorts::default(), read_clock(), &mut Vec::new());
+        let _accepted = listener.accept().unwrap();
+        let backend = SocketBackend(Rc::new(quarantine_ports(address.port(), 1..=1)));
+        let id = SocketId {
+            key: quic_handoff_application::ConnectionKey::from_bits(1),
+            channel: Some(0),
+        };
+        let adopted = backend.adopt(id, socket).unwrap();
+        let (ports, mut tried_ports) = (&backend.0.stream_ports, Vec::new());
+        connect(ports, read_clock(), &mut tried_ports);
+        assert!(!tried_ports.contains(&port.unwrap()), "{tried_ports:?}");
+
+        drop(adopted);
+        let mut is_tried = false;
+        let _ = ports.connect_socket::<()>(read_clock() + REUSE_DELAY, address, |other| {
+            is_tried |= other == port;
+            Err(Errno::ADDRNOTAVAIL.into())
+        });
+        assert!(is_tried);
     }
 
     /// The unspecified address leads to this machine, and counts as any other than loopback.

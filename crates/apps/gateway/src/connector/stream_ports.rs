@@ -97,6 +97,17 @@ impl StreamPorts {
         }
     }
 
+    /// Records that an inherited socket to `backend` has `port`. Returns true if that is a secondary
+    /// port, which the caller must then [`release`](Self::release).
+    pub fn adopt(&self, now: Instant, backend: SocketAddr, port: u16) -> bool {
+        self.lock_state().refresh_if_due(now);
+        let is_secondary = self.is_secondary(port);
+        if is_secondary {
+            self.release(backend, port, Instant::NEVER);
+        }
+        is_secondary
+    }
+
     /// Lets `port` be bound for `backend` from `reuse_time` on.
     pub fn release(&self, backend: SocketAddr, port: u16, reuse_time: Instant) {
         let mut state = self.lock_state();
