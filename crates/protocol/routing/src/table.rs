@@ -73,6 +73,8 @@ pub struct Relay {
     pub role: Role,
     /// Its process.
     pub endpoint: Endpoint,
+    /// A node that reaches both, if one is known. It is the relay itself, unless that is a router.
+    pub node_id: Option<ServerId>,
 }
 
 impl NodeEntry {

@@ -438,14 +438,20 @@ fn joins_cross_a_cut_link_after_one_end_has_restarted() {
 
 /// Node 2 restarts while its links to `cut_nodes` are cut, and new clients then join rooms.
 fn count_failed_joins_after_restart(seed: u64, node_count: usize, cut_nodes: &[u16]) -> u64 {
+    let cuts: Vec<_> = cut_nodes.iter().map(|&node| (node, 15_000)).collect();
+    count_failed_joins_with_cuts(seed, node_count, &cuts)
+}
+
+/// `cuts` has each node whose link to node 2 is cut, and the cut's duration in milliseconds.
+fn count_failed_joins_with_cuts(seed: u64, node_count: usize, cuts: &[(u16, u64)]) -> u64 {
     let mut scenario = Scenario::new(seed, create_rooms_workload(), 12);
     (scenario.node_count, scenario.worker_count) = (node_count as _, 1 + (seed % 2) as u8);
-    for &node in cut_nodes {
+    for &(node, duration_ms) in cuts {
         let cut = Action::ImpairLink {
             members: [Member::Node(node), Member::Node(2)],
             direction: Direction::Both,
             conditions: quic_handoff_simulator::LinkConditions::CUT,
-            duration: millis(15_000),
+            duration: millis(duration_ms),
         };
         scenario.add_action(Trigger::Time(millis(100)), cut);
     }
@@ -466,6 +472,15 @@ fn count_failed_joins_after_restart(seed: u64, node_count: usize, cut_nodes: &[u
 fn joins_find_the_only_node_that_has_a_link_to_a_restarted_one() {
     for seed in 0..2 {
         assert_eq!(count_failed_joins_after_restart(seed, 4, &[1, 3]), 0);
+    }
+}
+
+/// The router becomes the relay, because it reaches the restarted node before node 7 does.
+#[test]
+fn joins_find_the_only_node_with_a_link_while_a_router_is_the_relay() {
+    let cuts = [1, 3, 4, 5, 6, 7].map(|node| (node, if node == 7 { 3_000 } else { 15_000 }));
+    for seed in 0..2 {
+        assert_eq!(count_failed_joins_with_cuts(seed, 7, &cuts), 0);
     }
 }
 

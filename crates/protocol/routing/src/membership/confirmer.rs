@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use quic_handoff_types::ServerId;
+
 use super::peer::Peer;
 use super::{MemberInfo, Membership, Role};
 use crate::MemberState;
@@ -19,6 +21,28 @@ pub(super) struct Confirmer {
 impl Membership {
     /// Records that the member at `site_address` has just heard the node at `node_address`.
     pub(super) fn record_confirmer(&mut self, node_address: SocketAddr, site_address: SocketAddr) {
+        let Some(node) = self.peers.get(&node_address) else {
+            return;
+        };
+        let is_node =
+            |address| (self.peers.get(&address)).is_some_and(|it| it.info.role != Role::Router);
+        let confirmer = self.select_confirmer(node.confirmer, site_address);
+        let node_confirmer = match is_node(site_address) {
+            true => Some(self.select_confirmer(node.node_confirmer, site_address)),
+            false => node.node_confirmer,
+        };
+        let get_address = |confirmer: Option<Confirmer>| confirmer.map(|it| it.site_address);
+        let is_change = get_address(node.confirmer) != Some(confirmer.site_address)
+            || !is_node(confirmer.site_address)
+                && get_address(node.node_confirmer) != get_address(node_confirmer);
+        self.is_table_stale |= is_change && !node.is_reachable() && self.local.role != Role::Router;
+        if let Some(node) = self.peers.get_mut(&node_address) {
+            (node.confirmer, node.node_confirmer) = (Some(confirmer), node_confirmer);
+        }
+    }
+
+    /// Chooses between `current` and the member at `site_address`, which has just confirmed.
+    fn select_confirmer(&self, current: Option<Confirmer>, site_address: SocketAddr) -> Confirmer {
         // A member that is leaving can stop at any moment, and an unmonitored one confirms rarely.
         let get_rank = |address| {
             let peer = self.peers.get(&address).filter(|it| it.is_reachable())?;
@@ -28,20 +52,19 @@ impl Membership {
             );
             Some((stays, peer.is_monitored))
         };
-        let current = self.peers.get(&node_address).and_then(|it| it.confirmer);
-        let is_change = current.is_none_or(|it| it.site_address != site_address);
-        let keeps_current = current.is_some_and(|it| {
-            self.tick_count < it.tick + REPLACEMENT_TICKS
+        let tick = self.tick_count;
+        let kept = current.filter(|it| {
+            it.site_address != site_address
+                && tick < it.tick + REPLACEMENT_TICKS
                 && get_rank(it.site_address) >= get_rank(site_address)
         });
-        if !(is_change && keeps_current)
-            && let Some(node) = self.peers.get_mut(&node_address)
-        {
-            let tick = self.tick_count;
-            node.confirmer = Some(Confirmer { site_address, tick });
-            self.is_table_stale |=
-                is_change && !node.is_reachable() && self.local.role != Role::Router;
-        }
+        kept.unwrap_or(Confirmer { site_address, tick })
+    }
+
+    /// The node that was last chosen among those that confirm `peer`.
+    pub(super) fn find_confirming_node(&self, peer: &Peer) -> Option<ServerId> {
+        let node = self.peers.get(&peer.node_confirmer?.site_address)?;
+        node.info.role.server_id()
     }
 
     /// The member through which records reach `peer`, if only the direct link is cut.

@@ -61,6 +61,8 @@ pub(super) struct Peer {
     pub link_check: LinkCheck,
     pub cut_links: CutLinks,
     pub confirmer: Option<Confirmer>,
+    /// The same choice among the nodes alone.
+    pub node_confirmer: Option<Confirmer>,
     /// The ticks since the peer was first told of the deaths from before its start.
     pub death_notice_ticks: Option<u8>,
     /// Set if the peer follows the local member's feed.
@@ -112,6 +114,7 @@ impl Peer {
             link_check: LinkCheck::default(),
             cut_links: CutLinks::default(),
             confirmer: None,
+            node_confirmer: None,
             death_notice_ticks: None,
             follower: None,
             is_live_in_feed: false,

@@ -186,7 +186,13 @@ impl Membership {
     fn list_relays(&self, peers: &[&Peer]) -> Vec<(ServerId, Relay)> {
         let find_relay = |peer: &&Peer| {
             let &MemberInfo { role, endpoint, .. } = self.find_relay(peer)?;
-            Some((peer.info.role.server_id()?, Relay { role, endpoint }))
+            let node_id = role.server_id().or_else(|| self.find_confirming_node(peer));
+            let relay = Relay {
+                role,
+                endpoint,
+                node_id,
+            };
+            Some((peer.info.role.server_id()?, relay))
         };
         peers.iter().filter_map(find_relay).collect()
     }

@@ -49,8 +49,8 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
                 && matches!(node.state, MemberState::Serving | MemberState::Cordoned)
                 && has_link(node)
         });
-        // Only the relay is known to reach `holder`, but it can be a router.
-        let relay_id = members.get_relay(holder).and_then(|it| it.role.server_id());
+        // Only a node that has confirmed `holder` is known to reach it.
+        let relay_id = members.get_relay(holder).and_then(|it| it.node_id);
         let relay = candidates
             .clone()
             .find(|node| Some(node.server_id) == relay_id);
