@@ -69,6 +69,47 @@ fn upgrade_of_the_only_node_completes_and_reports_panics_on_the_new_node() {
     stop_new_node(&controls, upgrade);
 }
 
+#[test]
+fn panics_on_the_interim_node_and_the_new_node_count_together() {
+    assert_eq!(
+        list_losses_after_panics(1, 1),
+        ["panics of the new process's application closed 2 connections"]
+    );
+}
+
+#[test]
+#[should_panic(expected = "the upgrade has not reported the closed connection")]
+fn known_issue_upgrade_reports_no_panics_below_an_eighth_of_the_connections() {
+    assert!(
+        !list_losses_after_panics(0, 1).is_empty(),
+        "the upgrade has not reported the closed connection"
+    );
+}
+
+/// Upgrades the only node, while that many activations panic on the interim node and the new one.
+fn list_losses_after_panics(interim_count: u64, new_count: u64) -> Vec<String> {
+    let mut site = start_site(1);
+    let clients = site.connect_clients(0, CLIENT_COUNT);
+    let [interim_controls, controls] = [interim_count, new_count].map(|count| {
+        Arc::new(Controls {
+            panicking_activations: 0..count,
+            ..Controls::default()
+        })
+    });
+    let (node_id, new_controls) = (site.get_status(0).server_id, controls.clone());
+    let incarnation = site.get_status(0).incarnation;
+    let upgrade = site.start_upgrade(move |server_id| match server_id == node_id {
+        true => new_controls.clone(),
+        false => interim_controls.clone(),
+    });
+    wait_until(|| controls.activation_count.load(Ordering::Relaxed) > 0);
+    let losses = wait_for_takeover(&site).takeover_losses;
+    assert_ne!(site.get_status(0).incarnation, incarnation);
+    drop(clients);
+    stop_new_node(&controls, upgrade);
+    losses
+}
+
 /// No drain of this site times out before the test does.
 fn start_site(node_count: usize) -> Site {
     Site::start(node_count, 1, |config| config.drain.timeout = 2 * TIMEOUT)

@@ -113,6 +113,8 @@ pub struct ProcessStatus {
     pub is_supervised: bool,
     /// Its `metrics_address`.
     pub metrics_address: Option<SocketAddr>,
+    /// Its `xdp.interface`.
+    pub xdp_interface: Option<String>,
     /// Whether it, or a process that it has replaced in place, has known another node.
     pub has_had_peer: bool,
     /// The service addresses on which it receives, if packets have come there or it hears no router.
@@ -163,6 +165,9 @@ pub struct MemberStatus {
     /// The keys that it has loaded.
     #[serde(default)]
     pub keyring_fingerprints: KeyringFingerprints,
+    /// The addresses on which a router receives, or from which a node in `direct` mode replies.
+    #[serde(default)]
+    pub service_addresses: Vec<SocketAddr>,
 }
 
 /// How far a node's clients are in replacing their connection IDs.

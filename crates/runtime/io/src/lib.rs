@@ -27,7 +27,7 @@ mod xdp;
 
 pub use clock::{read_clock, read_thread_cpu_time};
 pub use descriptors::{open_with_reserve, reserve_descriptors};
-pub use listeners::check_listener_address;
+pub use listeners::{check_listener_address, have_overlap};
 pub use moderation::Moderator;
 pub use monitoring::{
     Monitored, may_be_monitoring_server, serve_monitoring, start_monitoring_server,

@@ -17,7 +17,7 @@ pub fn check_listener_address(
     match bind_listener(address) {
         Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
             let mut listeners = list_listeners();
-            listeners.retain(|&it| is_covered(it, address) || is_covered(address, it));
+            listeners.retain(|&it| have_overlap(it, address));
             let listener = match listeners[..] {
                 [] => Some(address),
                 [listener] => Some(listener),
@@ -28,6 +28,11 @@ pub fn check_listener_address(
         }
         result => result.map(drop),
     }
+}
+
+/// Whether TCP listeners on the two addresses exclude each other.
+pub fn have_overlap(address: SocketAddr, other: SocketAddr) -> bool {
+    is_covered(address, other) || is_covered(other, address)
 }
 
 /// Whether a listener on `other` gets the connections to `address`.
@@ -66,12 +71,32 @@ fn parse_listener(line: &str) -> Option<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
+    use socket2::{Domain, Socket, Type};
+
     use super::*;
+
+    /// While the socket is open, the kernel gives its port to no other process, on any IP address.
+    /// It does not listen, so a listener can bind that port explicitly.
+    fn reserve_port() -> (Socket, u16) {
+        let bind = |text: &str| {
+            let address: SocketAddr = text.parse().unwrap();
+            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+            if address.is_ipv6() {
+                socket.set_only_v6(false)?;
+            }
+            socket.set_reuse_address(true)?;
+            socket.bind(&address.into()).map(|()| socket)
+        };
+        let socket = bind("[::]:0").or_else(|_| bind("0.0.0.0:0")).unwrap();
+        let port = socket.local_addr().unwrap().as_socket().unwrap().port();
+        (socket, port)
+    }
 
     #[test]
     fn address_is_usable_only_if_its_listener_is_released() {
-        for text in ["127.0.0.1:0", "0.0.0.0:0", "[::1]:0", "[::]:0"] {
-            let listener = match bind_listener(text.parse().unwrap()) {
+        for text in ["127.0.0.1", "0.0.0.0", "[::1]", "[::]"] {
+            let (_reservation, port) = reserve_port();
+            let listener = match bind_listener(format!("{text}:{port}").parse().unwrap()) {
                 // The machine has no IPv6.
                 Err(_) if text.starts_with('[') => continue,
                 result => result.unwrap(),

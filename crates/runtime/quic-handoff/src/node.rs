@@ -138,6 +138,7 @@ impl Node {
                 accepts_reservations: true,
                 is_supervised: supervision == Supervision::Notify && is_supervised(),
                 metrics_address: settings.config.metrics_address,
+                xdp_interface: (settings.config.xdp.as_ref()).map(|it| it.interface.clone()),
                 ..ProcessStatus::default()
             }),
             control,

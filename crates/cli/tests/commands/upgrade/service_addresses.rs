@@ -23,15 +23,43 @@ fn node_of_the_previous_release_stays_if_the_new_one_would_not_receive() {
 
 #[test]
 fn node_that_only_a_router_reaches_may_stop_receiving() {
-    let mut site = UpgradableSite::start(1, |_| {});
     let mut ports = PortRange::reserve(1).unwrap();
-    site.edit_first_config(|config| {
-        (config.service.mode, config.service.nodes_receive) = (ReplyMode::Direct, true);
-        config.service.addresses = vec![ports.take_address(1)];
-    });
+    let address = ports.take_address(1);
+    // The node can bind its service address only if the router has another.
+    let mut site = UpgradableSite::start_with(
+        1,
+        |_| {},
+        |layout| layout.nodes[0].service = ServiceConfig::new(vec![address], ReplyMode::Direct),
+    );
+    assert!(UdpSocket::bind(address).is_err());
+    let service = site.site.layout.routers[0].service.clone();
+    let mut description = site.site.describe();
+    description.service_address = service.addresses[0];
+    site.edit_first_config(|config| config.service = service);
     site.upgrade_first_node().expect_success();
-    site.edit_first_config(|_| {});
-    site.upgrade_first_node().expect_success();
+    UdpSocket::bind(address).unwrap();
+    verify_clients(connect_clients(create_client_options(&description, 10)));
+}
+
+#[test]
+fn node_behind_a_router_stays_if_the_new_one_would_reply_from_another_address() {
+    check_reply_addresses(get_binary());
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn node_of_the_previous_release_stays_if_the_new_one_would_reply_from_another_address() {
+    check_reply_addresses(build_previous_release());
+}
+
+/// The node has no connection, so the drain's own checks cannot refuse the upgrade.
+fn check_reply_addresses(old_binary: PathBuf) {
+    let mut site = UpgradableSite::start(1, |options| options.binary = old_binary);
+    let mut ports = PortRange::reserve(1).unwrap();
+    let wrong_service = ServiceConfig::new(vec![ports.take_address(1)], ReplyMode::Direct);
+    site.edit_first_config(|config| config.service = wrong_service);
+    (site.upgrade_first_node()).expect_failure(1, &["would not reply from"]);
+    site.site.nodes[0].check_running().unwrap();
     verify_clients(site.site.connect_clients(10));
 }
 

@@ -24,6 +24,19 @@ fn processes_of_the_previous_release_stay_if_another_program_has_the_metrics_add
     check_metrics_addresses(build_previous_release());
 }
 
+#[test]
+fn old_process_stays_if_the_metrics_address_is_the_interim_nodes_admin_address() {
+    let mut site = UpgradableSite::start(1, |_| {});
+    site.edit_first_config(|config| {
+        let port = config.site.upgrade_port.unwrap();
+        config.metrics_address = Some(SocketAddr::new(config.site.address.ip(), port));
+    });
+    let upgrade = site.start_first_upgrade();
+    upgrade.wait_for_log("has the interim node's TCP port");
+    (upgrade.wait_for_outcome()).expect_failure(1, &["site.upgrade_port"]);
+    site.site.nodes[0].check_running().unwrap();
+}
+
 /// That release does not report its `metrics_address`, and the router's listener answers as its own would.
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
@@ -66,19 +79,28 @@ fn old_process_stays_if_the_xdp_queues_of_all_workers_exceed_the_locked_memory()
             gateway_mac: [2, 0, 0, 0, 0, 1],
         };
         site.edit_first_config(|config| config.xdp = Some(xdp.clone()));
-        let upgrade = create_upgrade_command(site.site.nodes[0].config_path());
-        let mut command = Command::new("prlimit");
-        command.args(["--memlock=2097152", "setpriv", "--bounding-set=-ipc_lock"]);
-        command.arg(upgrade.get_program()).args(upgrade.get_args());
-        site.run_upgrade(command).expect_failure(1, &["ulimit -l"]);
+        upgrade_with_memory_limit(&mut site, 2).expect_failure(1, &["ulimit -l"]);
         site.site.nodes[0].check_running().unwrap();
 
         // The second upgrade finds the first two queues busy, and the third finds all.
         for workers in [2, 3, 3] {
             site.edit_first_config(|it| (it.xdp, it.workers) = (Some(xdp.clone()), workers));
-            site.upgrade_first_node().expect_success();
+            upgrade_with_memory_limit(&mut site, 3).expect_success();
         }
+        upgrade_with_memory_limit(&mut site, 2).expect_failure(1, &["ulimit -l"]);
     });
+}
+
+/// The kernel counts locked memory per user, and only for processes without `CAP_IPC_LOCK`.
+fn upgrade_with_memory_limit(site: &mut UpgradableSite, mebibytes: u32) -> Outcome {
+    let upgrade = create_upgrade_command(site.site.nodes[0].config_path());
+    let mut command = Command::new("prlimit");
+    command.arg(format!("--memlock={}", mebibytes << 20));
+    command.args(["setpriv", "--bounding-set=-ipc_lock"]);
+    // No other test's memory counts for this real user ID.
+    command.arg(format!("--ruid={}", 50_000 + std::process::id() % 10_000));
+    command.arg(upgrade.get_program()).args(upgrade.get_args());
+    site.run_upgrade(command)
 }
 
 fn check_metrics_addresses(old_binary: PathBuf) {

@@ -22,7 +22,7 @@ use ring::{Mapping, Ring};
 const FRAME_SIZE: usize = 2048;
 /// Also the length of both rings, so neither can overflow.
 const FRAME_COUNT: usize = 512;
-/// The kernel releases a previous process's queue in the background, so a restart must wait for it.
+/// The kernel releases a closed socket's queue and locked memory in the background, so a restart must wait for it.
 const BIND_ATTEMPT_COUNT: usize = 100;
 const BIND_RETRY_DELAY: Duration = Duration::from_millis(20);
 const REOPEN_DELAY: Duration = Duration::from_millis(200);
@@ -52,7 +52,9 @@ impl XdpSender {
     pub fn open(interface: &str, queue_index: u32) -> io::Result<Self> {
         let mut result = Self::try_open(interface, queue_index);
         for _ in 1..BIND_ATTEMPT_COUNT {
-            if (result.as_ref()).is_err_and(|error| error.kind() == io::ErrorKind::ResourceBusy) {
+            if let Err(io::ErrorKind::ResourceBusy | io::ErrorKind::QuotaExceeded) =
+                result.as_ref().map_err(io::Error::kind)
+            {
                 thread::sleep(BIND_RETRY_DELAY);
                 result = Self::try_open(interface, queue_index);
             }
@@ -60,15 +62,19 @@ impl XdpSender {
         result
     }
 
-    /// Like [`open`](Self::open), but fails at once if another socket has the queue.
+    /// Like [`open`](Self::open), but fails at once: with `ResourceBusy` if another socket has the
+    /// queue, and with `QuotaExceeded` if the user's locked memory would exceed the limit.
     pub fn try_open(interface: &str, queue_index: u32) -> io::Result<Self> {
-        Self::create(interface, queue_index).map_err(|error| {
+        Self::create(interface, queue_index).map_err(|mut error| {
             let requirement = match error.raw_os_error() {
                 Some(libc::EPERM) => " (it needs CAP_NET_RAW)",
                 Some(libc::EINVAL) => {
                     " (the device needs a queue for each worker: see `ethtool -l`)"
                 }
-                Some(libc::ENOBUFS) => " (it locks 1 MiB for each worker: see `ulimit -l`)",
+                Some(libc::ENOBUFS) => {
+                    error = io::Error::new(io::ErrorKind::QuotaExceeded, error);
+                    " (it locks 1 MiB for each worker: see `ulimit -l`)"
+                }
                 _ => "",
             };
             explain_error(
@@ -76,6 +82,17 @@ impl XdpSender {
                 error,
             )
         })
+    }
+
+    /// Whether this process's limit of locked memory allows `queue_count` queues and nothing else.
+    pub fn fits_memory_limit(queue_count: u32) -> bool {
+        let mut limit = libc::rlimit {
+            rlim_cur: 0,
+            rlim_max: 0,
+        };
+        // SAFETY: the pointer is valid for the call. After a failure the limit stays 0.
+        unsafe { libc::getrlimit(libc::RLIMIT_MEMLOCK, &mut limit) };
+        limit.rlim_cur / (FRAME_COUNT * FRAME_SIZE) as libc::rlim_t >= queue_count.into()
     }
 
     /// Whether the device was down or had been removed at a transmission. The socket then sends

@@ -270,5 +270,6 @@ fn describe_member(member: &MemberInfo) -> MemberStatus {
         incarnation: member.endpoint.incarnation.0,
         release: member.release.clone(),
         keyring_fingerprints: member.keyring_fingerprints,
+        service_addresses: member.service_addresses.clone(),
     }
 }

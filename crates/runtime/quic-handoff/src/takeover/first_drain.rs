@@ -9,6 +9,7 @@ use quic_handoff_admin::{
 };
 use quic_handoff_types::Cost;
 
+use super::service_check::check_reply_addresses;
 use super::{
     POLL_INTERVAL, Progress, REFUSAL_TIMEOUT, Stage, Step, Takeover, describe_unready,
     expect_members, reach_stage,
@@ -100,6 +101,11 @@ impl Takeover<'_> {
             && let Err(reason) = self.check_target()
         {
             return self.wait_for_timeout(REFUSAL_TIMEOUT, reason);
+        }
+        if self.interim.is_in_standby {
+            let members = (self.interim.node).send_takeover_request(Request::ListMembers)?;
+            let members = expect_members(members)?;
+            check_reply_addresses(&self.config.service, &self.predecessor.status, &members)?;
         }
         if self.interim.is_in_standby && self.interim.has_application_panicked() {
             return Err(PANIC_REASON.into());

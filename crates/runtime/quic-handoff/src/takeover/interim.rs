@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_admin::{DrainOptions, DrainProgress, NodeState, Request, Response};
 use quic_handoff_config::NodeConfig;
+use quic_handoff_io::have_overlap;
 use quic_handoff_types::ServerId;
 
 use super::{POLL_INTERVAL, expect_members, expect_status};
@@ -25,6 +26,17 @@ pub(crate) fn create_interim_config(config: &NodeConfig) -> Result<NodeConfig, E
     interim.drain.min_serving_nodes = 0;
     interim.drain.balancer_quiet_period = BALANCER_QUIET_PERIOD;
     Ok(interim)
+}
+
+/// The interim node still listens while the new node of `config` starts.
+pub(super) fn check_interim_port(config: &NodeConfig) -> Result<(), Error> {
+    let admin_address = create_interim_config(config)?.site.address;
+    match config.metrics_address {
+        Some(address) if have_overlap(address, admin_address) => Err(Error::Takeover(format!(
+            "metrics_address = {address} has the interim node's TCP port; change it or site.upgrade_port"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn get_interim_id(server_id: ServerId) -> Result<ServerId, Error> {

@@ -42,8 +42,8 @@ use crate::node::{Role, Supervision};
 use crate::{ApplicationError, Error, Node};
 use added_workers::check_added_workers;
 pub(crate) use interim::create_interim_config;
-use interim::{InterimNode, get_interim_id};
-use panic_monitor::PanicMonitor;
+use interim::{InterimNode, check_interim_port, get_interim_id};
+use panic_monitor::{PanicMonitor, describe_combined_panics};
 use pause_meter::PauseMeter;
 use predecessor::{Predecessor, Presence};
 
@@ -138,6 +138,7 @@ pub(crate) fn take_over<A: Application>(
     let config = NodeConfig::load(config_path)?;
     let mut predecessor = Predecessor::connect(&config)?;
     predecessor.reserve(&config).map_err(Error::Takeover)?;
+    check_interim_port(&config)?;
     predecessor.check_other_ports(&config)?;
     let interim_id = get_interim_id(config.server_id)?;
     check_added_workers(&config, predecessor.status.worker_count..config.workers)?;
@@ -244,6 +245,7 @@ impl Takeover<'_> {
 
     fn finish(mut self) -> Result<Node, Error> {
         reach_stage(self.interim.id, Stage::InterimNodeDrained);
+        let earlier_loss_count = self.losses.len();
         if let Some(description) = self.interim_panics.describe_panics(&self.interim.node) {
             self.record_loss(description);
         }
@@ -251,6 +253,12 @@ impl Takeover<'_> {
             && let Some(description) = self.successor_panics.describe_panics(node)
         {
             self.record_loss(format!("{description} on the new node"));
+        }
+        if self.losses.len() == earlier_loss_count
+            && let Some(node) = &self.successor
+            && let Some(description) = describe_combined_panics(&self.interim.node, node)
+        {
+            self.record_loss(description);
         }
         drop(self.interim.node);
         self.drains.append(&mut self.interim.drains);

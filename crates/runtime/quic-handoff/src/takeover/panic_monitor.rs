@@ -28,10 +28,8 @@ impl PanicMonitor {
 
     /// Describes the connections that panics have closed, if they are too many for a client's own doing.
     pub(super) fn describe_panics(&self, node: &Node) -> Option<String> {
-        self.update_verdict(node, Duration::MAX, 0).then(|| {
-            let panic_count = node.count_connection_panics();
-            format!("panics of the new process's application closed {panic_count} connections")
-        })
+        (self.update_verdict(node, Duration::MAX, 0))
+            .then(|| describe_panic_count(node.count_connection_panics()))
     }
 
     fn update_verdict(&self, node: &Node, timeout: Duration, min_sample_size: u64) -> bool {
@@ -45,4 +43,17 @@ impl PanicMonitor {
         }
         self.is_limit_exceeded.get()
     }
+}
+
+/// Like [`PanicMonitor::describe_panics`], for the sum of two nodes that each connection has passed.
+pub(super) fn describe_combined_panics(interim: &Node, successor: &Node) -> Option<String> {
+    let panic_count = interim.count_connection_panics() + successor.count_connection_panics();
+    (panic_count >= MIN_PANIC_COUNT
+        && panic_count
+            >= interim.count_arrivals().max(successor.count_arrivals()) / PANIC_SHARE_DIVISOR)
+        .then(|| describe_panic_count(panic_count))
+}
+
+fn describe_panic_count(panic_count: u64) -> String {
+    format!("panics of the new process's application closed {panic_count} connections")
 }

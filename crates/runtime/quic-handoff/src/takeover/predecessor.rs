@@ -107,10 +107,20 @@ impl Predecessor {
     /// Opens together the queues that this process does not have, because each locks memory.
     fn check_xdp_queues(&self, interface: &str, queue_count: u32) -> io::Result<()> {
         let common_count = queue_count.min(self.status.worker_count as u32);
-        let (first_sender, indexes) = match XdpSender::try_open(interface, 0) {
-            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
-                (None, common_count..queue_count)
+        // Release `f22cd66` does not report its interface.
+        let may_have_queues = self.lacks_reservations()
+            || (self.status.process.iter())
+                .any(|it| it.xdp_interface.as_deref() == Some(interface));
+        let is_released = |error: &io::Error| match error.kind() {
+            io::ErrorKind::ResourceBusy => true,
+            // The kernel locks the memory first, and this process's queues can use all of it.
+            io::ErrorKind::QuotaExceeded => {
+                may_have_queues && XdpSender::fits_memory_limit(queue_count)
             }
+            _ => false,
+        };
+        let (first_sender, indexes) = match XdpSender::try_open(interface, 0) {
+            Err(error) if is_released(&error) => (None, common_count..queue_count),
             result => (Some(result?), 1..queue_count),
         };
         let senders = indexes.map(|index| XdpSender::open(interface, index));
