@@ -37,6 +37,8 @@ pub struct Scenario {
     pub max_unreached_count: usize,
     /// The length of the shortest reply that it drops.
     pub min_dropped_length: usize,
+    /// The probability that it drops such a reply. `None` drops all.
+    pub reply_drop_rate: Option<f64>,
     /// With this many handshakes in progress, a worker answers with a Retry packet.
     pub retry_threshold: usize,
     /// Whether the nodes run the gateway. [`Self::enable_gateway`] sets it.
@@ -81,6 +83,7 @@ impl Scenario {
             unfit_node: None,
             max_unreached_count: usize::MAX,
             min_dropped_length: 0,
+            reply_drop_rate: None,
             retry_threshold: 1024,
             has_gateway: false,
             matches: Default::default(),

@@ -312,6 +312,8 @@ impl Simulation<'_> {
                         && index < simulation.scenario.client_count
                         && index < simulation.scenario.max_unreached_count
                         && bytes.len() >= simulation.scenario.min_dropped_length
+                        && (simulation.scenario.reply_drop_rate)
+                            .is_none_or(|rate| simulation.random.random_bool(rate))
                     {
                         return;
                     }

@@ -128,3 +128,37 @@ fn connections_return_from_a_target_whose_link_becomes_lossy_during_the_drain() 
         assert!(progress.returned > 0, "{progress:?}");
     }
 }
+
+/// Node 1 cannot reach router 0, so the nodes' lists of preferred routers differ.
+#[test]
+fn lossy_target_is_found_if_the_source_cannot_reach_another_router() {
+    let cases = [(0.0, DrainPhase::SafeToStop), (0.5, DrainPhase::Refused)];
+    for (seed, (loss_rate, expected)) in (0..6).zip(cases.into_iter().cycle()) {
+        let mut scenario = create_site(seed, 2, 20);
+        (scenario.ingress, scenario.router_count) = (Ingress::Relay, 2);
+        let cut = impair_link([Member::Router(0), Member::Node(1)], 1.0, 20_000);
+        let loss = impair_link([Member::Router(1), Member::Node(2)], loss_rate, 20_000);
+        for action in [cut, loss] {
+            scenario.add_action(Trigger::Time(millis(1_000)), action);
+        }
+        let outcome = run_scenario(scenario.add_action(DRAIN_TIME, Action::drain(1)));
+        let progress = &outcome.drains[0].progress;
+        assert_eq!(progress.phase, expected, "seed {seed}: {progress:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "connections stayed on a node that loses many of its replies")]
+fn known_issue_drain_avoids_a_target_whose_direct_replies_are_lossy() {
+    for seed in 0..4 {
+        let mut scenario = create_site(seed, 2, 20);
+        scenario.reply_drop_rate = Some(0.4);
+        (scenario.add_action(START, Action::DropReplies(2)))
+            .add_action(DRAIN_TIME, Action::drain(1));
+        let progress = run_scenario(&scenario).drains.remove(0).progress;
+        assert!(
+            progress.phase != DrainPhase::SafeToStop,
+            "connections stayed on a node that loses many of its replies: {progress:?}"
+        );
+    }
+}

@@ -5,12 +5,12 @@
 //! so a busy or paused node loses none. Each relay also returns probes to this worker, which shows the
 //! loss on this node's own link. Every release relays and acknowledges these probes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_ownership::Route;
-use quic_handoff_routing::{Channel, Endpoint, ForwardTag, RecordHeader, RecordKind};
+use quic_handoff_routing::{Channel, Endpoint, ForwardTag, MemberTable, RecordHeader, RecordKind};
 use quic_handoff_types::{Instant, ServerId, WorkerId};
 
 use super::egress::Egress;
@@ -90,12 +90,14 @@ struct Check {
 struct Relay {
     endpoint: Endpoint,
     has_passed: bool,
-    /// The probes that it returns to this worker, then those that the target answers through a relay,
-    /// then those that the target answers directly.
+    /// The routes by which the target answers. The first round selects them.
+    answer_routes: Vec<Route>,
+    /// The probes that it returns to this worker, then those of each of `answer_routes`.
     series: [Series; SERIES_COUNT],
 }
 
-const SERIES_COUNT: usize = 3;
+/// The most series of one relay.
+const SERIES_COUNT: usize = 10;
 
 #[derive(Clone, Copy, Default)]
 struct Series {
@@ -123,6 +125,7 @@ impl LossProber {
         let create_relay = |endpoint| Relay {
             endpoint,
             has_passed: false,
+            answer_routes: Vec::new(),
             series: Default::default(),
         };
         let check = Check {
@@ -216,19 +219,16 @@ impl Check {
             server_id,
             index: 0,
         };
-        let relays = self.relays.iter().enumerate();
+        let relays = self.relays.iter_mut().enumerate();
         for (relay_index, relay) in relays.filter(|(_, it)| !it.has_passed) {
-            let mut routers = egress.members().routers().iter();
-            let router_index = routers.position(|router| *router == relay.endpoint);
-            let paths = [
-                (local, Route::Direct),
-                (target, Route::Relayed(router_index.unwrap_or(0) as u32)),
-                (target, Route::Direct),
-            ];
-            // Where replies leave through the router, the way back to it must work too.
-            let path_count = SERIES_COUNT - usize::from(egress.reply_mode == ReplyMode::Relay);
+            if self.round_count == 0 {
+                relay.answer_routes =
+                    select_answer_routes(relay.endpoint, egress.members(), egress.reply_mode);
+            }
+            let target_paths = relay.answer_routes.iter().map(|&route| (target, route));
+            let paths = std::iter::once((local, Route::Direct)).chain(target_paths);
             let destination = relay.endpoint.get_destination(0, Channel::Tunnel);
-            for (offset, &(worker, answer_route)) in paths[..path_count].iter().enumerate() {
+            for (offset, (worker, answer_route)) in paths.enumerate() {
                 let index = (relay_index * SERIES_COUNT + offset) as u64;
                 let tag = ForwardTag {
                     origin: local,
@@ -244,6 +244,31 @@ impl Check {
         }
         self.round_count += 1;
     }
+}
+
+/// The routes for the answers to the probes that go through `relay`. The best of them counts.
+///
+/// The target applies the index of [`Route::Relayed`] to its own preferred routers. If this node does not
+/// prefer every router, the two lists may differ, and any index may be that of `relay`.
+fn select_answer_routes(
+    relay: Endpoint,
+    members: &MemberTable,
+    reply_mode: ReplyMode,
+) -> Vec<Route> {
+    let entries = members.router_entries();
+    let indices = if entries.iter().all(|it| it.is_preferred) {
+        // The `worker_count` of `relay` includes only the workers that it uses.
+        let index = (members.routers().iter()).position(|it| it.site_address == relay.site_address);
+        vec![index.unwrap_or(0)]
+    } else {
+        // A router has an entry for each of its service addresses.
+        let routers: BTreeSet<_> = entries.iter().map(|it| it.endpoint.site_address).collect();
+        (0..routers.len().min(SERIES_COUNT - 2)).collect()
+    };
+    let relayed_routes = (indices.into_iter()).map(|index| Route::Relayed(index as u32));
+    // Where replies leave through the router, the way back to it must work too.
+    let direct_route = (reply_mode != ReplyMode::Relay).then_some(Route::Direct);
+    relayed_routes.chain(direct_route).collect()
 }
 
 impl Relay {
@@ -282,5 +307,35 @@ impl Series {
 
     fn compute_delivery_rate(&self) -> f64 {
         f64::from(self.answer_count) / f64::from(self.sample_size.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_routing::{Incarnation, RouterEntry};
+
+    use super::*;
+
+    #[test]
+    fn answers_return_through_a_router_that_uses_only_some_of_its_workers() {
+        let routers = [1, 2].map(|host| Endpoint {
+            site_address: ([192, 0, 2, host], 7000).into(),
+            incarnation: Incarnation(host.into()),
+            worker_count: 2,
+        });
+        let entries = routers.map(|router| RouterEntry {
+            endpoint: Endpoint {
+                worker_count: 1,
+                ..router
+            },
+            ingress: None,
+            is_reachable: true,
+            is_preferred: true,
+        });
+        let relay = entries[1].endpoint;
+        let members =
+            MemberTable::new(Vec::new(), routers.into()).with_router_entries(entries.into());
+        let routes = select_answer_routes(relay, &members, ReplyMode::Relay);
+        assert_eq!(routes, [Route::Relayed(1)]);
     }
 }
