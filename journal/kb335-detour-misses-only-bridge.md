@@ -8,6 +8,7 @@
 
 **Fix.** A member also remembers a node that confirms the other end, and the detour goes there. The choice of the relay is unchanged.
 
-**Test.** `rooms::joins_find_the_only_node_with_a_link_while_a_router_is_the_relay` in the simulator.
+**Test.** `cut_links::node_that_reaches_both_ends_is_known_while_a_router_is_the_relay` shows the choice of the node. The simulator's
+`rooms::joins_find_the_only_node_with_a_link_while_a_router_is_the_relay` runs such joins, but also passes without the fix. Only real processes showed the failed joins.
 
 **Cost.** No message has changed. Speed is not measured.

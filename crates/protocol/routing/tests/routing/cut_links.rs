@@ -29,6 +29,23 @@ fn relay_of_a_cut_link_reaches_both_ends_and_is_replaced_when_it_stops() {
     site.run_until(2 * SECOND, |site| get_relay(site, 0, 4).is_none());
 }
 
+#[test]
+fn node_that_reaches_both_ends_is_known_while_a_router_is_the_relay() {
+    let mut site = VirtualSite::start(5, 1, Duration::ZERO);
+    (0..4).for_each(|node| site.cut_link(node, 4));
+    site.run_for(SECOND);
+    let get_node_id = |site: &VirtualSite| site.members[0].table().get_relay(ServerId(4))?.node_id;
+    assert_eq!(
+        (get_relay(&site, 0, 4), get_node_id(&site)),
+        (Some(5), None)
+    );
+    site.cut_links.clear();
+    (0..3).for_each(|node| site.cut_link(node, 4));
+    site.run_for(2 * SECOND);
+    assert_eq!(get_relay(&site, 0, 4), Some(5));
+    assert_eq!(get_node_id(&site), Some(ServerId(3)));
+}
+
 /// After each restart, node 0 hears node 1 before the router does.
 #[test]
 fn two_quick_restarts_of_a_node_are_no_cut_link() {
