@@ -16,6 +16,7 @@ mod limits;
 mod links;
 mod mixed_releases;
 mod monitoring;
+mod muted_clients;
 mod ports;
 mod programs;
 mod stream_ends;

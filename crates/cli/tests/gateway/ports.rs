@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use quic_handoff_gateway::protocol::ErrorCode;
 use quinn::Connection;
 
 use crate::handover::upgrade_connector;
+use crate::muted_clients::connect_client_with_mute_flag;
 use crate::support::*;
 
 /// If the kernel alone chose among its 28,232 ports, about 14 of these clients would share one.
@@ -19,7 +22,7 @@ async fn no_client_gets_the_port_of_a_closed_one_even_after_an_upgrade() {
         if batch_index == 15 {
             _successor = Some(upgrade_connector(&site));
         }
-        let clients = connect_batch(&site, &backend, &mut senders).await;
+        let clients = connect_batch(&site, &backend, &mut senders, &Arc::default()).await;
         clients.iter().for_each(|it| it.close(0u8.into(), b""));
     }
 }
@@ -55,12 +58,15 @@ async fn check_ports_across_a_crash(is_reboot: bool) {
     let mut site = GatewaySite::start();
     let backend = site.start_backend().await;
     let (mut senders, mut open_clients) = (BTreeSet::new(), Vec::new());
+    let mut is_muted = Arc::new(AtomicBool::new(false));
     for batch_index in 0..30 {
         if batch_index == 15 {
             if is_reboot {
                 prepare_reboot(&mut site, &senders).await;
             }
-            // quinn replaces a close's reason if a stateless reset follows, so each is read at once.
+            // A packet that follows the node's closing period gets a stateless reset, with which quinn
+            // replaces the close's reason. So these clients send no more, and each reason is read at once.
+            std::mem::take(&mut is_muted).store(true, Ordering::Relaxed);
             let spawn_check = |client| {
                 tokio::spawn(async move { expect_close(&client, ErrorCode::SessionLost).await })
             };
@@ -71,7 +77,7 @@ async fn check_ports_across_a_crash(is_reboot: bool) {
                 check.await.unwrap();
             }
         }
-        let clients = connect_batch(&site, &backend, &mut senders).await;
+        let clients = connect_batch(&site, &backend, &mut senders, &is_muted).await;
         match batch_index % 2 {
             0 => open_clients.extend(clients),
             _ => clients.iter().for_each(|it| it.close(0u8.into(), b"")),
@@ -84,10 +90,11 @@ async fn connect_batch(
     site: &GatewaySite,
     backend: &Backend,
     senders: &mut BTreeSet<SocketAddr>,
+    is_muted: &Arc<AtomicBool>,
 ) -> Vec<Connection> {
     let mut clients = Vec::new();
     for _ in 0..30 {
-        let client = site.connect_client().await;
+        let client = connect_client_with_mute_flag(site, is_muted.clone()).await;
         client.send_datagram("hello".into()).unwrap();
         clients.push(client);
     }
