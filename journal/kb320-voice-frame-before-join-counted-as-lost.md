@@ -9,8 +9,11 @@ during a handoff, and pass the room before the join. A trace of every frame on t
 
 **Fix.** A missing frame counts once a payload that preceded it was sent after JOINED had arrived. Every frame of a speaker who joined later counts, as before.
 
-**Test.** `frame_that_may_have_passed_before_the_join_is_not_lost_but_a_later_one_is`.
+**Review.** That rule alone exempted a gap of any length that began before JOINED. So a frame also counts if the speaker's period puts it after JOINED.
 
-**Cost.** A real loss between a member's join and the first payload that the speaker sends after JOINED is not counted.
+**Tests.** `frame_that_may_have_passed_before_the_join_is_not_lost_but_a_later_one_is`, `gap_that_begins_before_joined_is_lost_from_its_first_frame_after_joined`.
+
+**Cost.** A real loss of a frame that may have been scheduled before JOINED arrived is not counted. The period needs two consecutive frames after JOINED and
+one frame from before it. Without them, counting starts at the first payload that was sent after JOINED.
 
 **Not changed.** With four or more copies of that test on 4 cores, some frames reach the room over 600 ms late, after their listener has left, and count as lost.

@@ -37,8 +37,39 @@ struct Sender {
     /// The first frame that is known to follow this member's join. An earlier one may have passed the
     /// room before that join, even if it has overtaken a payload that passed after it.
     first_due_index: Option<u32>,
+    /// The index and `scheduled_us` of the last received frame that was scheduled before JOINED arrived.
+    early_frame: Option<(u32, u64)>,
+    /// The same of the latest received frame that was scheduled after that.
+    latest_frame: Option<(u32, u64)>,
+    /// The shortest interval between two consecutive frames. A silence only lengthens an interval.
+    period_us: Option<u64>,
     /// What it means if one of its frames is missing.
     gap_cause: GapCause,
+}
+
+impl Sender {
+    fn record_frame_time(&mut self, header: &PayloadHeader, joined_us: u64) {
+        let frame = (header.index, header.scheduled_us);
+        if header.scheduled_us < joined_us {
+            self.early_frame = self.early_frame.max(Some(frame));
+        } else if let Some((index, scheduled_us)) = self.latest_frame.replace(frame)
+            && header.index.checked_sub(index) == Some(1)
+        {
+            let interval_us = header.scheduled_us.saturating_sub(scheduled_us);
+            self.period_us = Some(interval_us.min(self.period_us.unwrap_or(u64::MAX)));
+        }
+    }
+
+    /// Whether frame `index` is known to follow the join of a member that got JOINED at `joined_us`.
+    fn is_frame_due(&self, index: u32, joined_us: u64) -> bool {
+        let compute_earliest_time = || {
+            let (early_index, scheduled_us) = self.early_frame?;
+            let frame_count = u64::from(index.checked_sub(early_index)?);
+            scheduled_us.checked_add(self.period_us?.checked_mul(frame_count)?)
+        };
+        self.first_due_index.is_some_and(|first| index >= first)
+            || compute_earliest_time().is_some_and(|time_us| time_us >= joined_us)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -170,7 +201,9 @@ impl MembershipVerifier {
         if member_id == self.member_id {
             return Err("a speaker received its own voice frame".into());
         }
+        let joined_us = self.joined_us;
         let sender = self.get_sender(member_id, header);
+        sender.record_frame_time(header, joined_us);
         let range = sender.voice_range.get_or_insert(header.index..header.index);
         // The frames around an earlier member's first one may have passed before the join.
         if header.index < range.start {
@@ -227,7 +260,7 @@ impl MembershipVerifier {
     /// The frames that never arrived: those of unimpaired speakers, and those of impaired ones.
     pub fn count_lost_frames(&self) -> (u64, u64) {
         let is_due = |&(member_id, index): &(MemberId, u32)| {
-            (self.senders[&member_id].first_due_index).is_some_and(|first| index >= first)
+            self.senders[&member_id].is_frame_due(index, self.joined_us)
         };
         let count = |expected| {
             self.missing_frames
@@ -310,6 +343,25 @@ mod tests {
             };
             verifier.verify_voice(1, &header).unwrap();
             assert_eq!(verifier.count_lost_frames(), (lost_count, 0), "{index}");
+        }
+    }
+
+    /// The period is 20 µs, so frames 6 to 9 may precede JOINED. The gap may also contain a silence.
+    #[test]
+    fn gap_that_begins_before_joined_is_lost_from_its_first_frame_after_joined() {
+        for silence_us in [0, 5_000] {
+            let mut verifier = create_verifier();
+            let later_frames = [(55, 1_010), (56, 1_030), (57, 9_000)];
+            let later_frames = later_frames.map(|(index, time_us)| (index, time_us + silence_us));
+            for (index, scheduled_us) in [(5, 10)].into_iter().chain(later_frames) {
+                let header = PayloadHeader {
+                    scheduled_us,
+                    voice_count: index,
+                    ..create_header(index)
+                };
+                verifier.verify_voice(1, &header).unwrap();
+            }
+            assert_eq!(verifier.count_lost_frames(), (45, 0), "{silence_us}");
         }
     }
 
