@@ -9,7 +9,8 @@ other failed router. The copies of replies for a dead router were sent in the sa
 
 **Fix.** Each connection takes the other routers in turn. Each doubling of a silence sends PINGs through half of them, so two doublings reach all.
 
-**What remains.** If another router has the same service address, routers with a different one get no PING.
+**What remains.** If another router has the same service address, routers with a different one get no PING:
+`known_issue_router_with_another_service_address_gets_no_ping`.
 
 **Tests.** `routers::listeners_survive_when_all_routers_but_one_lose_their_link_to_the_clients` and
 `copies_of_one_connection_reach_each_router_in_turn`.

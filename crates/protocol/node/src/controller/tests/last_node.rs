@@ -77,6 +77,7 @@ fn is_cordoned_node_ready_alone(connection_counts: &[usize]) -> bool {
 #[test]
 fn cordoned_node_that_is_cut_off_stays_out_of_the_balancer() {
     assert!(!is_cordoned_node_ready_alone(&[20, 100, 100]));
+    assert!(!is_cordoned_node_ready_alone(&[0, 0]));
 }
 
 #[test]

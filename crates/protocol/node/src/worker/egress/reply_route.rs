@@ -311,6 +311,32 @@ mod tests {
         assert_eq!(rounds, [[3; 30], [4; 30], [2; 30]]);
     }
 
+    /// Routers 1 and 2 share a service address, and may both have lost their link to the clients.
+    #[test]
+    #[should_panic(expected = "router 3 gets no PING")]
+    fn known_issue_router_with_another_service_address_gets_no_ping() {
+        let entries = [(1, 443), (2, 443), (3, 444)].map(|(router, port)| RouterEntry {
+            endpoint: Endpoint {
+                site_address: get_address(100 * router),
+                incarnation: Incarnation(router.into()),
+                worker_count: 1,
+            },
+            ingress: Some(get_ingress(router, port)),
+            is_reachable: true,
+            is_preferred: true,
+        });
+        let routers = RouterSockets {
+            entries: entries.into(),
+            ..RouterSockets::default()
+        };
+        let others = routers.list_other_ingresses(get_ingress(1, 443)).unwrap();
+        assert!(others.contains(&get_ingress(2, 443)));
+        assert!(
+            others.contains(&get_ingress(3, 444)),
+            "router 3 gets no PING"
+        );
+    }
+
     #[test]
     fn dead_router_is_replaced_only_by_one_with_its_service_address() {
         // Routers 1 and 2 share a service address.
