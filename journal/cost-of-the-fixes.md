@@ -21,3 +21,13 @@ A later series, made in the same way, has each run's median only:
 | Largest stall of the source's loss-free clients, ms | 14, 23, 43 | 16, 11, 26 |
 
 Nothing was lost. The median drain took 117 ms longer.
+
+A series of `b89f43c3` could not measure a cost, because its host withheld 286 to 763 s of vCPU time in each run:
+
+| | `f22cd66` | `b89f43c3` |
+|---|---|---|
+| Safe to stop, ms | timed out, 1159, 2780 | 1846, 1126, 3310 |
+| Largest stall of the source's loss-free clients, ms | none reported, 101, 2769 | 832, 41, 656 |
+| Datagrams lost | none reported, 0, 6644 | 9793, 0, 0 |
+
+No completed run lost a connection or a byte. In availability, the fixes cost the refusals of [KB279](kb279-vanished-idle-clients-refuse-drain.md) and [KB340](kb340-starved-target-is-refused.md).

@@ -17,4 +17,4 @@
 At the full load, a scenario that leaves two nodes, or starves a node to a quarter of a core at 35% load, overloads the site by itself. Its stalls then say
 nothing about a handoff, so `--fit-load` is the meaningful trial for it.
 
-**Not run.** The restored `--peak` and the rollout at the reference rate need an idle machine of about 32 cores.
+The restored `--peak` [fails in five of six scenarios](kb341-trials-at-full-peak.md). **Not run:** the rollout at the reference rate, which needs an idle machine of about 32 cores.

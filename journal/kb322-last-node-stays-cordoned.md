@@ -7,12 +7,12 @@ and behind a balancer that follows `/ready`, all 118 to 141 connections on the h
 
 **Cause.** Only an empty source looked for being the last node. A timeout cordoned it whatever its peers' states, and only a draining node stayed ready as the last route to its connections.
 
-**Fix.** A source with connections is refused once no other node has been left for 5 s. A drain that fails cordons its node only while a peer serves.
+**Fix.** A source with connections is refused at its deadline if too few nodes serve. A drain that fails cordons its node only while a peer serves.
 
-**Result.** With a balancer and with a router, the drain was refused after 5.7 s, and every connection on the source survived.
+**Result.** With a balancer and with a router, the drain was refused, and every connection on the source survived.
 
 **Still open.** A node that an operator has cordoned stays out of the balancer. Making it ready caused [KB329](kb329-isolated-cordoned-node-is-ready.md), and was undone.
 
 **Tests.** `last_node::drain_is_refused_if_the_last_other_node_fails_while_connections_remain` and `known_issue_cordoned_node_is_not_ready_after_its_only_peer_has_crashed`.
 
-**Cost.** A drain whose only peer returns after more than 5 s must be started again. New clients are refused during those 5 s.
+**Cost.** New clients are refused until the drain's timeout. A refusal after 5 s caused [KB342](kb342-isolated-source-is-refused.md).

@@ -41,8 +41,6 @@ const PARTIAL_PATH_PERIOD: Duration = Duration::from_secs(5);
 /// How long after its last commit a drain waits for unconfirmed clients, if client packets may not
 /// reach some target. A client that has tried that target answers only at its next probe timeout.
 const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a drain with connections waits for another node to return, once all have failed.
-const LAST_NODE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The extra time that a drain gets to become safe to stop, after it closed connections or the
 /// application last took their input.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -69,8 +67,6 @@ pub(super) struct Drain {
     capacity_errors: Vec<String>,
     /// Since when the targets' load has left too little room, and the connections that then remained.
     shortage: Option<(Instant, u64)>,
-    /// Since when every other node has been absent or drained.
-    last_node_time: Option<Instant>,
     /// Whether the workers have got a [`Command::StartDrain`], which a deferred shutdown may have.
     has_started_workers: bool,
     /// Whether the deadline has passed, so that the remaining connections are closed.
@@ -135,7 +131,6 @@ impl Drain {
             next_selection: now,
             capacity_errors: Vec::new(),
             shortage: None,
-            last_node_time: None,
             has_started_workers: false,
             is_closing: false,
             poll_time: now,
@@ -286,16 +281,7 @@ impl Drain {
         let unmet_condition = (self.stop_conditions).poll_unmet_condition(now, site, workers);
         let unmet_target_condition = self.poll_unmet_target_condition(now, site, workers);
         let unmet_condition = unmet_condition.or(unmet_target_condition);
-        self.last_node_time = (self.is_last_node(site)).then(|| self.last_node_time.unwrap_or(now));
         match self.stage {
-            Stage::Moving { .. }
-                if (self.last_node_time).is_some_and(|time| now - time >= LAST_NODE_TIMEOUT)
-                    && workers.are_settled()
-                    && let Some(reason) = self.find_lack_of_nodes(site) =>
-            {
-                site.set_state(self.initial_state);
-                self.finish(now, DrainPhase::Refused, vec![reason], workers);
-            }
             Stage::Connecting => self.advance_connecting(now, site, workers),
             Stage::Confirming { announcement_time } => {
                 self.advance_confirming(now, announcement_time, site, workers)

@@ -35,7 +35,7 @@ fn drain_is_refused_if_the_last_other_node_fails_while_connections_remain() {
         for timeout_ms in [2_000, 30_000] {
             let mut site = start_stalled_drain(2, timeout_ms, on_timeout);
             site.nodes[1].is_paused = true;
-            assert!(wait_for_refusal(&mut site).elapsed_ms < 7_000.0);
+            assert!(wait_for_refusal(&mut site).elapsed_ms < timeout_ms as f64 + 100.0);
         }
     }
 }
@@ -54,7 +54,7 @@ fn drain_outlasts_a_short_absence_of_the_last_other_node() {
     let mut site = start_stalled_drain(2, 30_000, TimeoutAction::Keep);
     for _ in 0..2 {
         site.nodes[1].is_paused = true;
-        site.run_for(Duration::from_secs(4));
+        site.run_for(Duration::from_secs(8));
         site.nodes[1].is_paused = false;
         site.run_for(Duration::from_secs(1));
     }
