@@ -3,7 +3,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use quic_handoff::admin::{DrainOptions, DrainProgress, NodeStatus, Request, Response};
+use quic_handoff::admin::{DrainOptions, DrainProgress, NodeState, NodeStatus, Request, Response};
 use quic_handoff::config::NodeConfig;
 use quic_handoff::{
     Application, Connection, ConnectionKey, Delivery, Descriptor, Error, Event, MessageId, Node,
@@ -265,8 +265,12 @@ impl Site {
     }
 
     pub fn drain(&self, index: usize) -> DrainProgress {
+        self.drain_with_options(index, &DrainOptions::default())
+    }
+
+    pub fn drain_with_options(&self, index: usize, options: &DrainOptions) -> DrainProgress {
         let mut admin = self.cluster.connect_admin(index).unwrap();
-        admin.run_drain(&DrainOptions::default(), |_| {}).unwrap()
+        admin.run_drain(options, |_| {}).unwrap()
     }
 
     /// Starts an upgrade in place of the first node. `get_controls` gets the server ID of each of its
@@ -309,6 +313,11 @@ impl Site {
         let generator = Generator::start(options).unwrap();
         wait_until(|| generator.get_progress().settled_count == count as u64);
         others().for_each(|other| drop(self.cluster.undrain(other).unwrap()));
+        // `undrain` waits only for the routers.
+        wait_until(|| {
+            matches!(self.send_request(index, Request::ListMembers), Response::Members(members)
+                if members.iter().all(|member| member.state == NodeState::Serving))
+        });
         generator
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use quic_handoff::ServerId;
 use quic_handoff::admin::{DrainOptions, DrainPhase, Request, Response};
 
 use crate::support::{Controls, Site};
@@ -58,9 +59,14 @@ fn drain_stops_using_a_target_that_closes_its_connections_on_arrival() {
         .1
         .closes_on_activation
         .store(true, Ordering::Relaxed);
-    let progress = site.drain(0);
+    // Otherwise the other target can take every connection while this one's link is being set up.
+    let options = DrainOptions {
+        preferred_targets: vec![ServerId(2)],
+        ..DrainOptions::default()
+    };
+    let progress = site.drain_with_options(0, &options);
     assert!(
-        progress.failed_targets[0].reason.contains("closed"),
+        matches!(&progress.failed_targets[..], [target] if target.reason.contains("closed")),
         "{progress:?}"
     );
     assert!((1..=32).contains(&progress.unrecovered), "{progress:?}");

@@ -206,6 +206,12 @@ pub trait Host {
     /// to acknowledge yet, the worker sends it a PING.
     fn poll_client_response(&mut self, key: ConnectionKey) -> Option<ClientResponse>;
 
+    /// The last response of a connection that has been removed, if the server had closed it before
+    /// its client confirmed the handoff to this worker.
+    fn find_unconfirmed_close(&self, _key: ConnectionKey) -> Option<ClientResponse> {
+        None
+    }
+
     /// Makes [`Self::poll_client_response`] send and count only packets of QUIC's minimum datagram
     /// size or more, until the connection's next handoff.
     fn require_full_size_confirmation(&mut self, key: ConnectionKey);

@@ -546,6 +546,10 @@ impl<A: Application, O: Output> Host for HandoffHost<'_, A, O> {
         }
     }
 
+    fn find_unconfirmed_close(&self, key: ConnectionKey) -> Option<ClientResponse> {
+        self.core.table.unconfirmed_closes.find_value(&key)
+    }
+
     fn require_full_size_confirmation(&mut self, key: ConnectionKey) {
         self.update_transport(key, Connection::require_full_size_confirmation);
     }

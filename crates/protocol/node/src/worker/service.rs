@@ -405,10 +405,14 @@ impl<A: Application> Core<A> {
         }
         self.timers.set(slot, Instant::NEVER);
         if let Some(Entry {
+            metadata,
             phase: Phase::Running(connection, _),
-            ..
         }) = self.table.remove(slot)
         {
+            let response = connection.get_client_response(now);
+            if metadata.epoch > 0 && response.is_closed_by_server && !response.is_confirmed {
+                self.table.unconfirmed_closes.insert(metadata.key, response);
+            }
             connection.release(&mut self.transport.buffers);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_routing::IngressId;
 use quic_handoff_transport::{Connection, Frozen, Prepared, prefetch_value};
-use quic_handoff_types::{ConnectionId, ConnectionKey, Instant, WorkerId};
+use quic_handoff_types::{ClientResponse, ConnectionId, ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::WorkerLimits;
@@ -32,6 +32,9 @@ pub(crate) struct ConnectionTable<State> {
     pub(crate) completed_initial_ids: RecentIds<()>,
     /// The connection keys of the latest handshakes that were frozen or prepared here.
     pub(crate) moving_initial_ids: RecentIds<ConnectionKey>,
+    /// The last responses of the latest connections that the server closed after a handoff, before
+    /// their clients had confirmed it. Their source can ask after the closing period.
+    pub(crate) unconfirmed_closes: RecentIds<ClientResponse, ConnectionKey>,
     counts: [usize; Category::COUNT],
     pub(crate) quotas: Quotas,
     pub(crate) resets: ResetIndex,
@@ -142,6 +145,7 @@ impl<State> ConnectionTable<State> {
             slots_by_initial_id: HashMap::new(),
             completed_initial_ids: RecentIds::new(),
             moving_initial_ids: RecentIds::new(),
+            unconfirmed_closes: RecentIds::new(),
             counts: [0; Category::COUNT],
             quotas: Quotas::new(limits),
             resets: ResetIndex::default(),

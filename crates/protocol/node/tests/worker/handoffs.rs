@@ -83,6 +83,18 @@ fn run_drain(source: &mut Fixture, target: &mut Fixture, round_count: usize) {
     }
 }
 
+/// Runs two workers without their clients for `round_count` round trips.
+fn exchange_messages(first: &mut Fixture, second: &mut Fixture, round_count: usize) {
+    for _ in 0..round_count {
+        for fixture in [&mut *first, &mut *second] {
+            fixture.network.now += STEP;
+            (fixture.worker).poll(fixture.network.now, false, &mut fixture.network);
+        }
+        deliver_handoff_messages(first, second);
+        deliver_handoff_messages(second, first);
+    }
+}
+
 /// A draining worker with one connection, which has received credit since its latest poll.
 fn create_source_with_credit() -> Fixture {
     let [mut source, mut target] = create_linked_workers(0);
@@ -241,18 +253,8 @@ fn packet_with_the_serial_of_an_ended_connection_still_reaches_its_owner() {
         .poll_transmit(source.client_now, 1, &mut datagram)
         .unwrap();
     let address = client.address;
-    let exchange_messages = |first: &mut Fixture, second: &mut Fixture| {
-        for _ in 0..200 {
-            for fixture in [&mut *first, &mut *second] {
-                fixture.network.now += STEP;
-                (fixture.worker).poll(fixture.network.now, false, &mut fixture.network);
-            }
-            deliver_handoff_messages(first, second);
-            deliver_handoff_messages(second, first);
-        }
-    };
     run_drain(&mut source, &mut target, 0);
-    exchange_messages(&mut source, &mut target);
+    exchange_messages(&mut source, &mut target, 200);
     assert_eq!(target.worker.get_status().connection_count, 1);
 
     let mut successor = Fixture::with_seed(SOURCE, 2, |_| {});
@@ -268,7 +270,7 @@ fn packet_with_the_serial_of_an_ended_connection_still_reaches_its_owner() {
         network,
     );
     assert_eq!(successor.worker.get_status().counters.stateless_resets, 1);
-    exchange_messages(&mut successor, &mut target);
+    exchange_messages(&mut successor, &mut target, 200);
     assert_eq!(target.network.flushed_count.get(), 1);
 }
 
@@ -289,4 +291,26 @@ fn records_for_an_unreachable_node_avoid_a_silent_router() {
     source.run_for(STEP);
     let (_, next_hop, _) = source.network.site_datagrams[0];
     assert_eq!(next_hop.ip(), nodes[2].endpoint.site_address.ip());
+}
+
+#[test]
+fn close_on_arrival_is_reported_to_a_query_after_the_closing_period() {
+    let [mut source, mut target] = create_linked_workers(0);
+    assert_eq!(source.connect("192.0.2.100", 1), 1);
+    target.closes_on_activation.set(true);
+    let count_closes = |fixture: &mut Fixture| fixture.worker.get_status().counters.closes.server;
+    run_drain(&mut source, &mut target, 0);
+    for _ in 0..200 {
+        if count_closes(&mut target) == 0 {
+            exchange_messages(&mut source, &mut target, 1);
+        }
+    }
+    assert_eq!(count_closes(&mut target), 1);
+    // The source is paused until the target has removed the connection.
+    target.network.now += Duration::from_secs(1);
+    (target.worker).poll(target.network.now, false, &mut target.network);
+    source.network.now = target.network.now;
+    exchange_messages(&mut source, &mut target, 200);
+    let confirmations = source.worker.get_status().confirmations;
+    assert_eq!(confirmations.targets[&ServerId(TARGET)].closed_count, 1);
 }

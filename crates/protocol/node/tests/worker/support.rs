@@ -28,6 +28,7 @@ pub struct Echo {
     datagram_count: usize,
     /// The value of `datagram_count` at the latest flush.
     flushed_count: Rc<Cell<usize>>,
+    closes_on_activation: Rc<Cell<bool>>,
 }
 
 impl Application for Echo {
@@ -49,6 +50,12 @@ impl Application for Echo {
 
     fn flush(&mut self) {
         self.flushed_count.set(self.datagram_count);
+    }
+
+    fn activate(&mut self, (): &mut (), connection: &mut dyn Connection) {
+        if self.closes_on_activation.get() {
+            connection.close(1, "closes_on_activation is set");
+        }
     }
 
     fn save(&self, (): &(), _: &mut Vec<u8>) {}
@@ -130,6 +137,8 @@ pub struct Fixture {
     /// The first datagram that any client sent, with its source.
     pub first_datagram: Option<(SocketAddr, Vec<u8>)>,
     pub client_now: std::time::Instant,
+    /// Whether the application closes each connection that moves here.
+    pub closes_on_activation: Rc<Cell<bool>>,
 }
 
 impl Fixture {
@@ -188,12 +197,14 @@ impl Fixture {
         };
         edit_limits(&mut config.limits);
         let network = Network::default();
+        let closes_on_activation = Rc::<Cell<bool>>::default();
         let mut worker = Worker::new(
             network.now,
             config,
             Echo {
                 datagram_count: 0,
                 flushed_count: network.flushed_count.clone(),
+                closes_on_activation: closes_on_activation.clone(),
             },
             Random::seed_from_u64(seed),
         );
@@ -211,6 +222,7 @@ impl Fixture {
             client_tls,
             first_datagram: None,
             client_now: std::time::Instant::now(),
+            closes_on_activation,
         }
     }
 

@@ -77,10 +77,11 @@ pub(crate) fn answer_confirmation_query<H: Host>(
             context.host.restart_confirmation(key);
         }
         let mut observation = observe_connection(context.host, key);
+        let is_reconfirmation = instruction == Instruction::Reconfirm as u8
+            || instruction == Instruction::AwaitReconfirmation as u8;
         // The client of a closed connection acknowledges nothing, whatever its path is like.
         if matches!(observation, Observation::Running(response) if response.is_closed)
-            && (instruction == Instruction::Reconfirm as u8
-                || instruction == Instruction::AwaitReconfirmation as u8)
+            && is_reconfirmation
         {
             observation = Observation::Absent;
         } else if matches!(observation, Observation::Absent) && is_in_handoff(key) {
@@ -99,6 +100,12 @@ pub(crate) fn answer_confirmation_query<H: Host>(
         {
             recalled_keys.push(key);
         }
+        if matches!(observation, Observation::Absent)
+            && !is_reconfirmation
+            && let Some(response) = context.host.find_unconfirmed_close(key)
+        {
+            observation = Observation::from_response(response);
+        }
         body.put_slice(&observation.encode());
     }
     body.put_u8(1);
@@ -115,10 +122,7 @@ pub(crate) fn observe_connection(host: &mut impl Host, key: ConnectionKey) -> Ob
     // An aborted handoff resets the requirement.
     host.require_full_size_confirmation(key);
     match host.poll_client_response(key) {
-        Some(response) => (response.closing_client_hash).map_or(
-            Observation::Running(response),
-            Observation::ClosedAfterInput,
-        ),
+        Some(response) => Observation::from_response(response),
         None if host.get_epoch(key).is_some() => Observation::Suspended,
         None => Observation::Absent,
     }
@@ -152,6 +156,10 @@ pub(super) fn decode_report(body: &[u8]) -> impl Iterator<Item = Observation> + 
 }
 
 impl Observation {
+    fn from_response(response: ClientResponse) -> Self {
+        (response.closing_client_hash).map_or(Self::Running(response), Self::ClosedAfterInput)
+    }
+
     pub fn is_confirmed(&self) -> bool {
         matches!(self, Self::Running(response) if response.is_confirmed)
     }
