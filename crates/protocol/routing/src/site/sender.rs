@@ -168,8 +168,9 @@ impl SiteSender {
         self.push_from_channel(destination.channel, destination, header, payload)
     }
 
-    /// Like [`push`](Self::push), but the record leaves from the socket of `source_channel`,
-    /// unless it joins earlier records for `destination`.
+    /// Like [`push`](Self::push), but the record leaves from the socket of `source_channel`. The
+    /// records of one flush for `destination` share a socket. If any of them names the channel of
+    /// `destination`, all leave from that one, because a COMMIT waits only for the tunnel socket.
     #[inline]
     pub fn push_from_channel(
         &mut self,
@@ -286,6 +287,9 @@ impl SiteSender {
     #[inline]
     fn get_queue_index(&mut self, source_channel: Channel, destination: &Destination) -> usize {
         if let Some(&index) = self.queue_indexes.get(destination) {
+            if source_channel == destination.channel {
+                self.queues[index].source_channel = source_channel;
+            }
             return index;
         }
         let buffer = self.free_buffers.pop().unwrap_or_default();

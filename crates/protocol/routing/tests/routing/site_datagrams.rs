@@ -138,6 +138,27 @@ fn full_size_client_packets_survive_reordering() {
     assert_eq!(received, records);
 }
 
+/// A COMMIT waits only for the tunnel socket, so a reply on the handoff socket could break P3.
+#[test]
+fn reply_leaves_from_the_tunnel_socket_before_and_after_a_probe() {
+    use Channel::{Handoff, Tunnel};
+    let (mut sender, _) = create_pair(1500);
+    let (probe, reply) = (create_record(64, 0), create_record(1, 100));
+    for (source_channels, expected_channel) in [
+        (&[Handoff, Tunnel][..], Tunnel),
+        (&[Tunnel, Handoff], Tunnel),
+        (&[Handoff, Handoff], Handoff),
+    ] {
+        for &channel in source_channels {
+            let (header, payload) = if channel == Tunnel { &reply } else { &probe };
+            assert!(sender.push_from_channel(channel, &create_destination(), *header, payload));
+        }
+        let mut channels = Vec::new();
+        sender.flush(START, |gso_batch| channels.push(gso_batch.channel));
+        assert_eq!(channels, [expected_channel], "{source_channels:?}");
+    }
+}
+
 #[test]
 fn gaps_count_lost_and_overtaken_datagrams() {
     let (mut sender, mut receiver) = create_pair(1500);
