@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use quic_handoff_admin::{
     Client, DrainOptions, DrainProgress, NodeState, NodeStatus, TimeoutAction,
 };
@@ -105,7 +105,9 @@ impl<'a> Executor<'a> {
                 scope.spawn(|| self.patch_queued_nodes(first_targets.clone()));
             }
         });
+        let final_failure = self.find_final_failure();
         let Progress { state, report, .. } = &mut *self.lock_progress();
+        report.failures.extend(final_failure);
         state.unreported = UnreportedResults::default();
         let error = state.save(self.state_path).err();
         report
@@ -284,17 +286,35 @@ impl<'a> Executor<'a> {
         }
         // Heartbeats may lag, so the node itself decides.
         for (server_id, incarnation) in unconfirmed {
-            let address = self.lock_progress().state.nodes[&server_id].address;
-            let (_, status) = (self.site.connect(NodeAddress { server_id, address }))
-                .with_context(|| {
-                    format!("not drained, because patched node {server_id} is down")
-                })?;
-            ensure!(
-                status.incarnation == incarnation,
-                "not drained, because patched node {server_id} has restarted since it was patched"
-            );
+            (self.check_patched_node(server_id, incarnation))
+                .map_err(|error| anyhow!("not drained, because {error:#}"))?;
         }
         Ok(())
+    }
+
+    /// Fails unless the node answers as the process `incarnation`.
+    fn check_patched_node(&self, server_id: ServerId, incarnation: u64) -> Result<()> {
+        let address = self.lock_progress().state.nodes[&server_id].address;
+        let (_, status) = (self.site.connect(NodeAddress { server_id, address }))
+            .with_context(|| format!("patched node {server_id} is down"))?;
+        ensure!(
+            status.incarnation == incarnation,
+            "patched node {server_id} has restarted since it was patched"
+        );
+        Ok(())
+    }
+
+    /// Describes the first patched node that has died or restarted, unless the rollout has failed.
+    /// No further drain checks the nodes during the last one's command.
+    fn find_final_failure(&self) -> Option<String> {
+        let incarnations = {
+            let progress = self.lock_progress();
+            (progress.report.failures.is_empty()).then(|| progress.patched_incarnations.clone())?
+        };
+        let mut results = (incarnations.into_iter())
+            .map(|(server_id, incarnation)| self.check_patched_node(server_id, incarnation));
+        let error = results.find_map(Result::err)?;
+        Some(format!("{error:#}"))
     }
 
     fn drain_node(

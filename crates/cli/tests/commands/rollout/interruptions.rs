@@ -62,3 +62,12 @@ fn resumed_rollout_reports_the_losses_of_the_drain_that_it_had_started() {
 fn resumed_rollout_reports_the_losses_from_before_its_interrupted_command() {
     check_interruption(false);
 }
+
+#[test]
+fn rollout_fails_if_a_patched_node_restarts_during_the_last_command() {
+    let mut site = TestSite::start(3);
+    let restart_first_node = "{ test $QUIC_HANDOFF_SERVER_ID != 3 || \
+        { touch restart-1; while test -e restart-1; do sleep 0.01; done; }; }";
+    site.run_rollout(restart_first_node, "")
+        .expect_failure(1, &["patched node 1"]);
+}

@@ -1,4 +1,5 @@
 //! Measures the pauses of this process, in which its clients may time out without its knowledge.
+//! During an upgrade, the time for which no router passes their packets counts as a pause too.
 
 use std::time::Duration;
 
@@ -19,16 +20,29 @@ pub(super) struct Pauses {
     idle_close_count: u64,
     /// Whether the connections had dependencies at the previous poll.
     had_dependencies: bool,
+    has_had_router: bool,
+    /// For how long of the current upgrade the connections have been without any router.
+    outage_duration: Duration,
 }
 
 impl Controller {
     pub(super) fn measure_pause(&mut self, now: Instant) {
         let is_interim = self.interim_state.is_some();
-        let is_measuring = is_interim || self.site.is_upgrade_reserved || self.is_drain_active();
+        let is_upgrading = is_interim || self.site.is_upgrade_reserved;
+        let is_measuring = is_upgrading || self.is_drain_active();
+        let has_router = self.site.has_router();
         let pauses = &mut self.site.pauses;
         let interval = pauses.poll_time.map_or(Duration::ZERO, |time| now - time);
+        pauses.has_had_router |= has_router;
+        let is_cut_off = pauses.has_had_router
+            && !has_router
+            && self.workers.get_last_service_packet().is_none();
+        pauses.outage_duration = match is_upgrading && is_cut_off {
+            true => pauses.outage_duration + interval,
+            false => Duration::ZERO,
+        };
         pauses.longest_duration = match is_measuring {
-            true => pauses.longest_duration.max(interval),
+            true => (pauses.longest_duration.max(interval)).max(pauses.outage_duration),
             false => Duration::ZERO,
         };
         // The idle timeout of a connection that has ended is unknown, and may be the shortest.

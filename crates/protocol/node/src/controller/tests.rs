@@ -27,6 +27,8 @@ struct Site {
     now: Instant,
     nodes: Vec<TestNode>,
     router: Membership,
+    /// Whether the router's datagrams are dropped.
+    is_router_silent: bool,
     dial_count: usize,
     /// Whether a dial also gives both ends a link.
     exchanges_keys: bool,
@@ -123,6 +125,7 @@ impl Site {
             now,
             nodes: nodes.collect(),
             router,
+            is_router_silent: false,
             dial_count: 0,
             exchanges_keys: false,
         }
@@ -181,7 +184,9 @@ impl Site {
         }
         self.router.handle_timeout(now);
         self.router.poll_table(now);
-        self.router.flush(now, &mut collect);
+        if !self.is_router_silent {
+            self.router.flush(now, &mut collect);
+        }
         for (address, mut bytes) in datagrams {
             match (0..self.nodes.len()).find(|&index| get_address(index) == address) {
                 Some(index) if self.nodes[index].is_paused => continue,

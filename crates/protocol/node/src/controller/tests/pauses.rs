@@ -54,3 +54,22 @@ fn pause_of_5_seconds_is_a_possible_loss_if_connections_have_dependencies() {
         assert_eq!(has_losses_after_pause(pause_s, &["game"], |_| {}), expected);
     }
 }
+
+#[test]
+fn outage_of_every_router_during_an_upgrade_is_a_possible_loss() {
+    // The second value is whether a balancer also sends packets to the node.
+    for (outage_s, has_balancer, expected) in
+        [(13, false, true), (2, false, false), (13, true, false)]
+    {
+        let mut site = Site::start(&[20, 0], |_, _| {});
+        site.nodes[0].status.last_service_packet = has_balancer.then_some(site.now);
+        site.nodes[0].controller.enter_standby();
+        site.nodes[0].controller.leave_standby();
+        site.is_router_silent = true;
+        site.run_for(Duration::from_secs(outage_s));
+        site.is_router_silent = false;
+        site.run_for(Duration::from_secs(2));
+        let progress = site.run_drain(DrainOptions::default());
+        assert_eq!(progress.has_losses(), expected, "{progress:?}");
+    }
+}
