@@ -59,12 +59,8 @@ pub fn check_keyring_is_current(
     Ok(())
 }
 
-/// Checks that `is_current` holds for the keys of every node and router.
-pub fn check_keyring_is_loaded(
-    site: &Site,
-    keyring_path: &Path,
-    is_current: impl Fn(KeyringFingerprints) -> bool,
-) -> Result<()> {
+/// Fails if a node of the configuration file is not among the members.
+fn list_all_members(site: &Site) -> Result<Vec<MemberStatus>> {
     let members = site.list_members()?;
     let absent_nodes = site.find_absent_nodes(&members);
     ensure!(
@@ -72,6 +68,16 @@ pub fn check_keyring_is_loaded(
         "no live node is at {}; start it, or remove its address from the configuration file",
         format_list(absent_nodes)
     );
+    Ok(members)
+}
+
+/// Checks that `is_current` holds for the keys of every node and router.
+pub fn check_keyring_is_loaded(
+    site: &Site,
+    keyring_path: &Path,
+    is_current: impl Fn(KeyringFingerprints) -> bool,
+) -> Result<()> {
+    let members = list_all_members(site)?;
     let name_members = |is_selected: &dyn Fn(KeyringFingerprints) -> bool| {
         let selected = (members.iter()).filter(|member| is_selected(member.keyring_fingerprints));
         format_list(selected.map(format_member_name))
@@ -130,12 +136,34 @@ fn query_id_rotation(site: &Site) -> Result<Vec<(NodeAddress, IdRotationStatus)>
             (status.old_key_activations).unwrap_or(status.activated_connections);
         Ok((node, status))
     };
-    site.list_nodes()?.into_iter().map(query_node).collect()
+    let nodes = select_nodes(&list_all_members(site)?);
+    nodes.into_iter().map(query_node).collect()
 }
 
 fn format_member_name(member: &MemberStatus) -> String {
     match member.server_id {
         Some(server_id) => format!("node {server_id}"),
         None => format!("the router at {}", member.address),
+    }
+}
+
+#[cfg(all(test, feature = "tools"))]
+mod tests {
+    use quic_handoff::Node;
+    use quic_handoff_cluster::{ClusterOptions, SiteLayout};
+    use quic_handoff_probe::Probe;
+
+    use super::*;
+
+    #[test]
+    fn connection_ids_are_not_replaced_while_a_node_is_absent() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = ClusterOptions::new("quic-handoff", directory.path(), 2);
+        let layout = SiteLayout::generate(&options).unwrap();
+        layout.write_configs().unwrap();
+        let _node = Node::start(&layout.node_config_path(0), |_| Ok(Probe::default())).unwrap();
+        let site = Site::load(&layout.admin_config_path()).unwrap();
+        let error = check_connection_ids_are_replaced(&site).unwrap_err();
+        assert!(error.to_string().contains("no live node"), "{error:#}");
     }
 }

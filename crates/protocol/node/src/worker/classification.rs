@@ -194,4 +194,20 @@ mod tests {
             ]
         );
     }
+
+    /// A client whose Finished is unacknowledged may send only such packets, and has the ID's token.
+    #[test]
+    #[should_panic(expected = "the client gets no reset")]
+    fn known_issue_handshake_packet_of_an_ended_connection_is_not_reset() {
+        let id = Destination::Issued(IssuedId {
+            reset_token: Some([1; 16]),
+            ..UNKNOWN_ID
+        });
+        let action = classify_packet(Router, Handshake, id);
+        assert_eq!(
+            action,
+            Action::Reset(KEY, [1; 16]),
+            "the client gets no reset"
+        );
+    }
 }
