@@ -1,9 +1,10 @@
 //! `rebalance`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use quic_handoff_admin::{DrainOptions, NodeState};
+use quic_handoff_admin::{DrainOptions, MemberStatus, NodeState};
 use quic_handoff_types::{NodeLoad, ServerId};
 use serde::Serialize;
 use serde_json::json;
@@ -11,7 +12,7 @@ use serde_json::json;
 use crate::drain::describe_drain;
 use crate::output::{print_outcome, print_progress, print_result};
 use crate::rollout::is_taking_over;
-use crate::site::{NodeAddress, Site};
+use crate::site::{NodeAddress, Site, select_nodes};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,7 +56,7 @@ struct Transfer {
 pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
     let site = Site::load(&arguments.config)?;
     let mut nodes = Vec::new();
-    let members = site.list_members()?;
+    let members = list_reachable_members(&site)?;
     for member in &members {
         // A drained node may be powered off already.
         let (Some(server_id), NodeState::Serving) = (member.server_id, member.state) else {
@@ -80,6 +81,9 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
             });
         }
     }
+    let addresses: BTreeMap<_, _> = (select_nodes(&members).into_iter())
+        .map(|node| (node.server_id, node))
+        .collect();
     let transfers = plan_transfers(&nodes, arguments.tolerance);
     let (mut moved, mut max_freeze_ms) = (0, 0.0_f64);
     for transfer in &transfers {
@@ -99,7 +103,7 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
             targets: vec![target],
             ..DrainOptions::default()
         };
-        let (mut client, _) = site.connect(site.find_node(source)?)?;
+        let (mut client, _) = site.connect(addresses[&source])?;
         let progress = client.run_drain(&options, |_| {})?;
         ensure!(
             progress.phase.is_success()
@@ -130,6 +134,20 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
     }
     print_outcome(text);
     Ok(())
+}
+
+/// The members in the largest view, if the first node that answers lacks some. It may be cut off.
+fn list_reachable_members(site: &Site) -> Result<Vec<MemberStatus>> {
+    let mut members = site.list_members()?;
+    if !site.find_absent_nodes(&members).is_empty() {
+        for view in site.collect_views().into_iter().filter_map(|it| it.1.ok()) {
+            if select_nodes(&view).len() > select_nodes(&members).len() {
+                members = view;
+            }
+        }
+        members.sort_by_key(|member| member.server_id);
+    }
+    Ok(members)
 }
 
 /// The scarcest resource of a busy site, or else connections by connection limit.

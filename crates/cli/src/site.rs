@@ -180,6 +180,20 @@ impl Site {
         })
     }
 
+    /// The silent nodes that are not among `members`, if the configuration file is a node's. Such a
+    /// file lists only some nodes, so [`Self::find_absent_nodes`] misses the others.
+    pub fn find_silent_nodes(&self, members: &[MemberStatus]) -> Result<BTreeSet<ServerId>> {
+        let mut silent_ids = BTreeSet::new();
+        if self.own_node.is_some() {
+            let nodes = select_nodes(members);
+            let mut statuses = nodes.iter().filter_map(|&node| self.connect(node).ok());
+            let (_, status) = statuses.next().context("no live node answers")?;
+            silent_ids.extend(status.silent_nodes);
+            silent_ids.retain(|&id| nodes.iter().all(|node| node.server_id != id));
+        }
+        Ok(silent_ids)
+    }
+
     pub fn find_node(&self, server_id: ServerId) -> Result<NodeAddress> {
         let nodes = self.list_nodes()?;
         let node = nodes.iter().find(|node| node.server_id == server_id);

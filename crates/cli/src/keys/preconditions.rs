@@ -59,7 +59,7 @@ pub fn check_keyring_is_current(
     Ok(())
 }
 
-/// Fails if a node of the configuration file is not among the members.
+/// Fails if a node of the configuration file is not among the members, or if another one is silent.
 fn list_all_members(site: &Site) -> Result<Vec<MemberStatus>> {
     let members = site.list_members()?;
     let absent_nodes = site.find_absent_nodes(&members);
@@ -67,6 +67,12 @@ fn list_all_members(site: &Site) -> Result<Vec<MemberStatus>> {
         absent_nodes.is_empty(),
         "no live node is at {}; start it, or remove its address from the configuration file",
         format_list(absent_nodes)
+    );
+    let silent_ids = site.find_silent_nodes(&members)?;
+    ensure!(
+        silent_ids.is_empty(),
+        "node {} is silent; start it, or run `declare-dead` if it is down",
+        format_list(silent_ids)
     );
     Ok(members)
 }

@@ -74,7 +74,10 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     // With two lists, a node that joins between them would be neither patched nor absent.
     let members = site.list_members()?;
     let state = prepare_state(arguments, &site, &members, &state_path)?;
-    let absent = find_absent_nodes(arguments, &site, &members, &state)?;
+    let mut silent_ids = site.find_silent_nodes(&members)?;
+    silent_ids.retain(|server_id| !state.nodes.contains_key(server_id));
+    let absent = find_absent_nodes(arguments, &site, &members, &state, &silent_ids)?;
+    silent_ids.retain(|server_id| !arguments.skip.contains(server_id));
     state.save(&state_path)?;
 
     let mut report = match report_dead_patched_nodes(arguments, &site, &state)? {
@@ -83,6 +86,9 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     };
     report.failures.extend(absent.iter().map(|address| {
         format!("no live node is at {address}; start it, or remove it from the configuration file")
+    }));
+    report.failures.extend(silent_ids.iter().map(|server_id| {
+        format!("node {server_id} is silent; start it, or run `declare-dead` if it is down")
     }));
     report.absent.extend(absent);
     report.elapsed_ms = start_time.elapsed().as_secs_f64() * 1e3;
@@ -189,6 +195,7 @@ fn find_absent_nodes(
     site: &Site,
     members: &[MemberStatus],
     state: &RolloutState,
+    silent_ids: &BTreeSet<ServerId>,
 ) -> Result<Vec<SocketAddr>> {
     let mut absent = site.find_absent_nodes(members);
     absent.retain(|&address| state.nodes.values().all(|node| node.address != address));
@@ -197,12 +204,12 @@ fn find_absent_nodes(
         .filter(|server_id| !state.nodes.contains_key(server_id))
         .collect();
     ensure!(
-        unknown_ids.len() <= absent.len(),
+        (unknown_ids.iter().filter(|id| !silent_ids.contains(id))).count() <= absent.len(),
         "--skip names node {}, but the nodes of this rollout are {}",
         format_list(&unknown_ids),
         format_list(state.nodes.keys())
     );
-    if !absent.is_empty() && unknown_ids.len() == absent.len() {
+    if !absent.is_empty() && unknown_ids.len() >= absent.len() {
         print_progress(format_args!(
             "skipping node {}: no live node is at {}",
             format_list(unknown_ids),

@@ -28,4 +28,5 @@ mod site_network;
 mod soak;
 mod support;
 mod unfit_targets;
+mod unlisted_nodes;
 mod upgrade;
