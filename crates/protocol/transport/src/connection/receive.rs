@@ -353,6 +353,9 @@ impl Connection {
         } else if is_ack_eliciting {
             self.idle.end_liveness_test();
         }
+        if self.recovery.is_first_packet_after_missed_restart(now) {
+            self.request_ping();
+        }
         self.recovery.on_packet_received(
             space,
             number,

@@ -125,6 +125,22 @@ impl Recovery {
         self.application.received.end_number() > self.restart.received_end_number
     }
 
+    /// Whether a packet that arrives at `now` is the first of a client that has missed the probes since
+    /// the restart. It makes [`ClientResponse::is_sending`] true, so the client needs a packet to
+    /// acknowledge before the next probe, which may be seconds away.
+    #[inline]
+    pub fn is_first_packet_after_missed_restart(&self, now: Instant) -> bool {
+        self.pto_count >= SILENT_PTO_COUNT
+            && self.handshake.is_none()
+            && !self.is_sending_at(self.application.received.largest_received_at)
+            && self.is_sending_at(now)
+    }
+
+    /// Whether a packet at `received_at` is too late to have been in flight at the restart.
+    fn is_sending_at(&self, received_at: Instant) -> bool {
+        received_at > self.restart.time + self.pto()
+    }
+
     /// Whether the probe that is being written must be padded to [`MIN_DATAGRAM_SIZE`].
     pub fn take_padding_request(&mut self) -> bool {
         std::mem::take(&mut self.restart.is_padding_due)
@@ -143,7 +159,7 @@ impl Recovery {
             was_silent: self.restart.was_silent || self.handshake.is_some(),
             was_only_sending: self.restart.was_only_sending,
             was_active: self.restart.was_active,
-            is_sending: received_at > self.restart.time + pto,
+            is_sending: self.is_sending_at(received_at),
             elapsed_timeout_count: elapsed_count.try_into().unwrap_or(u8::MAX),
             expected_delay: match is_silent || self.handshake.is_some() {
                 true => Duration::MAX,

@@ -1,5 +1,8 @@
 //! What a connection reports about its client after a handoff, and the IDs of a recalled one.
 
+use std::time::Duration;
+
+use quic_handoff_transport::BufferPool;
 use quic_handoff_transport::frame::Frame;
 use quic_handoff_types::{ClientResponse, Instant};
 
@@ -49,6 +52,35 @@ fn close_before_any_packet_of_the_client_is_the_servers_alone() {
     client.server.connection().close(Instant::default(), 1, "");
     let response = get_response(&mut client);
     assert!(response.is_closed_by_server && response.closing_client_hash.is_none());
+}
+
+/// Firefox acknowledges no packet that holds only an ACK frame.
+#[test]
+fn client_that_returns_between_two_probes_gets_one_packet_to_acknowledge() {
+    let is_ack_eliciting = |packet: &Packet| {
+        (packet.iter_frames()).any(|frame| !matches!(frame, Frame::Ack(_) | Frame::Padding { .. }))
+    };
+    // With the second count, the congestion window is full.
+    for datagram_count in [0, 30] {
+        let mut client = ScriptedClient::connect_default();
+        client.hand_off();
+        let (connection, buffers) = (client.server.connection(), &mut BufferPool::default());
+        for _ in 0..datagram_count {
+            connection.send_datagram(&[&[0; 1000]], buffers).unwrap();
+        }
+        client.wait(Duration::from_secs(1));
+        while client.wait(Duration::from_millis(10)).is_empty() {}
+
+        let mut answers = Vec::new();
+        for _ in 0..10 {
+            answers.extend(client.send(&[Frame::Ping]));
+            answers.extend(client.wait(Duration::from_millis(20)));
+        }
+        answers.retain(is_ack_eliciting);
+        assert_eq!(answers.len(), 1, "datagram_count = {datagram_count}");
+        client.acknowledge(&answers);
+        assert!(get_response(&mut client).is_confirmed);
+    }
 }
 
 #[test]
