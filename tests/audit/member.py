@@ -1,5 +1,6 @@
 """Runs one node or router, and applies its steps of the plan."""
 
+import fcntl
 import itertools
 import json
 import random
@@ -26,6 +27,8 @@ LAST_STEP_TIMEOUT_S = 10
 INTERRUPTION_DELAY_S = 0.03
 LOSS_PERCENT = 10
 CANARY_COUNT = 10
+# The checker requires that these succeed, which a later drain or link fault could prevent.
+EXCLUSIVE_ACTIONS = ("rebalance", "canary", "cordon")
 PORTS = "{ 4433, 7000-7799 }"
 # Late and duplicate packets are `invalid` or `discarded` all the time.
 DROP_COUNTER = re.compile(
@@ -43,6 +46,7 @@ class Member:
         self.binaries = itertools.cycle(binaries)
         self.restart_delay_s = RESTART_DELAY_S
         self.site_directory = run_directory / "site"
+        self.step_lock_path = run_directory / "steps.lock"
         self.directory = self.site_directory / name
         self.config = self.directory / f"{self.role}.toml"
         self.interface = interface
@@ -160,6 +164,16 @@ class Member:
         return self.events.record_command(
             self.name, self.binary, name, self.config, *options, kind=kind, **fields
         )
+
+    def wait_and_apply_step(self, step: Step) -> None:
+        """Waits for any of `EXCLUSIVE_ACTIONS` that a member with the same run directory is applying."""
+        with self.step_lock_path.open("a") as lock:
+            # A key rotation overlaps every other action.
+            if step.action != "load-keys":
+                fcntl.flock(lock, fcntl.LOCK_EX)
+            if step.action not in EXCLUSIVE_ACTIONS:
+                fcntl.flock(lock, fcntl.LOCK_UN)
+            self.apply_step(step)
 
     def apply_step(self, step: Step) -> None:
         process = self.process
@@ -341,7 +355,7 @@ class Member:
             futures = []
             for step in steps:
                 sleep_until(start_time + step.time_s)
-                futures.append(pool.submit(self.apply_step, step))
+                futures.append(pool.submit(self.wait_and_apply_step, step))
             have_clients_ended.wait()
             wait(futures, LAST_STEP_TIMEOUT_S)
             self.is_finished.set()

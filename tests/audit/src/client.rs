@@ -148,9 +148,9 @@ impl rustls::KeyLog for KeyRecorder {
 
 pub fn run_clients(options: Options) -> Result<()> {
     let directory = &options.output_directory;
-    if let Some(address) = options.backend {
-        gateway::start_backend(address, RecordFile::create(directory, "backend.jsonl")?)?;
-    }
+    let start_backend =
+        |address| gateway::start_backend(address, RecordFile::create(directory, "backend.jsonl")?);
+    let backend = options.backend.map(start_backend).transpose()?;
     let run = Arc::new(Run {
         deadline_us: read_clock_us() + options.duration_s * 1_000_000,
         tls_configs: (0..3)
@@ -175,7 +175,12 @@ pub fn run_clients(options: Options) -> Result<()> {
             })
         })
         .collect();
-    (threads.into_iter()).try_for_each(|thread| thread.join().expect("no client thread panics"))
+    (threads.into_iter()).try_for_each(|thread| thread.join().expect("no client thread panics"))?;
+    // The connector resets the sockets of a crashed node 5.5 s later, when its clients may have ended.
+    if let Some(backend) = backend {
+        backend.wait_for_socket_ends(run.deadline_us + run.options.grace_s * 1_000_000);
+    }
+    Ok(())
 }
 
 /// Returns the workloads of each thread. Each shared socket has a thread of its own.

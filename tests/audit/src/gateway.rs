@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -69,17 +71,39 @@ pub async fn exchange_stream(session: &Session) -> Result<()> {
     tokio::try_join!(send, receive).map(drop)
 }
 
-pub fn start_backend(address: SocketAddr, records: RecordFile) -> Result<()> {
+pub struct Backend {
+    open_socket_count: Arc<AtomicUsize>,
+}
+
+impl Backend {
+    /// Returns when the end of every accepted socket is recorded, or at `deadline_us`.
+    pub fn wait_for_socket_ends(&self, deadline_us: u64) {
+        while self.open_socket_count.load(Ordering::SeqCst) > 0 && read_clock_us() < deadline_us {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+pub fn start_backend(address: SocketAddr, records: RecordFile) -> Result<Backend> {
     let listener = TcpListener::bind(address)?;
     socket2::SockRef::from(&listener).listen(4096)?;
     let records = Arc::new(records);
+    let open_socket_count = Arc::new(AtomicUsize::new(0));
+    let backend = Backend {
+        open_socket_count: open_socket_count.clone(),
+    };
     thread::spawn(move || {
         for socket in listener.incoming().flatten() {
-            let records = records.clone();
-            thread::spawn(move || echo_socket(socket, &records));
+            let (records, open_socket_count) = (records.clone(), open_socket_count.clone());
+            open_socket_count.fetch_add(1, Ordering::SeqCst);
+            thread::spawn(move || {
+                let result = echo_socket(socket, &records);
+                open_socket_count.fetch_sub(1, Ordering::SeqCst);
+                result
+            });
         }
     });
-    Ok(())
+    Ok(backend)
 }
 
 fn echo_socket(mut socket: TcpStream, records: &RecordFile) -> io::Result<()> {

@@ -26,6 +26,12 @@ impl HandoverFault {
                 Claimed | Deciding => !self.hits_old_process,
             }
     }
+
+    /// Whether it kills the new process while the step blocks only a worker of the old one. The new
+    /// process must not claim the token before that kill, or the kill would be a crash.
+    fn must_precede_claim(&self) -> bool {
+        self.pause.is_none() && self.step == HandoverStep::Sent && !self.hits_old_process
+    }
 }
 
 impl ScriptContext<'_> {
@@ -40,6 +46,9 @@ impl ScriptContext<'_> {
             new.environment.push((SOCKET_VARIABLE.into(), path.into()));
         }
         let trigger = fault.map(|fault| self.failpoints.arm_trigger(CONNECTOR, fault.step, 0));
+        // The thread that fires this trigger stays blocked until its receiver is dropped.
+        let _claim_barrier = (fault.filter(HandoverFault::must_precede_claim))
+            .map(|_| (self.failpoints).arm_trigger(CONNECTOR, HandoverStep::Restored, 0));
         new.start()?;
         if let Some((fault, trigger)) = fault.zip(trigger) {
             let blocked_thread = (trigger.recv_timeout(STEP_TIMEOUT))
