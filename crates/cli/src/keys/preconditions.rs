@@ -109,6 +109,13 @@ pub fn check_keyring_is_loaded(
             format_list(routers.iter().map(format_member_name))
         );
     }
+    // A router that has just returned is neither among `members` nor silent.
+    let is_checked =
+        |member: &MemberStatus| (members.iter()).any(|it| it.incarnation == member.incarnation);
+    ensure!(
+        site.list_members()?.iter().all(is_checked),
+        "a member has just joined"
+    );
     Ok(())
 }
 
@@ -155,21 +162,49 @@ fn format_member_name(member: &MemberStatus) -> String {
 
 #[cfg(all(test, feature = "tools"))]
 mod tests {
-    use quic_handoff::Node;
+    use std::cell::OnceCell;
+
+    use quic_handoff::{Node, ServerId};
     use quic_handoff_cluster::{ClusterOptions, SiteLayout};
     use quic_handoff_probe::Probe;
 
     use super::*;
 
+    fn create_layout(directory: &Path) -> SiteLayout {
+        let options = ClusterOptions::new("quic-handoff", directory, 2);
+        SiteLayout::generate(&options).unwrap()
+    }
+
+    fn start_node(layout: &SiteLayout, index: usize) -> Node {
+        Node::start(&layout.node_config_path(index), |_| Ok(Probe::default())).unwrap()
+    }
+
     #[test]
     fn connection_ids_are_not_replaced_while_a_node_is_absent() {
         let directory = tempfile::tempdir().unwrap();
-        let options = ClusterOptions::new("quic-handoff", directory.path(), 2);
-        let layout = SiteLayout::generate(&options).unwrap();
+        let layout = create_layout(directory.path());
         layout.write_configs().unwrap();
-        let _node = Node::start(&layout.node_config_path(0), |_| Ok(Probe::default())).unwrap();
+        let _node = start_node(&layout, 0);
         let site = Site::load(&layout.admin_config_path()).unwrap();
         let error = check_connection_ids_are_replaced(&site).unwrap_err();
         assert!(error.to_string().contains("no live node"), "{error:#}");
+    }
+
+    #[test]
+    fn keyring_is_not_loaded_if_a_member_joins_during_the_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut layout = create_layout(directory.path());
+        layout.admin.nodes.truncate(1);
+        layout.write_configs().unwrap();
+        let (_first_node, second_node) = (start_node(&layout, 0), OnceCell::new());
+        let site = Site::load(&layout.admin_config_path()).unwrap();
+        let start_second_node = |_| {
+            second_node.get_or_init(|| start_node(&layout, 1));
+            let check_member = || site.find_node(ServerId(2)).map(drop);
+            wait_for_preconditions(Duration::from_secs(60), check_member).unwrap();
+            true
+        };
+        let error = check_keyring_is_loaded(&site, Path::new(""), start_second_node).unwrap_err();
+        assert!(error.to_string().contains("just joined"), "{error:#}");
     }
 }

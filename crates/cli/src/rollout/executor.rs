@@ -185,6 +185,7 @@ impl<'a> Executor<'a> {
             Ok((mut client, status)) => {
                 self.check_patched_nodes(&mut client, &preferred_targets)?;
                 self.record_interrupted_drain(node, &status)?;
+                self.record_undone_upgrade(node, &status)?;
                 if status.state != NodeState::Drained && !self.arguments.in_place {
                     self.update_record(node, |it| {
                         it.draining_incarnation = Some(status.incarnation)
@@ -351,6 +352,24 @@ impl<'a> Executor<'a> {
         self.update_record(node, |record| record.draining_incarnation = None)
     }
 
+    /// Counts the losses of a handover after which the old process still runs.
+    fn record_undone_upgrade(&self, node: NodeAddress, status: &NodeStatus) -> Result<()> {
+        let finished_drain = (status.drain.as_ref()).filter(|drain| drain.phase.is_finished());
+        let Some(drain) = finished_drain.filter(|_| self.arguments.in_place) else {
+            return Ok(());
+        };
+        let record = self.lock_progress().state.nodes[&node.server_id];
+        let drain_us = Some((drain.elapsed_ms * 1e3) as u64);
+        if record.stage == Stage::Started
+            && record.old_incarnation == Some(status.incarnation)
+            && record.known_drain_us != drain_us
+            && drain.has_losses()
+        {
+            self.record_drain(node, drain);
+        }
+        self.update_record(node, |record| record.known_drain_us = drain_us)
+    }
+
     /// Uses the last queued node with connections, which is the least likely to be patched meanwhile.
     /// A rollout that may close connections accepts a patch to which they cannot move.
     fn start_target_check(&self, target: NodeAddress) -> Option<TargetCheck<'_>> {
@@ -401,6 +420,9 @@ impl<'a> Executor<'a> {
         old_incarnation: Option<u64>,
     ) -> Result<()> {
         let status = status.or_else(|| self.site.connect(node).ok().map(|(_, status)| status));
+        if let Some(status) = &status {
+            self.record_undone_upgrade(node, status)?;
+        }
         let Some(status) = status.filter(|status| {
             old_incarnation.is_some_and(|it| it != status.incarnation) && !is_taking_over(status)
         }) else {

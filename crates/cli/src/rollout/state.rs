@@ -43,6 +43,9 @@ pub struct NodeRecord {
     /// The incarnation whose drain was requested, until a report has counted that drain.
     #[serde(default)]
     pub draining_incarnation: Option<u64>,
+    /// Identifies, by its duration, the drain of `old_incarnation` that no report has to count.
+    #[serde(default)]
+    pub known_drain_us: Option<u64>,
 }
 
 impl NodeRecord {
@@ -53,6 +56,7 @@ impl NodeRecord {
             old_incarnation: None,
             is_takeover_reported: false,
             draining_incarnation: None,
+            known_drain_us: None,
         }
     }
 }
