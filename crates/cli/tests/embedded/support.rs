@@ -1,5 +1,5 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -207,11 +207,16 @@ impl Application for ControlledProbe {
     }
 }
 
-/// Nodes in this process, behind a router process.
+/// Threads share their process's lock on its address space. While many sites start, that lock can
+/// block a node for so long that the other members declare it unreachable.
+static SITE_LOCK: Mutex<()> = Mutex::new(());
+
+/// Nodes in this process, behind a router process. A start waits until the previous site is dropped.
 pub struct Site {
     pub nodes: Vec<(Node, Arc<Controls>)>,
     pub cluster: Cluster,
     _directory: TempDir,
+    _lock: MutexGuard<'static, ()>,
 }
 
 impl Site {
@@ -226,6 +231,7 @@ impl Site {
         edit_config: fn(&mut NodeConfig),
         create_controls: impl Fn(usize) -> Controls,
     ) -> Self {
+        let lock = SITE_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         let directory = tempfile::tempdir().unwrap();
         let binary = env!("CARGO_BIN_EXE_quic-handoff");
         let mut layout = SiteLayout::generate(&ClusterOptions {
@@ -248,6 +254,7 @@ impl Site {
             nodes: (0..node_count).map(start_node).collect(),
             cluster,
             _directory: directory,
+            _lock: lock,
         };
         wait_until(|| {
             let mut statuses = (0..node_count).map(|index| site.get_status(index));
