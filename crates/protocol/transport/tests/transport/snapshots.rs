@@ -213,7 +213,7 @@ fn corrupt_message(fields: &mut Vec<Field>, corruption: &Corruption, depth: usiz
         (Value::Varint(value), 3) => *value = value.wrapping_sub(1),
         (Value::Varint(value), 4..9) => *value = number,
         (Value::Bytes(bytes), 2..4) => bytes.resize(number as usize % (2 * bytes.len() + 2), 1),
-        (Value::Bytes(bytes), 4..9) => *path[7].get_mut(bytes) = number as u8,
+        (Value::Bytes(bytes), 4..9) if !bytes.is_empty() => *path[7].get_mut(bytes) = number as u8,
         _ => fields.push(added_field),
     }
 }
