@@ -1,4 +1,4 @@
-//! The program of the oldest release with which this one must work.
+//! The programs of the earlier releases with which this one must work.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,7 +8,6 @@ const OLDEST_SUPPORTED_REVISION: &str = "8a0f9d9";
 
 /// Builds `QUIC_HANDOFF_OLD_REVISION` or that release, unless `QUIC_HANDOFF_OLD_BINARY` names one.
 pub fn build_earlier_release() -> PathBuf {
-    // Parallel tests would otherwise replace the sources during each other's builds.
     static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
         let revision = std::env::var("QUIC_HANDOFF_OLD_REVISION");
         let revision = revision.unwrap_or(OLDEST_SUPPORTED_REVISION.into());
@@ -17,8 +16,21 @@ pub fn build_earlier_release() -> PathBuf {
     BINARY.clone()
 }
 
+/// Builds the first release that can hand over in place, unless `QUIC_HANDOFF_PREVIOUS_BINARY` names it.
+pub fn build_previous_release() -> PathBuf {
+    static BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
+        build_revision(
+            "f22cd66",
+            "QUIC_HANDOFF_PREVIOUS_BINARY",
+            "previous-release",
+        )
+    });
+    BINARY.clone()
+}
+
 /// Builds `revision` in `directory_name`, unless the variable `binary_variable` names its program.
-pub fn build_revision(revision: &str, binary_variable: &str, directory_name: &str) -> PathBuf {
+/// Call it once for each directory, because concurrent calls replace each other's sources.
+fn build_revision(revision: &str, binary_variable: &str, directory_name: &str) -> PathBuf {
     if let Some(path) = std::env::var_os(binary_variable) {
         return path.into();
     }

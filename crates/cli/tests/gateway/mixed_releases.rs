@@ -13,17 +13,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 
 use crate::closed_clients::fill_buffers;
-use crate::earlier_release::{build_earlier_release, build_revision};
+use crate::earlier_release::{build_earlier_release, build_previous_release};
 use crate::stream_ends::upload_bytes;
 use crate::support::*;
-
-fn build_previous_release() -> PathBuf {
-    build_revision(
-        "f22cd66",
-        "QUIC_HANDOFF_PREVIOUS_BINARY",
-        "previous-release",
-    )
-}
 
 async fn roll_back_connector(site: &mut GatewaySite, old_binary: PathBuf) {
     let mut successor = site.connector.member.prepare_successor();

@@ -4,7 +4,6 @@ use std::fs::Permissions;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -12,21 +11,8 @@ use rustix::process::Signal;
 use super::failures::INTERIM_START;
 use super::site::{UpgradableSite, send_signal};
 use super::{CLIENT_COUNT, stop_router};
-use crate::mixed_releases::earlier_release::build_revision;
+pub use crate::mixed_releases::earlier_release::build_previous_release;
 use crate::support::*;
-
-/// Builds it once, because concurrent builds would share a directory.
-pub fn build_previous_release() -> PathBuf {
-    static BINARY: OnceLock<PathBuf> = OnceLock::new();
-    let build = || {
-        build_revision(
-            "f22cd66",
-            "QUIC_HANDOFF_PREVIOUS_BINARY",
-            "previous-release",
-        )
-    };
-    BINARY.get_or_init(build).clone()
-}
 
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
