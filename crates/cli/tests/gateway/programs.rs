@@ -97,6 +97,16 @@ fn redis_counts_pipelined_commands_exactly_on_one_socket_across_ten_drains() {
     assert_eq!(reply_count, sent_count);
 }
 
+/// The largest `--window` that iperf3 accepts. Its server's default receive buffer overflows when the
+/// datagrams of 170 ms arrive at once.
+fn read_max_socket_buffer_size() -> u64 {
+    let [receive_size, send_size] = ["rmem_max", "wmem_max"].map(|name| {
+        let text = std::fs::read_to_string(format!("/proc/sys/net/core/{name}")).unwrap();
+        text.trim().parse::<u64>().unwrap()
+    });
+    receive_size.min(send_size).min(4 << 20)
+}
+
 #[test]
 #[ignore = "needs iperf3, and ten drains within 20 s"]
 fn iperf3_keeps_its_udp_socket_across_ten_drains() {
@@ -110,8 +120,9 @@ fn iperf3_keeps_its_udp_socket_across_ten_drains() {
     wait_for_line(server.0.stdout.as_mut().unwrap(), "Server listening");
     let (_forwarder, address) = Program::start_forwarder(&mut site);
     let arguments = format!(
-        "--client 127.0.0.1 --port {} --udp --bitrate 4M --length 500 --time {DURATION_SECONDS} --json",
-        address.port()
+        "--client 127.0.0.1 --port {} --udp --bitrate 4M --length 500 --time {DURATION_SECONDS} --json --window {}",
+        address.port(),
+        read_max_socket_buffer_size()
     );
     let mut client = Program::start(&site, "iperf3", &arguments);
     let start = Instant::now();
