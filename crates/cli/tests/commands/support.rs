@@ -188,6 +188,8 @@ pub fn connect_voice_clients(mut options: GeneratorOptions) -> Generator {
     let workload =
         "[[class]]\nname = 'voice'\nrtt_ms = 2\ndatagrams = { rate_hz = 50, bytes = 100 }";
     options.workload = Workload::parse(workload).unwrap();
+    // On the fast path, earlier datagrams can overtake the Finished, which takes the tunnel.
+    options.waits_for_handshake_done = true;
     connect_clients(options)
 }
 

@@ -55,6 +55,8 @@ pub struct ClientOptions {
     pub records_samples: bool,
     /// When the message schedule starts, if not at the end of the handshake.
     pub schedule_start: Option<Instant>,
+    /// Whether traffic starts only when HANDSHAKE_DONE has arrived.
+    pub waits_for_handshake_done: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +84,7 @@ pub struct Client {
     /// The end of the lifetime, and after that the end of [`FINISH_TIMEOUT`].
     phase_deadline: Instant,
     schedule_start: Option<Instant>,
+    waits_for_handshake_done: bool,
     abandons_handshake: bool,
     quic: Quic,
 }
@@ -138,6 +141,7 @@ impl Client {
             phase_deadline: Schedule::poisson(now, settings.mean_lifetime, &mut random)
                 .next_deadline(),
             schedule_start: options.schedule_start,
+            waits_for_handshake_done: options.waits_for_handshake_done,
             quic: Quic::connect(
                 connector,
                 options.client_id,
@@ -212,17 +216,8 @@ impl Client {
                 Event::ConnectionLost { reason } => self.handle_connection_error(&reason),
                 // A closed connection refuses writes, and its `ConnectionLost` event follows.
                 _ if connection.is_closed() => {}
-                Event::Connected => {
-                    let start = self.schedule_start.unwrap_or(recorder.now);
-                    self.session.start_traffic(connection, recorder, start)?;
-                    let previous_phase = std::mem::replace(&mut self.phase, Phase::Running);
-                    if let Phase::Handshaking {
-                        is_finish_requested: true,
-                    } = previous_phase
-                    {
-                        self.finish(self.recorder.now);
-                    }
-                }
+                Event::Connected if self.waits_for_handshake_done => {}
+                Event::Connected => self.start_traffic()?,
                 Event::Stream(event) => {
                     self.session
                         .handle_stream_event(event, connection, recorder)?;
@@ -234,6 +229,27 @@ impl Client {
                 }
                 Event::HandshakeDataReady | Event::DatagramsUnblocked => {}
             }
+        }
+        let connection = &self.quic.connection;
+        if self.waits_for_handshake_done
+            && matches!(self.phase, Phase::Handshaking { .. })
+            && !connection.is_closed()
+            && connection.stats().frame_rx.handshake_done > 0
+        {
+            self.start_traffic()?;
+        }
+        Ok(())
+    }
+
+    fn start_traffic(&mut self) -> Result<(), Violation> {
+        let start = self.schedule_start.unwrap_or(self.recorder.now);
+        (self.session).start_traffic(&mut self.quic.connection, &mut self.recorder, start)?;
+        let previous_phase = std::mem::replace(&mut self.phase, Phase::Running);
+        if let Phase::Handshaking {
+            is_finish_requested: true,
+        } = previous_phase
+        {
+            self.finish(self.recorder.now);
         }
         Ok(())
     }

@@ -64,6 +64,10 @@ pub struct GeneratorOptions {
     /// Whether a client that has lost its connection connects again without regard to
     /// `handshake_rate` or to other handshakes, as independent clients do.
     pub reconnects_at_once: bool,
+    /// Whether a client's traffic starts only when HANDSHAKE_DONE has arrived. A server may drop a
+    /// packet that overtakes the client's Finished
+    /// ([RFC 9001 §5.7](https://www.rfc-editor.org/rfc/rfc9001#section-5.7)).
+    pub waits_for_handshake_done: bool,
     /// An existing directory that receives the client history and the key log.
     pub history_directory: Option<PathBuf>,
 }
@@ -93,6 +97,7 @@ impl GeneratorOptions {
             first_client_id: 0,
             replaces_failed_connections: false,
             reconnects_at_once: false,
+            waits_for_handshake_done: false,
             history_directory: None,
         }
     }

@@ -457,6 +457,7 @@ impl Worker {
             history_clock_offset_us: self.shared.wall_clock_offset_us,
             records_samples: self.slots[index].is_frequent,
             schedule_start,
+            waits_for_handshake_done: shared.waits_for_handshake_done,
         };
         let slot = &mut self.slots[index];
         let now = read_clock();
