@@ -20,6 +20,8 @@ pub use layout::{ClusterOptions, SERVER_NAME, SiteLayout};
 pub use member::Member;
 pub use namespace::{Namespace, run_in_new_namespace, run_script};
 pub use ports::PortRange;
-pub use process::{ResourceUsage, measure_process_usage, spawn_dependent_process};
+pub use process::{
+    ResourceUsage, measure_process_usage, receive_notification, spawn_dependent_process,
+};
 pub use threads::{ProcessThread, ThreadTimes};
 pub use veth::VethNetwork;

@@ -5,7 +5,8 @@ use std::process::{Child, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::process::{
     ResourceUsage, create_dependent_command, measure_process_usage, spawn_dependent_process,
@@ -116,9 +117,14 @@ impl Member {
         self.start()
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP, and waits until every thread has stopped. The other threads run on until the
+    /// one that gets the signal is scheduled.
     pub fn pause(&mut self) -> Result<()> {
-        self.send_signal(Signal::STOP)
+        self.send_signal(Signal::STOP)?;
+        let pid = Pid::from_child(self.child.as_ref().expect("the signal was sent"));
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        retry_on_intr(|| waitid(WaitId::Pid(pid), options))?;
+        Ok(())
     }
 
     /// Sends SIGCONT.

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 use std::sync::{LazyLock, mpsc};
@@ -71,6 +72,20 @@ pub fn spawn_dependent_process(mut command: Command) -> io::Result<Child> {
         .send((command, reply))
         .expect("the spawner thread never ends");
     result.recv().expect("the spawner thread always replies")
+}
+
+/// Reads the next message that a child has sent to its `NOTIFY_SOCKET`.
+///
+/// A SIGCHLD that arrives while the spawning thread blocks signals goes to another thread, where it
+/// interrupts a read that has a timeout.
+pub fn receive_notification(socket: &UnixDatagram) -> io::Result<String> {
+    let mut buffer = [0; 128];
+    loop {
+        match socket.recv(&mut buffer) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => return Ok(String::from_utf8_lossy(&buffer[..result?]).into_owned()),
+        }
+    }
 }
 
 /// What a process has used since it started.

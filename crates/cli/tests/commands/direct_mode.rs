@@ -83,8 +83,7 @@ fn unresolved_neighbor_delays_only_its_own_connections() {
         route_service_addresses(SITE_SIZE..SITE_SIZE + 1);
         let mut clients = connect_both_families(&site);
         clients.iter_mut().for_each(Generator::open_window);
-        (1..SITE_SIZE)
-            .for_each(|index| drop(site.connect_admin(index).unwrap().undrain().unwrap()));
+        (1..SITE_SIZE).for_each(|index| drop(site.undrain(index).unwrap()));
 
         // The neighbor stays unresolved until this count of ARP requests has had no answer.
         let set_request_count = |count: u32| {

@@ -1,9 +1,8 @@
 //! What an operator's monitoring shows.
 
-use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
-use quic_handoff_cluster::spawn_dependent_process;
+use quic_handoff_cluster::{PortRange, spawn_dependent_process};
 use serde_json::{Value, json};
 
 use crate::support::{TestSite, fetch_http, run_to_completion, verify_clients, wait_until};
@@ -39,10 +38,8 @@ fn prometheus_evaluates_every_query_of_the_dashboard() {
         "scrape_configs": [{ "job_name": "site", "static_configs": [{ "targets": targets }] }],
     });
     std::fs::write(site.directory().join("prometheus.yml"), config.to_string()).unwrap();
-    let address = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let mut ports = PortRange::reserve(1).unwrap();
+    let address = ports.take_address(1);
     let mut command = Command::new("prometheus");
     command.current_dir(site.directory()).stderr(Stdio::null());
     command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]);

@@ -47,12 +47,8 @@ fn node_asks_its_supervisor_to_wait_for_a_long_drain_timeout() {
     let supervisor = UnixDatagram::bind(&path).unwrap();
     supervisor.set_read_timeout(Some(TIMEOUT)).unwrap();
     let receive_value = |prefix: &str| loop {
-        let mut buffer = [0; 100];
-        let length = supervisor.recv(&mut buffer).unwrap();
-        if let Some(value) = str::from_utf8(&buffer[..length])
-            .unwrap()
-            .strip_prefix(prefix)
-        {
+        let message = quic_handoff_cluster::receive_notification(&supervisor).unwrap();
+        if let Some(value) = message.strip_prefix(prefix) {
             return value.parse::<u64>().unwrap();
         }
     };

@@ -16,7 +16,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use quic_handoff_admin::DrainOptions;
-use quic_handoff_cluster::{ClusterOptions, SiteLayout};
+use quic_handoff_cluster::{ClusterOptions, SiteLayout, receive_notification};
 use quic_handoff_config::{NodeConfig, ReplyMode};
 use rustix::process::Signal;
 use serde_json::json;
@@ -254,11 +254,10 @@ fn unit_reloads_a_node_and_upgrades_it_once_the_program_has_changed() {
         command.env("NOTIFY_SOCKET", &socket_path);
         site.run_upgrade(command).expect_success();
         let expected = format!("MAINPID={}", site.get_first_pid());
-        let mut message = [0; 64];
         loop {
-            let length = supervisor.recv(&mut message).unwrap();
-            assert!(!message.starts_with(b"STOPPING"));
-            if message[..length] == *expected.as_bytes() {
+            let message = receive_notification(&supervisor).unwrap();
+            assert!(!message.starts_with("STOPPING"));
+            if message == expected {
                 break;
             }
         }

@@ -163,11 +163,7 @@ async fn reload_command_of_the_systemd_unit_announces_the_new_main_process() {
     supervisor
         .set_read_timeout(Some(Duration::from_secs(60)))
         .unwrap();
-    let receive_notification = || {
-        let mut buffer = [0; 64];
-        let length = supervisor.recv(&mut buffer).unwrap();
-        String::from_utf8(buffer[..length].to_vec()).unwrap()
-    };
+    let receive_notification = || quic_handoff_cluster::receive_notification(&supervisor).unwrap();
     let connector = &mut site.connector.member;
     connector
         .environment

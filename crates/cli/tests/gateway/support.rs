@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quic_handoff_cluster::{Cluster, ClusterOptions, PortRange, SERVER_NAME, SiteLayout};
 use quic_handoff_config::{NodeConfig, save_config};
@@ -71,13 +71,24 @@ impl GatewaySite {
         }
         let cluster = Cluster::launch(layout).unwrap();
         cluster.cordon(1).unwrap();
-        Self {
+        let mut site = Self {
             cluster,
             connector,
             backend_address,
             owner: 0,
             ports,
             _directory: directory,
+        };
+        site.wait_for_connector();
+        site
+    }
+
+    fn wait_for_connector(&mut self) {
+        let (config, deadline) = (self.load_connector_config(), Instant::now() + TIMEOUT);
+        while let Err(error) = call_connector(&config, ConnectorRequest::GetStatus) {
+            self.connector.member.check_running().unwrap();
+            assert!(Instant::now() < deadline, "{error}");
+            std::thread::sleep(Duration::from_millis(20));
         }
     }
 

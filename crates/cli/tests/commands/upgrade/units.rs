@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use quic_handoff_cluster::Member;
+use quic_handoff_cluster::{Member, receive_notification};
 use rustix::process::Signal;
 
 use super::failures::INTERIM_START;
@@ -38,11 +38,7 @@ impl Supervisor {
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         (member.environment).push(("NOTIFY_SOCKET".into(), socket_path.clone().into()));
         member.restart().unwrap();
-        let receive = move || {
-            let mut message = [0; 64];
-            let length = socket.recv(&mut message).ok()?;
-            String::from_utf8(message[..length].to_vec()).ok()
-        };
+        let receive = move || receive_notification(&socket).ok();
         assert_eq!(receive().unwrap(), "READY=1");
         let main_processes = Arc::<Mutex<Vec<_>>>::default();
         let recorded = main_processes.clone();
