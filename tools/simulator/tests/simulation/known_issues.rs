@@ -1,11 +1,11 @@
 //! Promises that do not hold yet. Each test asserts the promise, and is expected to fail.
 
-use quic_handoff_load::Outcome::Completed;
-use quic_handoff_simulator::{Direction, LinkConditions, Member};
+use quic_handoff_load::Outcome::{Completed, Lost};
+use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
 
 use super::overload::{
     DRAIN_TIME, count_handshake_timeouts_after_crash, count_timeouts_on_target_without_replies,
-    create_site, run_rooms_with_slow_node, run_starved_source, starve_node,
+    create_site, run_rooms_with_slow_node, run_starved_source, slow_down_node, starve_node,
 };
 use super::*;
 
@@ -215,5 +215,108 @@ fn known_issue_replies_that_the_target_overtakes_are_discarded() {
     assert!(
         lost_count == 0,
         "{lost_count} DATAGRAM frames were lost only because of the drain"
+    );
+}
+
+/// The source's clients need 90% of a core there. They cost a seventh of that on the target, which
+/// stands for its larger batches.
+#[test]
+#[should_panic(expected = "a drain that fits its starved target was refused")]
+fn known_issue_drain_that_fits_a_starved_target_is_refused() {
+    let create_starved_site = |seed, node| {
+        let mut scenario = create_site(seed, 2, 70);
+        scenario
+            .add_action(START, starve_node(node, 25))
+            .add_action(Trigger::Time(millis(1)), slow_down_node(node, 40));
+        scenario
+    };
+    for seed in 0..4 {
+        let mut control = create_starved_site(seed, 1);
+        control.add_action(DRAIN_TIME, Action::Cordon(2));
+        assert_stall_is_bounded(&control, &run_lossless(&control));
+
+        let mut scenario = create_starved_site(seed, 2);
+        let outcome = run_scenario(scenario.add_action(DRAIN_TIME, Action::drain(1)));
+        assert_eq!(outcome.count_lost_connections(), 0);
+        let progress = &outcome.drains[0].progress;
+        let lacks_room =
+            (progress.reasons.iter()).any(|it| it.contains("the targets have room for"));
+        assert!(
+            !lacks_room,
+            "seed {seed}: a drain that fits its starved target was refused: {progress:?}"
+        );
+    }
+}
+
+/// The only router drops everything for 200 ms, from the first freeze on. A target that gets
+/// connections afterwards counts as the control for one whose clients were all in the outage.
+#[test]
+#[should_panic(expected = "an outage of the shared router failed a healthy target")]
+fn known_issue_outage_of_the_only_router_fails_a_healthy_target() {
+    for seed in 0..4 {
+        let mut scenario = create_drain(seed, create_echo_workload(), 10);
+        (scenario.node_count, scenario.ingress) = (4, Ingress::Relay);
+        let outage = Action::Partition {
+            members: vec![Member::Router(0)],
+            direction: Direction::Both,
+            duration: millis(200),
+        };
+        scenario.add_action(at_step(Step::Frozen), outage);
+        let failed_targets = &run_lossless(&scenario).drains[0].progress.failed_targets;
+        assert!(
+            !(failed_targets.iter())
+                .any(|it| it.reason.contains("acknowledged none of its packets")),
+            "seed {seed}: an outage of the shared router failed a healthy target: {failed_targets:?}"
+        );
+    }
+}
+
+/// Node 1, whose clients need 90% of a core, pauses for 1.3 s, and gets 30% of its core until 5 s. The
+/// simulator has no receive buffer, so a cut stands for its overflow. 8 clients have an outage of 500 ms.
+fn count_timeouts_after_pause_at_peak(rebinds: bool) -> usize {
+    let mut scenario = create_site(0, 3, 70);
+    let pause = Action::Pause {
+        member: Member::Node(1),
+        duration: millis(1_300),
+    };
+    let contention = Action::Starve {
+        node: 1,
+        percent: 30,
+        duration: millis(5_000),
+    };
+    let overflow = Action::ImpairLink {
+        members: [Member::Router(0), Member::Node(1)],
+        direction: Direction::Outbound,
+        conditions: LinkConditions::CUT,
+        duration: millis(300),
+    };
+    let outage = Action::CutClients {
+        clients: 0..8,
+        direction: Direction::Both,
+        duration: millis(500),
+        rebinds,
+    };
+    for (delay_ms, action) in [
+        (0, pause),
+        (0, contention),
+        (1_000, overflow),
+        (1_000, outage),
+    ] {
+        scenario.add_action(DRAIN_TIME, action.delay_by(millis(delay_ms)));
+    }
+    let clients = run_scenario(&scenario).clients;
+    let timeout = Lost("timed out".to_owned());
+    clients.iter().filter(|it| it.outcome == timeout).count()
+}
+
+/// The owner reads its backlog in order, and replies to the old addresses until the idle timeout.
+#[test]
+#[should_panic(expected = "clients with new addresses timed out behind their owner's backlog")]
+fn known_issue_client_that_changes_its_address_times_out_after_a_pause_at_peak() {
+    assert_eq!(count_timeouts_after_pause_at_peak(false), 0);
+    let timeout_count = count_timeouts_after_pause_at_peak(true);
+    assert!(
+        timeout_count == 0,
+        "{timeout_count} clients with new addresses timed out behind their owner's backlog"
     );
 }

@@ -23,7 +23,7 @@ pub(crate) fn create_site(seed: u64, node_count: u16, client_count: usize) -> Sc
     scenario
 }
 
-fn slow_down_node(node: u16, cost_us: u64) -> Action {
+pub(crate) fn slow_down_node(node: u16, cost_us: u64) -> Action {
     let cost = Duration::from_micros(cost_us);
     Action::SlowDown { node, cost }
 }

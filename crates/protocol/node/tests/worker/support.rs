@@ -157,6 +157,15 @@ impl Fixture {
         seed: u64,
         edit_limits: impl FnOnce(&mut WorkerLimits),
     ) -> Self {
+        Self::with_incarnation(server_id, Incarnation(server_id.into()), seed, edit_limits)
+    }
+
+    pub fn with_incarnation(
+        server_id: u16,
+        incarnation: Incarnation,
+        seed: u64,
+        edit_limits: impl FnOnce(&mut WorkerLimits),
+    ) -> Self {
         let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let mut roots = rustls::RootCertStore::empty();
         roots.add(certified.cert.der().clone()).unwrap();
@@ -184,7 +193,7 @@ impl Fixture {
                 server_id: ServerId(server_id),
                 index: 0,
             },
-            incarnation: Incarnation(server_id.into()),
+            incarnation,
             reply_mode: ReplyMode::Direct,
             site_mtu: DEFAULT_SITE_MTU,
             limits: WorkerLimits::default(),
