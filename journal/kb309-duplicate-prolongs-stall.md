@@ -10,7 +10,7 @@ and exited with them. A peer also did not repeat its failed lookups when the own
 **Fix.** Routers hash those IDs, and peers look them up, while the node with their server ID is withheld and has no connections. A worker repeats its
 lookups when another process has a member's server ID. The longest delay is now the pause: 7.0 and 10.0 s.
 
-**Limit.** A packet that an external balancer gives to the duplicate itself is still lost with it.
+**Limit.** A packet that an external balancer gives to the duplicate itself is still lost with it: `lookups::known_issue_packet_that_a_balancer_gives_to_a_duplicate_is_lost`.
 
 **Tests.** `restarts::router_hashes_the_ids_of_a_paused_node_past_its_duplicate` and
 `lookups::owner_that_replaces_its_duplicate_in_the_member_table_gets_the_newest_packet`.

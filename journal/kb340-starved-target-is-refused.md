@@ -10,4 +10,8 @@ target, which handles more packets in each system call. That was not measured.
 
 **Not fixed.** No fix was tried. A drain that starts despite such an estimate would also start on sites that really lack the capacity, and stall their clients.
 
-**Test.** That test is unchanged, and fails.
+**In the simulator,** batches save only the cost of a loop iteration. Drains of 380 and 450 clients with 100 requests a second to a quarter of a core were refused after most had moved, and one of 410 passed.
+A node with a quarter of a core served each of those loads with stalls of at most 52 ms.
+
+**Tests.** That test is unchanged, and fails. `known_issues::known_issue_drain_that_fits_a_starved_target_is_refused` sets the lower cost on the target itself, so it shows the effect of that cause, and does not prove it.
+Its idle target also [overstates its share](kb140-idle-target-overstates-its-share.md), so its source uses 0.95 cores.

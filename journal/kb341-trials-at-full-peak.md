@@ -15,4 +15,8 @@ and it answered the client's next packet 3 s late. The client, on an impaired pa
 
 **Not fixed.** No fix was tried, and no run without a drain was made for comparison.
 
-**Test.** Those commands. No test in CI shows it, because a trial needs 24 cores and 3 GB of disk or more.
+**Tests.** Those commands, which CI does not run, because a trial needs 24 cores and 3 GB of disk or more.
+
+`known_issues::known_issue_client_that_changes_its_address_times_out_after_a_pause_at_peak` models the traced timeout without a drain. A node at 90% of its core pauses for 1.3 s, and then gets 30% of it.
+All 8 clients that return from an outage of 500 ms with a new port time out, and none does with its old port. That shows that a change of address suffices, not that the traced client had one.
+The model is harsher than the trial: its clients stall for up to 8 s. With half of the core or more none timed out, nor in any variant with a drain. No test shows the other rows.
