@@ -6,8 +6,11 @@
 
 **Cause.** Losses came only from the new process's status. If the old process went on running, nothing read its drain.
 
-**Fix.** The rollout counts that drain if it has losses. The state file has the duration of the node's last known drain, so neither an earlier one nor a reported one counts.
+**Failed attempt.** Counting the losses of that drain passed its own test, but not the finder's script. The old process cancels the drain when its successor disappears, and counts no loss.
 
-**Test.** `resumed_rollout_in_place_reports_the_losses_of_an_undone_upgrade_once`.
+**Fix.** A resumed rollout fails if that drain has moved connections. The state file has the duration of the node's last known drain, so neither an earlier one nor a reported one counts.
 
-**Cost.** One optional field in the state file. If a further drain of that node precedes the next run, the losses are still missed.
+**Test.** `resumed_rollout_in_place_reports_an_undone_upgrade_once`.
+
+**Cost.** One optional field in the state file. The failure is also reported if the connections came back, or if an operator drained and undrained the node between the runs. A `rebalance` from that node hides it.
+An uninterrupted run still has only the command's message, and no count.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quic_handoff_admin::{
-    Client, DrainOptions, DrainProgress, NodeState, NodeStatus, TimeoutAction,
+    Client, DrainOptions, DrainPhase, DrainProgress, NodeState, NodeStatus, TimeoutAction,
 };
 use quic_handoff_types::ServerId;
 use serde::Serialize;
@@ -185,7 +185,9 @@ impl<'a> Executor<'a> {
             Ok((mut client, status)) => {
                 self.check_patched_nodes(&mut client, &preferred_targets)?;
                 self.record_interrupted_drain(node, &status)?;
-                self.record_undone_upgrade(node, &status)?;
+                if self.arguments.in_place {
+                    self.record_undone_upgrade(node, &status)?;
+                }
                 if status.state != NodeState::Drained && !self.arguments.in_place {
                     self.update_record(node, |it| {
                         it.draining_incarnation = Some(status.incarnation)
@@ -352,22 +354,30 @@ impl<'a> Executor<'a> {
         self.update_record(node, |record| record.draining_incarnation = None)
     }
 
-    /// Counts the losses of a handover after which the old process still runs.
+    /// Reports a handover that an interrupted rollout had started, if the old process still serves.
+    /// Only the command knew whether the connections came back.
     fn record_undone_upgrade(&self, node: NodeAddress, status: &NodeStatus) -> Result<()> {
-        let finished_drain = (status.drain.as_ref()).filter(|drain| drain.phase.is_finished());
-        let Some(drain) = finished_drain.filter(|_| self.arguments.in_place) else {
-            return Ok(());
-        };
         let record = self.lock_progress().state.nodes[&node.server_id];
-        let drain_us = Some((drain.elapsed_ms * 1e3) as u64);
-        if record.stage == Stage::Started
+        if let Some(drain) = &status.drain
+            && record.stage == Stage::Started
             && record.old_incarnation == Some(status.incarnation)
-            && record.known_drain_us != drain_us
-            && drain.has_losses()
+            && identify_finished_drain(status).is_some_and(|it| Some(it) != record.known_drain_us)
+            && status.state != NodeState::Drained
+            && drain.phase != DrainPhase::LimitReached
+            && (drain.moved > 0 || drain.has_losses())
         {
-            self.record_drain(node, drain);
+            self.lock_progress().report.failures.push(format!(
+                "node {}: its interrupted upgrade was undone, so an unknown number of connections may be lost",
+                node.server_id
+            ));
         }
-        self.update_record(node, |record| record.known_drain_us = drain_us)
+        self.record_known_drain(node, status)
+    }
+
+    fn record_known_drain(&self, node: NodeAddress, status: &NodeStatus) -> Result<()> {
+        self.update_record(node, |it| {
+            it.known_drain_us = identify_finished_drain(status)
+        })
     }
 
     /// Uses the last queued node with connections, which is the least likely to be patched meanwhile.
@@ -421,7 +431,7 @@ impl<'a> Executor<'a> {
     ) -> Result<()> {
         let status = status.or_else(|| self.site.connect(node).ok().map(|(_, status)| status));
         if let Some(status) = &status {
-            self.record_undone_upgrade(node, status)?;
+            self.record_known_drain(node, status)?;
         }
         let Some(status) = status.filter(|status| {
             old_incarnation.is_some_and(|it| it != status.incarnation) && !is_taking_over(status)
@@ -571,4 +581,10 @@ impl<'a> Executor<'a> {
 
 pub fn is_taking_over(status: &NodeStatus) -> bool {
     status.process.as_ref().is_some_and(|it| it.is_taking_over)
+}
+
+/// See [`NodeRecord::known_drain_us`].
+fn identify_finished_drain(status: &NodeStatus) -> Option<u64> {
+    let drain = (status.drain.as_ref()).filter(|drain| drain.phase.is_finished())?;
+    Some((drain.elapsed_ms * 1e3) as u64)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_admin::{DrainOptions, DrainProgress};
+use quic_handoff_admin::DrainProgress;
 
 use crate::support::*;
 
@@ -10,19 +10,15 @@ fn get_drain(site: &TestSite) -> DrainProgress {
     site.get_status(0).unwrap().drain.unwrap_or_default()
 }
 
-/// The third node serves while a target restarts, so the drain is not refused. A worker paces at
-/// least 2,400 connections over `drain_duration`, so 80 take 2 s.
-fn start_site_with_slow_drain() -> TestSite {
-    TestSite::start_with(
+/// Restarts a target of the rollout's first drain, and kills the rollout in that drain or after it.
+fn check_interruption(is_killed_in_drain: bool) {
+    // The third node serves while the target restarts, so the drain is not refused. A worker paces
+    // at least 2,400 connections over `drain_duration`, so these 80 take 2 s.
+    let mut site = TestSite::start_with(
         3,
         |_| {},
         |layout| layout.nodes[0].handoff.drain_duration = Some(Duration::from_secs(60)),
-    )
-}
-
-/// Restarts a target of the rollout's first drain, and kills the rollout in that drain or after it.
-fn check_interruption(is_killed_in_drain: bool) {
-    let mut site = start_site_with_slow_drain();
+    );
     let _clients = site.connect_clients_to_node(0, 80);
     let mut command = create_command([
         "rollout",
@@ -76,37 +72,25 @@ fn rollout_fails_if_a_patched_node_restarts_during_the_last_command() {
         .expect_failure(1, &["patched node 1"]);
 }
 
-/// A drain whose target restarts stands for a handover whose new process dies.
+/// A drain and an `undrain` stand for a handover whose new process dies.
 #[test]
-fn resumed_rollout_in_place_reports_the_losses_of_an_undone_upgrade_once() {
-    let mut site = start_site_with_slow_drain();
-    let _clients = site.connect_clients_to_node(0, 160);
-    let count_reported_losses = |site: &mut TestSite, options: &str| {
+fn resumed_rollout_in_place_reports_an_undone_upgrade_once() {
+    let mut site = TestSite::start(2);
+    let _clients = site.connect_clients_to_node(0, 5);
+    let reports_undone_upgrade = |site: &mut TestSite, options: &str| {
         let outcome = site.run_rollout("false", &format!("--in-place {options}"));
-        outcome.expect_failure(1, &["node 1"]).parse_json()["unrecovered"].clone()
+        let report = outcome.expect_failure(1, &["node 1"]).parse_json();
+        report["failures"].to_string().contains("was undone")
     };
-    assert_eq!(count_reported_losses(&mut site, ""), 0);
-    let options = DrainOptions {
-        preferred_targets: vec![quic_handoff::ServerId(2)],
-        ..DrainOptions::default()
-    };
-    site.connect_admin(0)
-        .unwrap()
-        .start_drain(&options)
-        .unwrap();
-    wait_until("a client has confirmed node 2", || {
-        get_drain(&site).confirmed > 0 && site.count_connections(1) > 0
-    });
-    site.nodes[1].restart().unwrap();
-    wait_until("the drain has ended", || {
-        get_drain(&site).phase.is_finished()
-    });
-    let lost_count = get_drain(&site).unrecovered;
-    assert!(lost_count > 0);
-    assert_eq!(count_reported_losses(&mut site, ""), lost_count);
-    assert_eq!(count_reported_losses(&mut site, ""), 0);
-    assert_eq!(
-        count_reported_losses(&mut site, "--state-file other.json"),
-        0
-    );
+    assert!(!reports_undone_upgrade(&mut site, ""));
+    site.run_on_node(0, "drain").expect_success();
+    site.undrain(0).unwrap();
+    assert!(reports_undone_upgrade(&mut site, ""));
+    assert!(!reports_undone_upgrade(&mut site, ""));
+    for _ in 0..2 {
+        assert!(!reports_undone_upgrade(
+            &mut site,
+            "--state-file other.json"
+        ));
+    }
 }
