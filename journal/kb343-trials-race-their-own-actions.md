@@ -16,4 +16,6 @@ In all three the trial was wrong. No check, seed or planned time is changed.
 | A drain 0.15 s after the start of a `rebalance` | 1 of 2 | 0 of 2 |
 | A crash 2 s before the end of a gateway run | 2 of 2 | 0 of 2 |
 
+The connector's race was not forced. On overloaded cores it broke P1 in 1 of 16 trials before, and in 0 of 16 after. Three and four of those trials failed P5 there. At a lower load, 30 of 30 passed with the fix.
+
 **Cost.** A gateway run with a late crash takes up to 5.5 s longer. The lock works only between members that share the run's directory, so `maintenance` can still race on separate machines.
