@@ -92,12 +92,12 @@ impl Admission {
         let half_open_count = quotas.half_open_count();
         let free_count = quotas.count_free();
         let utilization = self.budget.get_utilization(now);
-        if free_count == 0
+        if quotas.is_full()
             || quotas.count_connections(client_address) >= limits.max_connections_per_address
         {
             Some(Verdict::Refuse)
         } else if half_open_count >= limits.max_handshakes || utilization >= 1.0
-            // A connection that has just moved counts twice, so this is no reason for a refusal.
+            // A connection that moves, or has just moved, counts twice, so this is no reason for a refusal.
             || free_count <= quotas.count_reserved()
         {
             None

@@ -22,6 +22,9 @@ const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) struct AddressCounts {
     /// All connections, including those that are charged to no address.
     total_count: AtomicUsize,
+    /// Those that no handoff has suspended. A connection that moves between two workers counts twice
+    /// in `total_count`, and at most once here.
+    running_count: AtomicUsize,
     /// The connections of the other node of an upgrade in place, which share the limit.
     reserved_count: AtomicUsize,
     hasher: RandomState,
@@ -127,11 +130,18 @@ impl Quotas {
         self.addresses.reserved_count.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn charge_slot(&mut self) {
-        self.addresses.total_count.fetch_add(1, Ordering::Relaxed);
+    /// Whether the node is at `max_connections` whatever the outcome of its handoffs.
+    pub(crate) fn is_full(&self) -> bool {
+        self.addresses.running_count.load(Ordering::Relaxed) >= self.limits.max_connections
     }
 
-    pub(crate) fn release_slot(&mut self, slot: Slot) {
+    pub(crate) fn charge_slot(&mut self, is_running: bool) {
+        self.addresses.total_count.fetch_add(1, Ordering::Relaxed);
+        (self.addresses.running_count).fetch_add(is_running.into(), Ordering::Relaxed);
+    }
+
+    pub(crate) fn release_slot(&mut self, slot: Slot, is_running: bool) {
+        (self.addresses.running_count).fetch_sub(is_running.into(), Ordering::Relaxed);
         self.addresses.total_count.fetch_sub(1, Ordering::Relaxed);
         self.set_half_open(slot, false);
         if let Some(prefix) = self.get_charge(slot).prefix.take()
@@ -160,9 +170,9 @@ impl Quotas {
         if now >= self.next_log_time {
             self.next_log_time = now + REFUSAL_LOG_INTERVAL;
             let limits = self.limits;
-            let (key, limit) = match self.count_free() {
-                0 => ("max_connections", limits.max_connections),
-                _ => (
+            let (key, limit) = match self.is_full() {
+                true => ("max_connections", limits.max_connections),
+                false => (
                     "max_connections_per_address",
                     limits.max_connections_per_address,
                 ),

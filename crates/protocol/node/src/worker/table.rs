@@ -256,7 +256,7 @@ impl<State> ConnectionTable<State> {
             .unwrap_or_else(|| self.entries.push(None) as Slot);
         let replaced = self.slots_by_key.insert(entry.metadata.key, slot);
         assert!(replaced.is_none(), "duplicate key {}", entry.metadata.key);
-        self.quotas.charge_slot();
+        self.quotas.charge_slot(entry.phase.is_running());
         if let Phase::Running(_, ApplicationSession::Handshaking { initial_id }) = &entry.phase {
             self.slots_by_initial_id.insert(*initial_id, slot);
             self.quotas.set_half_open(slot, true);
@@ -274,7 +274,7 @@ impl<State> ConnectionTable<State> {
         let entry = self.entries.get_mut(slot as usize)?.take()?;
         self.counts[entry.phase.classify() as usize] -= 1;
         self.free_slots.push(slot);
-        self.quotas.release_slot(slot);
+        self.quotas.release_slot(slot, entry.phase.is_running());
         self.resets.remove_slot(slot);
         self.slots_by_key.remove(&entry.metadata.key);
         if let Phase::Running(_, ApplicationSession::Handshaking { initial_id }) = &entry.phase {
@@ -358,6 +358,10 @@ impl<State> ConnectionTable<State> {
 }
 
 impl<State> Phase<State> {
+    fn is_running(&self) -> bool {
+        matches!(self, Self::Running(..))
+    }
+
     pub(crate) fn classify(&self) -> Category {
         match self {
             Self::Running(_, session) => session.classify(),

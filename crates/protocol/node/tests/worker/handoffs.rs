@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use quic_handoff_node::Command;
+use quic_handoff_node::{Command, NodeShared};
 use quic_handoff_ownership::Step;
 use quic_handoff_routing::{
     Channel, Endpoint, Incarnation, MemberState, MemberTable, NodeEntry, RouterEntry,
 };
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Ecn, ServerId};
+use quinn_proto::TransportErrorCode;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 
 use crate::support::{Fixture, STEP};
@@ -53,8 +54,15 @@ pub fn deliver_handoff_messages(sender: &mut Fixture, receiver: &mut Fixture) {
 
 /// A source and a target whose link has `features`.
 fn create_linked_workers(features: u64) -> [Fixture; 2] {
+    create_linked_workers_with(features, |id| Fixture::with_server_id(id, |_| {}))
+}
+
+fn create_linked_workers_with(
+    features: u64,
+    create_fixture: impl Fn(u16) -> Fixture,
+) -> [Fixture; 2] {
     [(SOURCE, TARGET), (TARGET, SOURCE)].map(|(server_id, peer)| {
-        let mut fixture = Fixture::with_server_id(server_id, |_| {});
+        let mut fixture = create_fixture(server_id);
         set_members(&mut fixture, &[(SOURCE, true), (TARGET, true)]);
         let link = Command::AddLink {
             peer: ServerId(peer),
@@ -196,6 +204,31 @@ fn pace_deadline_shortens_a_drain_with_a_long_duration() {
         let moved_count = target.worker.get_status().handshake_count;
         assert_eq!(moved_count == 40, expected, "{moved_count} have moved");
     }
+}
+
+#[test]
+fn connection_that_moves_between_workers_causes_no_refusal_below_the_limit() {
+    // The two workers share their counts, as those of one node do.
+    let node = NodeShared::default();
+    let [mut source, mut target] = create_linked_workers_with(0, |server_id| {
+        let mut fixture = Fixture::with_server_id(server_id, |it| it.max_connections = 2);
+        fixture.worker = fixture.worker.with_node(&node);
+        fixture
+    });
+    assert_eq!(source.connect("192.0.2.100", 1), 1);
+    // The source has sent its offer, and the target has prepared the connection.
+    run_drain(&mut source, &mut target, 3);
+    assert!((target.network.steps.iter()).any(|it| it.0 == Step::Prepared));
+    assert_eq!(target.connect("192.0.2.101", 1), 0);
+    assert_eq!(target.clients[0].close_code, None);
+
+    exchange_messages(&mut source, &mut target, 20);
+    assert_eq!(source.worker.get_status().drain.moved_count, 1);
+    target.run_for(1_500 * STEP);
+    assert!(target.clients[0].is_connected);
+    assert_eq!(target.connect("192.0.2.102", 1), 0);
+    let expected = Some(TransportErrorCode::CONNECTION_REFUSED);
+    assert_eq!(target.clients[1].close_code, expected);
 }
 
 #[test]
