@@ -385,7 +385,10 @@ impl Drain {
         self.targets = selection.ready_targets;
         let reasons = selection.plan.reasons;
         if !reasons.is_empty() && !self.is_forced {
-            if selection.plan.missing == Cost::default() || now - self.start_time >= LOAD_TIMEOUT {
+            // Workers report at different times, so a group that moves between two can count twice.
+            let may_be_transient = selection.plan.missing != Cost::default()
+                || workers.statuses().any(|it| it.group_count > 0);
+            if !may_be_transient || now - self.start_time >= LOAD_TIMEOUT {
                 self.finish(now, DrainPhase::Refused, reasons, workers);
             }
         } else if self.is_full() {

@@ -119,3 +119,18 @@ fn node_in_relay_mode_founds_no_directory_without_a_router() {
         assert_eq!(has_all_nodes, Some(expected));
     }
 }
+
+#[test]
+fn group_that_counts_twice_while_it_moves_between_workers_causes_no_refusal() {
+    for (handoff_ms, expected) in [(100, DrainPhase::SafeToStop), (1_000, DrainPhase::Refused)] {
+        let mut site = Site::start(&[600, 0], |_, _| {});
+        let status = &mut site.nodes[0].status;
+        (status.connection_count, status.group_count) = (1_200, 2);
+        site.start_drain(0, DrainOptions::default());
+        site.run_for(Duration::from_millis(handoff_ms));
+        // The stub worker moves no groups, so the test removes both.
+        let status = &mut site.nodes[0].status;
+        (status.connection_count, status.group_count) = (600, 0);
+        assert_eq!(site.wait_for_drain(0).phase, expected);
+    }
+}
