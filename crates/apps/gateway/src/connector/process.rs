@@ -140,7 +140,8 @@ impl RunningConnector {
         let mut channels = (takeover.iter_mut())
             .flat_map(|it| it.channels.drain(..).zip(std::iter::repeat(it.has_copies)));
         let quarantine = Arc::new(PortQuarantine::open(config, is_takeover));
-        let stream_ports = Arc::new(StreamPorts::default());
+        let backend_ranges = config.allowed_backends.iter().map(|it| it.get_ports());
+        let stream_ports = Arc::new(StreamPorts::new(backend_ranges.collect()));
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
             .map(|ports| {
                 start_worker(

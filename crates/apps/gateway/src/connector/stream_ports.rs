@@ -5,6 +5,7 @@
 //! secondary here. Binding one needs no search, and with TCP timestamps it replaces a TIME_WAIT.
 //! Other programs cannot use a port that was bound, so the same few ports are reused.
 
+use std::cmp::Reverse;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -38,8 +39,10 @@ pub(super) struct StreamPorts(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// In descending order.
+    /// In the order of [`compute_port_rank`].
     secondary_ports: Vec<u16>,
+    /// The ports of `allowed_backends`.
+    backend_ranges: Vec<RangeInclusive<u16>>,
     refresh_time: Instant,
     backends: FxHashMap<SocketAddr, BackendPorts>,
 }
@@ -56,6 +59,13 @@ struct BackendPorts {
 }
 
 impl StreamPorts {
+    pub fn new(backend_ranges: Vec<RangeInclusive<u16>>) -> Self {
+        Self(Mutex::new(State {
+            backend_ranges,
+            ..State::default()
+        }))
+    }
+
     /// Calls `connect` with secondary ports to bind, or with `None` for the kernel's choice. It returns
     /// the socket and its port. The result has the bound port, which the caller must
     /// [`release`](Self::release).
@@ -142,8 +152,12 @@ impl StreamPorts {
     }
 
     fn is_secondary(&self, port: u16) -> bool {
-        let ports = &self.lock_state().secondary_ports;
-        ports.binary_search_by(|other| port.cmp(other)).is_ok()
+        let state = self.lock_state();
+        let compute_rank = |port: &u16| compute_port_rank(*port, &state.backend_ranges);
+        (state
+            .secondary_ports
+            .binary_search_by_key(&compute_rank(&port), compute_rank))
+        .is_ok()
     }
 
     fn record_full_search(&self, now: Instant, backend: SocketAddr) {
@@ -155,6 +169,11 @@ impl StreamPorts {
 }
 
 impl State {
+    fn set_secondary_ports(&mut self, mut ports: Vec<u16>) {
+        ports.sort_by_cached_key(|port| compute_port_rank(*port, &self.backend_ranges));
+        self.secondary_ports = ports;
+    }
+
     fn refresh_if_due(&mut self, now: Instant) {
         if now < self.refresh_time {
             return;
@@ -162,13 +181,22 @@ impl State {
         self.refresh_time = now + REFRESH_INTERVAL;
         // Without the kernel's settings, the previous list stays.
         if let Ok(ports) = read_secondary_ports() {
-            self.secondary_ports = ports;
+            self.set_secondary_ports(ports);
         }
         self.backends.retain(|_, ports| {
             ports.reuse_times.retain(|_, time| now < *time);
             now < ports.binding_end_time || !ports.reuse_times.is_empty()
         });
     }
+}
+
+/// Ports are bound from the highest, and those of `backend_ranges` last, because a stopped local backend
+/// may need one. They are not skipped, because `backend_ranges` can cover the ephemeral range.
+fn compute_port_rank(port: u16, backend_ranges: &[RangeInclusive<u16>]) -> (bool, Reverse<u16>) {
+    (
+        backend_ranges.iter().any(|it| it.contains(&port)),
+        Reverse(port),
+    )
 }
 
 fn is_port_unavailable(error: &io::Error) -> bool {
@@ -205,12 +233,15 @@ mod tests {
 
     impl Kernel {
         fn new() -> Self {
+            Self::with_backend_ranges(Vec::new())
+        }
+
+        fn with_backend_ranges(backend_ranges: Vec<RangeInclusive<u16>>) -> Self {
+            let ports = StreamPorts::new(backend_ranges);
+            (ports.lock_state()).set_secondary_ports(list_secondary_ports(1000..=1999, &[]));
+            ports.lock_state().refresh_time = Instant::NEVER;
             Self {
-                ports: StreamPorts(Mutex::new(State {
-                    secondary_ports: list_secondary_ports(1000..=1999, &[]),
-                    refresh_time: Instant::NEVER,
-                    ..State::default()
-                })),
+                ports,
                 backend: ([192, 0, 2, 1], 80).into(),
                 used_ports: Vec::new(),
                 search_count: 0,
@@ -267,6 +298,14 @@ mod tests {
         assert_eq!(kernel.search_count, 10);
         kernel.close_stream(ports[7], get_time(2000));
         assert_eq!(kernel.open_stream(get_time(2000)).unwrap(), ports[7]);
+    }
+
+    #[test]
+    fn ports_of_allowed_backends_are_bound_only_after_all_others() {
+        let mut kernel = Kernel::with_backend_ranges(vec![1500..=1501, 1996..=2100]);
+        let ports = [(); 500].map(|()| kernel.open_stream(get_time(0)).unwrap());
+        assert_eq!(ports[497..], [1999, 1997, 1501]);
+        assert!(ports.iter().all(|port| kernel.ports.is_secondary(*port)));
     }
 
     #[test]
