@@ -244,3 +244,26 @@ fn datagrams_stay_in_order_across_two_handoffs_within_one_round_trip_of_the_sour
         [[0], [1], [2], [3]]
     );
 }
+
+/// The source's link is behind its uploads, so the returned datagram arrives after the barrier's timeout.
+#[test]
+#[should_panic(expected = "a newer datagram has overtaken a returned one")]
+fn known_issue_datagram_that_returns_after_the_barrier_timeout_is_reordered() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.act_as_client(0, |_| Some(Event::Datagram(&[0])));
+    simulation.run_until_idle();
+    simulation.send_from_backend(1);
+    simulation.move_client(1);
+    simulation.exchange_frames(1);
+    simulation.send_from_backend(2);
+    (simulation.connector).handle_timeout(Instant::from_micros(250_000));
+    simulation.flush_connector();
+    simulation.run_until_idle();
+    let datagrams = &simulation.clients[0].connection.datagrams;
+    assert_eq!(datagrams.len(), 3);
+    assert_eq!(
+        *datagrams,
+        [[0], [1], [2]],
+        "a newer datagram has overtaken a returned one"
+    );
+}
