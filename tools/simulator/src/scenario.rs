@@ -24,6 +24,8 @@ pub struct Scenario {
     pub id_format: IdFormat,
     /// How late routers or the external balancer apply changes.
     pub routing_lag: Duration,
+    /// The nodes' `handoff.drain_duration`.
+    pub drain_duration: Duration,
     /// The MTU of the links between members.
     pub site_mtu: usize,
     /// The connection limit of every node but node 1, which has room for all clients.
@@ -77,6 +79,7 @@ impl Scenario {
             ingress: Ingress::Relay,
             id_format: IdFormat::Encrypted,
             routing_lag: Duration::ZERO,
+            drain_duration: Duration::ZERO,
             site_mtu: 1500,
             peer_capacity: 100_000,
             source_capacity: None,

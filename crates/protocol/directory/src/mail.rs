@@ -43,6 +43,8 @@ pub enum MailAction {
     Send(WorkerId, Vec<u8>),
     /// Tell the application whether the message with this number was handled, if that is known.
     Report(u64, Option<bool>),
+    /// Let the worker's drain move this group next, because a join waits for it.
+    PrioritizeGroup(NameHash),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +63,8 @@ enum Message<'a> {
         number: u64,
         is_handled: bool,
     },
+    /// A join waits for this group to leave a draining node. Earlier releases ignore it.
+    PendingJoin(NameHash),
 }
 
 struct QueuedMessage {
@@ -277,9 +281,16 @@ impl Mail {
                     self.actions.push_back(MailAction::Locate(recipient, true));
                 }
             }
+            Message::PendingJoin(name) => self.actions.push_back(MailAction::PrioritizeGroup(name)),
             _ => {}
         }
         None
+    }
+
+    /// Tells `holder` once, without an answer, that a join waits for its group `name`.
+    pub fn report_pending_join(&mut self, holder: WorkerId, name: NameHash) {
+        let bytes = encode_message(&Message::PendingJoin(name));
+        self.actions.push_back(MailAction::Send(holder, bytes));
     }
 
     /// Says whether the recipient has handled `incoming`, or is not on this worker. While it is in

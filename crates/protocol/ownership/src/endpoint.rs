@@ -198,6 +198,11 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
         self.request_poll();
     }
 
+    /// Moves the group `key` ahead of the drain's configured pace, if it is queued. A join waits for it.
+    pub fn prioritize_group(&mut self, key: ConnectionKey) {
+        self.source.prioritize_group(key);
+    }
+
     /// Freezes no more connections. Batches that are already frozen continue.
     pub fn cancel_drain(&mut self) {
         self.pause_drain();
@@ -300,7 +305,12 @@ impl<P, F, R> HandoffEndpoint<P, F, R> {
 
     /// What the clients of the latest drain have confirmed.
     pub fn get_confirmation_status(&self) -> ConfirmationStatus {
-        self.shared.confirmations.get_status(&self.shared.arrivals)
+        let mut status = self.shared.confirmations.get_status(&self.shared.arrivals);
+        if self.source.is_drain_limited() {
+            let join_count = self.shared.confirmations.count_pending_joins();
+            status.unsettled_count = status.unsettled_count.saturating_sub(join_count);
+        }
+        status
     }
 
     /// Handles a peer message. `origin` must be authenticated as a member of the site.

@@ -117,6 +117,7 @@ impl NodeProcess {
                 limits,
                 handoff: quic_handoff_ownership::Config {
                     worker_count: scenario.worker_count,
+                    drain_duration: scenario.drain_duration,
                     ..Default::default()
                 },
                 transport: create_transport_config(machine.clock_offset),

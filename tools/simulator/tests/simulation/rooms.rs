@@ -71,6 +71,22 @@ fn ten_rolling_restarts_lose_no_chat_and_no_voice() {
     }
 }
 
+/// The pace ends 7 s after the drain's start, and a join times out after 5 s.
+#[test]
+fn joins_succeed_during_a_paced_drain_that_outlasts_their_timeout() {
+    for seed in 0..2 {
+        let mut scenario = create_rooms_drain(seed);
+        (scenario.client_count, scenario.drain_duration) = (600, millis(120_000));
+        let rooms = scenario.workload.rooms.as_mut().unwrap();
+        (rooms.members.max, rooms.voice, rooms.chat_rate_hz) = (2, None, 0.1);
+        rooms.mean_membership_duration = Some(millis(20_000));
+        let outcome = run_lossless(&scenario);
+        let failure_counts = outcome.clients.iter().map(|it| it.counters.failed_joins);
+        assert_eq!(failure_counts.sum::<u64>(), 0);
+        assert!(outcome.drains[0].progress.ownership_ms > 5_500.0);
+    }
+}
+
 /// One room whose members stay. Above 32 members, its keys are copied and it travels in parts.
 fn create_large_room_workload(member_count: u32) -> Workload {
     let mut workload = create_rooms_workload();

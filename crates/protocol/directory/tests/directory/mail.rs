@@ -43,6 +43,7 @@ fn exchange_messages(seed: u64, loss_probability: f64) -> (Vec<u64>, BTreeMap<u6
             while let Some(action) = mail.poll_action(now) {
                 match action {
                     MailAction::Locate(..) => mail.set_location(now, RECIPIENT, get_holder(owner)),
+                    MailAction::PrioritizeGroup(_) => panic!("no worker has reported a join"),
                     MailAction::Report(number, result) => {
                         assert_eq!(reports.insert(number, result), None)
                     }

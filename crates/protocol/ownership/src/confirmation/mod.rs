@@ -74,7 +74,8 @@ const MIN_TEST_DURATION: Duration = Duration::from_millis(100);
 /// The progress of one worker's confirmations.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ConfirmationStatus {
-    /// Moved connections without a result, the following two included.
+    /// Moved connections without a result, the following two included. During a limited drain it
+    /// omits joins that are not overdue, because a serving node may always have some.
     pub unsettled_count: usize,
     /// Connections that wait for [`allow_returns`](crate::HandoffEndpoint::allow_returns).
     pub overdue_count: usize,
@@ -212,6 +213,15 @@ impl Confirmations {
         query_times.chain(test_time).min().unwrap_or(Instant::NEVER)
     }
 
+    /// The connections that have moved apart from any drain, and have no result but are not overdue.
+    pub fn count_pending_joins(&self) -> usize {
+        let watches = self.watches.values().filter(|watch| watch.is_directed);
+        let entries = watches.flat_map(|watch| &watch.entries);
+        entries
+            .filter(|(_, state)| *state == State::Pending)
+            .count()
+    }
+
     pub fn get_status(&self, arrivals: &Arrivals) -> ConfirmationStatus {
         let evidence = self.evidence.iter();
         let suspect_count: usize = evidence.clone().map(|(_, e)| e.suspect_count).sum();
@@ -265,6 +275,7 @@ impl Confirmations {
         target: Peer,
         entries: &[OfferEntry],
         is_reported: bool,
+        is_directed: bool,
     ) {
         // Each member of a group has its own path, and can leave the group at any time.
         let connections = entries.iter().flat_map(OfferEntry::list_connections);
@@ -287,6 +298,7 @@ impl Confirmations {
                 Watch {
                     query_at,
                     is_join: !self.is_drain_active,
+                    is_directed,
                     ..watch
                 },
             );

@@ -52,6 +52,8 @@ pub(super) struct Watch {
     pub requires_full_size: bool,
     /// Whether the connections have moved apart from a drain, in order to join a group.
     pub is_join: bool,
+    /// Whether their batch has belonged to no drain. Unlike `is_join`, it is also set during one.
+    pub is_directed: bool,
     pub query_at: Instant,
     /// The time of the latest progress, and the queries sent since.
     pub progress_at: Instant,
@@ -68,6 +70,7 @@ impl Watch {
             moved_at: now,
             requires_full_size: false,
             is_join: false,
+            is_directed: false,
             query_at: now,
             progress_at: now,
             attempt_count: 0,

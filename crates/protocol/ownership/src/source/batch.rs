@@ -269,6 +269,7 @@ impl Batch {
                 self.target,
                 &self.entries,
                 self.reports_confirmations,
+                self.is_directed,
             );
         }
         context.host.reach_step(Step::DoneReceived);

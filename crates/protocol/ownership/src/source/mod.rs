@@ -64,6 +64,10 @@ impl<F> Source<F> {
         self.scheduler.targets = targets;
     }
 
+    pub fn prioritize_group(&mut self, key: ConnectionKey) {
+        self.scheduler.queue.prioritize(key);
+    }
+
     pub fn cancel_drain(&mut self) {
         self.scheduler.cancel();
     }
@@ -125,6 +129,10 @@ impl<F> Source<F> {
                 batch.deadline = Instant::default();
             }
         }
+    }
+
+    pub fn is_drain_limited(&self) -> bool {
+        self.scheduler.queue.is_limited()
     }
 
     pub fn drain_status(&self) -> &DrainStatus {

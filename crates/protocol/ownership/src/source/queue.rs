@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::confirmation::Confirmations;
 use crate::context::Context;
@@ -13,6 +13,9 @@ use crate::{Candidate, DrainStatus, Host, Refusal, select_worker};
 
 /// The time between listings of the worker's connections, while none is ready to move.
 const LISTING_INTERVAL: Duration = Duration::from_millis(20);
+/// For how long after its first listing a limited drain admits further connections. The first listing
+/// lacks those that are between two workers.
+const LIMITED_ADMISSION_PERIOD: Duration = Duration::from_secs(1);
 /// A listing is sorted in slices of this many connections and at this interval, about 0.3 ms each.
 const SORTING_SLICE: (usize, Duration) = (512, Duration::from_millis(1));
 /// A worker with fewer connections keeps the pace of this many, so a small drain finishes early.
@@ -47,12 +50,33 @@ pub struct GroupPriority {
     pub excluded_targets: Vec<ServerId>,
 }
 
+/// The connections that a limited drain may move, in any of its rounds. Its node still takes new
+/// clients, which would otherwise prolong a drain that cannot reach its limit.
+#[derive(Default)]
+struct EligibleKeys {
+    keys: FxHashSet<ConnectionKey>,
+    /// From this time on, `keys` does not grow.
+    admission_end: Option<Instant>,
+}
+
+impl EligibleKeys {
+    /// Adds `keys` within [`LIMITED_ADMISSION_PERIOD`] of the first call. A later call removes the others from `keys`.
+    fn filter_listing(&mut self, now: Instant, keys: &mut Vec<ConnectionKey>) {
+        if now < *(self.admission_end).get_or_insert(now + LIMITED_ADMISSION_PERIOD) {
+            self.keys.extend(keys.iter());
+        } else {
+            keys.retain(|key| self.keys.contains(key));
+        }
+    }
+}
+
 /// The queue and the counters of one drain.
 #[derive(Default)]
 pub(super) struct DrainQueue {
     pub status: DrainStatus,
     pub is_active: bool,
     limit: usize,
+    eligible: EligibleKeys,
     /// Every connection that is queued, in a batch or refused, with the time of its first delay.
     admitted: FxHashMap<ConnectionKey, Instant>,
     /// Listed connections that are not in a queue yet, and when their next slice is due.
@@ -63,6 +87,8 @@ pub(super) struct DrainQueue {
     /// Connections that wait for the end of the drain, and how many more may join them.
     prompt: Vec<(u32, ConnectionKey)>,
     prompt_quota: usize,
+    /// Groups that a join waits for. Each also has its entry in one of the queues.
+    awaited: BTreeSet<ConnectionKey>,
     /// The CPU cost of each hot connection, and those of them that are ready.
     hot_costs: FxHashMap<ConnectionKey, u64>,
     hot: BTreeSet<(u64, ConnectionKey)>,
@@ -80,9 +106,11 @@ pub(super) struct DrainQueue {
 }
 
 impl DrainQueue {
-    pub fn start(limit: Option<usize>) -> Self {
+    /// The queue of the drain's next round, or of a new drain's first round after [`Self::cancel`].
+    pub fn start_round(&mut self, limit: Option<usize>) -> Self {
         Self {
             is_active: true,
+            eligible: std::mem::take(&mut self.eligible),
             limit: limit.unwrap_or(usize::MAX),
             pacing_interval: Duration::MAX,
             ..Self::default()
@@ -95,6 +123,11 @@ impl DrainQueue {
             status: std::mem::take(&mut self.status),
             ..Self::default()
         };
+    }
+
+    /// Whether a drain with a limit is in progress.
+    pub fn is_limited(&self) -> bool {
+        self.is_active && self.limit != usize::MAX
     }
 
     pub fn has_ready(&self) -> bool {
@@ -181,6 +214,7 @@ impl DrainQueue {
             self.prompt_quota = keys.len().saturating_sub(first_batch_count) / PROMPT_SHARE_DIVISOR;
         }
         if self.limit != usize::MAX {
+            self.eligible.filter_listing(context.now, &mut keys);
             self.apply_limit(context.host, &mut keys);
         }
         let paced_count = keys.len().clamp(MIN_PACED_COUNT, MAX_PACED_COUNT);
@@ -275,6 +309,30 @@ impl DrainQueue {
         let (_, key) = self.hot.pop_last()?;
         let max_size = context.shared.config.max_batch_bytes;
         Some((vec![key], self.check_candidate(context, key, max_size)?))
+    }
+
+    /// Makes [`Self::take_awaited`] return the group `key`, if that is in the drain.
+    pub fn prioritize(&mut self, key: ConnectionKey) {
+        if self.admitted.contains_key(&key) {
+            self.awaited.insert(key);
+        }
+    }
+
+    /// Takes a ready and movable group that a join waits for, and returns it with its size.
+    pub fn take_awaited<H: Host>(
+        &mut self,
+        context: &mut Context<'_, H>,
+    ) -> Option<(Vec<ConnectionKey>, usize)> {
+        let max_size = context.shared.config.max_batch_bytes;
+        while let Some(key) = self.awaited.pop_first() {
+            let entry = (get_position(key), key);
+            let is_ready = self.ready.remove(&entry)
+                || (self.prompt.extract_if(.., |it| *it == entry).next()).is_some();
+            if is_ready && let Some(size) = self.check_candidate(context, key, max_size) {
+                return Some((vec![key], size));
+            }
+        }
+        None
     }
 
     /// Takes movable connections that all belong on one of `worker_count` workers: the first at

@@ -136,7 +136,7 @@ pub(super) struct Scheduler {
 impl Scheduler {
     pub fn start(&mut self, now: Instant, limit: Option<usize>) {
         *self = Self {
-            queue: DrainQueue::start(limit),
+            queue: self.queue.start_round(limit),
             next_batch_at: now,
             progress_at: now,
             ..Self::default()
@@ -514,8 +514,13 @@ impl Scheduler {
             *position = self.queue.find_canary(context.host, *position)?;
             limits.0 = 1;
         }
+        let mut pacing_interval = self.pacing_interval;
         let (mut keys, byte_count) = if hottest_cost.is_some() && !needs_canary {
             self.queue.take_hottest(context).unwrap_or_default()
+        } else if !needs_canary && let Some(batch) = self.queue.take_awaited(context) {
+            // Only capacity paces these groups, because joins can outnumber the configured pace.
+            pacing_interval = (context.shared.capacity).compute_handoff_interval(context.now);
+            batch
         } else {
             let needs_confirmations = choice.allowance < self.queue.count_ready();
             (self.queue).take_batch(
@@ -536,7 +541,7 @@ impl Scheduler {
             }
         });
         if let Some(&key) = keys.first() {
-            self.next_batch_at += self.pacing_interval * keys.len() as u32;
+            self.next_batch_at += pacing_interval * keys.len() as u32;
             self.latest_batch_at =
                 context.now + context.shared.capacity.max_source_interval * keys.len() as u32;
             let spares = &self.paths.get(&choice.server_id)?.spares;

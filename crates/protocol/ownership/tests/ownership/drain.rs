@@ -3,7 +3,7 @@
 use quic_handoff_ownership::{Refusal, select_worker};
 use quic_handoff_types::{ClientResponse, Instant, ServerId};
 
-use crate::network::{Network, milliseconds};
+use crate::network::{Network, get_worker_id, milliseconds};
 
 fn build_loaded_site() -> Network {
     let mut network = Network::new(4, 8, 1);
@@ -249,6 +249,77 @@ fn drain_stops_at_its_limit() {
         (network.count_running(0), network.count_running(1)),
         (63, 37)
     );
+}
+
+#[test]
+fn limited_drain_admits_no_new_connection_after_a_second_in_any_round() {
+    let mut network = Network::new(2, 1, 1);
+    let group = network.add_connections(0, 1, 1_000)[0];
+    (network.get_process(0, 0).worker.member_counts).insert(group, 600);
+    let start_round = |network: &mut Network| {
+        let now = network.now;
+        (network.get_process(0, 0).endpoint).start_drain(now, &[ServerId(1)], Some(500));
+    };
+    // Each round lasts 0.6 s and gets 10 new connections, the last of them after 0.36 s.
+    for expected_count in [10, 20, 20, 20] {
+        start_round(&mut network);
+        for _ in 0..10 {
+            network.add_connections(0, 1, 1_000);
+            network.run_for(milliseconds(40));
+        }
+        network.run_for(milliseconds(200));
+        assert_eq!(network.count_running(1), expected_count);
+    }
+    network.finish_drain(0);
+    // The next drain takes those that the first has left.
+    start_round(&mut network);
+    network.run_for(milliseconds(200));
+    assert_eq!(
+        (network.count_running(0), network.count_running(1)),
+        (1, 40)
+    );
+}
+
+#[test]
+fn limited_drain_waits_for_its_own_confirmations_and_not_for_those_of_joins() {
+    let mut network = Network::new(2, 1, 1);
+    network.get_process(1, 0).worker.client_response = Some(ClientResponse::default());
+    network.add_connections(0, 3, 1_000);
+    let now = network.now;
+    (network.get_process(0, 0).endpoint).start_drain(now, &[ServerId(1)], Some(2));
+    network.run_for(milliseconds(20));
+    let (now, source) = (network.now, network.get_process(0, 0));
+    let keys = Vec::from_iter(source.worker.entries.keys().copied());
+    (source.endpoint).move_connections(now, get_worker_id(1, 0), &keys, &mut source.worker);
+    network.run_for(milliseconds(20));
+    assert_eq!(network.count_running(1), 3);
+    let endpoint = &mut network.get_process(0, 0).endpoint;
+    assert_eq!(endpoint.get_confirmation_status().unsettled_count, 2);
+    // The join is still followed, and a full drain waits for it.
+    endpoint.cancel_drain();
+    assert_eq!(endpoint.get_confirmation_status().unsettled_count, 3);
+    endpoint.start_drain(now, &[ServerId(1)], None);
+    assert_eq!(endpoint.get_confirmation_status().unsettled_count, 3);
+}
+
+#[test]
+fn prioritized_groups_move_ahead_of_the_configured_pace() {
+    let mut network = Network::new(2, 1, 1);
+    let keys = network.add_connections(0, 2_400, 1_000);
+    let (now, source) = (network.now, network.get_process(0, 0));
+    source.endpoint.set_drain_duration(milliseconds(60_000));
+    source
+        .endpoint
+        .set_pace_deadline(now + milliseconds(60_000));
+    network.start_drain(0, &[1]);
+    network.run_for(milliseconds(100));
+    let source = network.get_process(0, 0);
+    (keys[..200].iter()).for_each(|key| source.endpoint.prioritize_group(*key));
+    network.run_for(milliseconds(1_000));
+    let entries = &network.get_process(0, 0).worker.entries;
+    assert!(keys[..200].iter().all(|key| !entries.contains_key(key)));
+    // The pace allows 40 others a second, in batches of 16.
+    assert!((2_130..2_200).contains(&entries.len()), "{}", entries.len());
 }
 
 #[test]

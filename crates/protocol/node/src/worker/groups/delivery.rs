@@ -38,6 +38,11 @@ impl<A: Application> Worker<A> {
                     let (handoff, host) = &mut self.borrow_handoff(now, output);
                     handoff.send_mail(now, worker, &bytes, host);
                 }
+                Some(MailAction::PrioritizeGroup(name)) => {
+                    if let Some(&key) = self.groups.keys_by_name.get(&name) {
+                        self.handoff.prioritize_group(key);
+                    }
+                }
                 Some(MailAction::Report(number, result)) => {
                     let delivery = match result {
                         Some(true) => Delivery::Delivered,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use quic_handoff_application::{Application, JoinError, Notice};
 use quic_handoff_directory::{GroupId, NameHash, Recipient, Resolution};
 use quic_handoff_ownership::Backoff;
+use quic_handoff_routing::MemberState;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
 
@@ -18,8 +19,10 @@ use super::detours::compute_detour_time;
 use super::{GroupEntry, Groups};
 use crate::worker::core::Core;
 
-/// It outlasts the founding of a site, the detection of a dead node and a drain of the group's node.
+/// It outlasts the founding of a site, the detection of a dead node and the group's move from a draining node.
 pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this wait, a join asks a draining node to move its group next. Most drains end sooner.
+const PRIORITY_DELAY: Duration = Duration::from_secs(1);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -142,6 +145,7 @@ impl<A: Application> Groups<A> {
                 Resolution::Found(holder) => {
                     self.set_location(core, now, recipient, holder.into());
                     let (joins, holder) = (&mut self.joins, WorkerId::from(holder));
+                    let mut needs_priority = false;
                     for key in joins.list_keys(name) {
                         let join = joins
                             .entries
@@ -150,7 +154,14 @@ impl<A: Application> Groups<A> {
                         join.holder = Some(holder);
                         if std::mem::take(&mut join.is_asking) && holder != core.id {
                             joins.moves.push((holder, key));
+                            needs_priority |= join.deadline - now <= JOIN_TIMEOUT - PRIORITY_DELAY;
                         }
+                    }
+                    if needs_priority
+                        && (self.members.get_node(holder.server_id))
+                            .is_some_and(|node| node.state == MemberState::Draining)
+                    {
+                        core.requests.mail.report_pending_join(holder, name);
                     }
                 }
                 // It may answer a query from before the messages, and before the group's creation.
