@@ -9,8 +9,8 @@ as no loss, and widens the target's window.
 
 **Fix.** A worker keeps the last response of the latest 1,792 or more connections that it closed after a handoff and before a confirmation. Messages are unchanged. With the same pauses, 0 of 400 runs fail.
 
-**CI's own failure did not repeat** in 750 runs. One pause after the first batch explains it. So does a healthy target that takes every connection while the faulty one's link is
-being set up, which is right. The test now prefers the faulty target, and first waits until the source knows that its peers serve.
+**CI's own failure did not repeat** in 750 runs. One pause after the first batch explains it. So does a drain that [KB354](kb354-test-sites-share-an-address-space.md) refuses, or a healthy target that takes
+every connection while the faulty one's link is being set up, which is right. The test now prefers the faulty target, and first waits until the source knows that its peers serve.
 
 **Rejected.** A longer closing period. The closed connections would delay the target's own drain.
 

@@ -13,4 +13,4 @@
 **Test.** `resumed_rollout_in_place_reports_an_undone_upgrade_once`.
 
 **Cost.** One optional field in the state file. The failure is also reported if the connections came back, or if an operator drained and undrained the node between the runs. A `rebalance` from that node hides it.
-An uninterrupted run still has only the command's message, and no count.
+An uninterrupted run has only the command's message and no count, and the next run can fail once more for the same loss.

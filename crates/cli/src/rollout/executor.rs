@@ -360,7 +360,8 @@ impl<'a> Executor<'a> {
         let record = self.lock_progress().state.nodes[&node.server_id];
         if let Some(drain) = &status.drain
             && record.stage == Stage::Started
-            && record.old_incarnation == Some(status.incarnation)
+            // Another command, or `--from-start`, clears it.
+            && (record.old_incarnation).is_none_or(|it| it == status.incarnation)
             && identify_finished_drain(status).is_some_and(|it| Some(it) != record.known_drain_us)
             && status.state != NodeState::Drained
             && drain.phase != DrainPhase::LimitReached

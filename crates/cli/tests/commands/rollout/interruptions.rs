@@ -76,17 +76,19 @@ fn rollout_fails_if_a_patched_node_restarts_during_the_last_command() {
 #[test]
 fn resumed_rollout_in_place_reports_an_undone_upgrade_once() {
     let mut site = TestSite::start(2);
-    let _clients = site.connect_clients_to_node(0, 5);
     let reports_undone_upgrade = |site: &mut TestSite, options: &str| {
         let outcome = site.run_rollout("false", &format!("--in-place {options}"));
         let report = outcome.expect_failure(1, &["node 1"]).parse_json();
         report["failures"].to_string().contains("was undone")
     };
     assert!(!reports_undone_upgrade(&mut site, ""));
-    site.run_on_node(0, "drain").expect_success();
-    site.undrain(0).unwrap();
-    assert!(reports_undone_upgrade(&mut site, ""));
-    assert!(!reports_undone_upgrade(&mut site, ""));
+    for options in ["", "--from-start"] {
+        let _clients = site.connect_clients_to_node(0, 5);
+        site.run_on_node(0, "drain").expect_success();
+        site.undrain(0).unwrap();
+        assert!(reports_undone_upgrade(&mut site, options));
+        assert!(!reports_undone_upgrade(&mut site, options));
+    }
     for _ in 0..2 {
         assert!(!reports_undone_upgrade(
             &mut site,
