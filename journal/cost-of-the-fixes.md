@@ -30,4 +30,12 @@ A series of `b89f43c3` could not measure a cost, because its host withheld 286 t
 | Largest stall of the source's loss-free clients, ms | none reported, 101, 2769 | 832, 41, 656 |
 | Datagrams lost | none reported, 0, 6644 | 9793, 0, 0 |
 
-No completed run lost a connection or a byte. In availability, the fixes cost the refusals of [KB279](kb279-vanished-idle-clients-refuse-drain.md) and [KB340](kb340-starved-target-is-refused.md).
+No completed run lost a connection or a byte. The last series had a quiet host:
+
+| | `f22cd66` | `c21b25ea` |
+|---|---|---|
+| Safe to stop, ms | 784 (753-824), 719 (712-859), 716 (706-747) | 751 (728-948), 807 (805-862), 854 (768-924) |
+| Largest freeze, ms | 4.2 (2.7-5.0), 3.2 (2.9-4.1), 2.5 (2.4-2.8) | 2.4 (2.2-3.3), 2.5 (2.3-5.0), 2.1 (1.9-2.1) |
+| Largest stall of the source's loss-free clients, ms | 12 (11.5-12.4), 10 (8.4-11), 10 (6.7-19) | 12 (11-15), 6.5 (6.0-11), 8.4 (5.8-10) |
+
+Nothing was lost. The median drain took 88 ms longer, nearly all of it after the last commit. In availability, the fixes cost the refusals of [KB279](kb279-vanished-idle-clients-refuse-drain.md) and [KB340](kb340-starved-target-is-refused.md).
