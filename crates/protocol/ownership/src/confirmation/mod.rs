@@ -549,7 +549,8 @@ impl Confirmations {
                 }
                 (_, State::Rechecked) => (State::Settled, true),
                 (Observation::Running(response), _) if response.is_closed_by_server => {
-                    if *state != State::Silent {
+                    // A join leaves input unread, which can make any node close the connection.
+                    if *state != State::Silent && !watch.is_directed {
                         evidence.record_close(now);
                     }
                     (State::Settled, false)

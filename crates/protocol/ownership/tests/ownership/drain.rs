@@ -392,3 +392,25 @@ fn target_that_closes_each_arrival_gets_only_its_first_window() {
         "moved_count = {moved_count}"
     );
 }
+
+#[test]
+fn close_after_a_join_does_not_count_against_a_target() {
+    for (is_join, expected_count) in [(true, 0), (false, 3)] {
+        let mut network = Network::new(2, 1, 1);
+        network.get_process(1, 0).worker.client_response = Some(ClientResponse {
+            is_closed_by_server: true,
+            ..ClientResponse::default()
+        });
+        let keys = network.add_connections(0, 3, 1_000);
+        let (now, source) = (network.now, network.get_process(0, 0));
+        let (endpoint, host) = (&mut source.endpoint, &mut source.worker);
+        match is_join {
+            true => endpoint.move_connections(now, get_worker_id(1, 0), &keys, host),
+            false => endpoint.start_drain(now, &[ServerId(1)], None),
+        }
+        network.run_for(milliseconds(500));
+        assert_eq!(network.count_running(1), 3);
+        let status = network.get_process(0, 0).endpoint.get_confirmation_status();
+        assert_eq!(status.targets[&ServerId(1)].closed_count, expected_count);
+    }
+}
