@@ -402,14 +402,19 @@ fn close_after_a_join_does_not_count_against_a_target() {
             ..ClientResponse::default()
         });
         let keys = network.add_connections(0, 3, 1_000);
-        let (now, source) = (network.now, network.get_process(0, 0));
-        let (endpoint, host) = (&mut source.endpoint, &mut source.worker);
-        match is_join {
-            true => endpoint.move_connections(now, get_worker_id(1, 0), &keys, host),
-            false => endpoint.start_drain(now, &[ServerId(1)], None),
+        if !is_join {
+            network.start_drain(0, &[1]);
         }
-        network.run_for(milliseconds(500));
-        assert_eq!(network.count_running(1), 3);
+        // A join repeats its request until the connection has moved.
+        for _ in 0..50 {
+            let (now, source) = (network.now, network.get_process(0, 0));
+            if is_join {
+                let (endpoint, host) = (&mut source.endpoint, &mut source.worker);
+                endpoint.move_connections(now, get_worker_id(1, 0), &keys, host);
+            }
+            network.run_for(milliseconds(10));
+        }
+        assert_eq!(network.count_running(1), 3, "is_join = {is_join}");
         let status = network.get_process(0, 0).endpoint.get_confirmation_status();
         assert_eq!(status.targets[&ServerId(1)].closed_count, expected_count);
     }
