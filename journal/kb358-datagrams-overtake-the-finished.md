@@ -11,7 +11,3 @@
 workload. None of 100 runs fails.
 
 **Cost.** These tests send no datagram in a connection's first round trip after the Finished.
-
-**Not changed.** Under the same stalls, three `unfit_targets::` tests with a firewall and three nodes failed in 7 of 330 runs. The drain
-ended before node 2 had failed, moved more than 16 connections back, or left up to five clients unconfirmed. Making node 2 the preferred target changes the
-scenario: it then gets 24 or more connections.

@@ -3,6 +3,7 @@
 use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use quic_handoff_admin::DrainOptions;
 use quic_handoff_cluster::{Namespace, SiteLayout, run_script};
 use quic_handoff_config::{ReplyMode, ServiceConfig, SiteKeyring};
 use quic_handoff_load::{Generator, Workload};
@@ -12,6 +13,8 @@ use crate::direct_mode::{create_member_namespaces, get_ipv4_address, run_in_new_
 use crate::support::*;
 
 const CLIENT_COUNT: usize = 100;
+/// The connections that a target gets before any client has confirmed it.
+const INITIAL_WINDOW: u64 = 16;
 const SERVICE_ADDRESSES: [&str; 2] = ["192.0.2.1:443", "[2001:db8::1]:443"];
 
 /// Two `direct` nodes behind a router on loopback.
@@ -235,6 +238,41 @@ fn start_site_with_firewall(
     (site, namespaces, clients)
 }
 
+fn count_arrivals(site: &TestSite, index: usize) -> u64 {
+    site.get_status(index).unwrap().counters["incoming_handoffs.activated"]
+}
+
+/// Drains node 1 of three. A drain skips a slow target if the other has room for every connection,
+/// so neither has until node 2 has got its first ones.
+fn drain_to_both_targets(site: &TestSite) -> Outcome {
+    const REDUCED_LIMIT: usize = 3 * CLIENT_COUNT / 2;
+    let set_limits = |max_connections| {
+        for index in [2, 1] {
+            let mut config = site.layout.nodes[index].clone();
+            config.limits.max_connections = max_connections;
+            config.save(site.nodes[index].config_path()).unwrap();
+            site.connect_admin(index).unwrap().reload_config().unwrap();
+        }
+    };
+    set_limits(REDUCED_LIMIT);
+    let mut source = site.connect_admin(0).unwrap();
+    wait_until("node 1 plans with both targets and their limits", || {
+        let plan = source.plan_drain(&DrainOptions::default()).unwrap();
+        let capacities = plan.targets.iter().map(|target| target.free_capacity);
+        capacities.eq([REDUCED_LIMIT as u64; 2])
+    });
+    std::thread::scope(|scope| {
+        let drain = scope.spawn(|| site.run_on_node(0, "drain --json"));
+        wait_until("node 2 has got its first connections", || {
+            count_arrivals(site, 1) >= INITIAL_WINDOW
+                || (source.get_status().unwrap().drain).is_some_and(|it| it.returned > 0)
+                || drain.is_finished()
+        });
+        set_limits(site.layout.nodes[2].limits.max_connections);
+        drain.join().unwrap()
+    })
+}
+
 fn drain_past_firewall(node_count: usize, condition: &str, workload: Option<&str>) -> Value {
     drain_and_check_site(node_count, condition, workload, |_, _| {})
 }
@@ -248,8 +286,10 @@ fn drain_and_check_site(
 ) -> Value {
     let (mut site, _namespaces, clients) =
         start_site_with_firewall(node_count, condition, workload);
-    let exit_code = if node_count == 2 { 3 } else { 0 };
-    let outcome = site.run_on_node(0, "drain --json");
+    let (outcome, exit_code) = match node_count {
+        2 => (site.run_on_node(0, "drain --json"), 3),
+        _ => (drain_to_both_targets(&site), 0),
+    };
     let outcome = outcome.expect_failure(exit_code, &["node 2 failed as a target"]);
     println!("{}", outcome.stderr);
     if exit_code == 0 {
@@ -268,12 +308,18 @@ fn drain_and_check_site(
 fn drain_avoids_a_target_whose_replies_are_dropped() {
     run_in_new_namespace(|| {
         let report = drain_and_check_site(3, "", None, |site, report| {
-            let arrival_count = site.get_status(1).unwrap().counters["incoming_handoffs.activated"];
-            assert!(arrival_count <= 16, "{arrival_count} arrivals, {report}");
+            let arrival_count = count_arrivals(site, 1);
+            assert!(
+                arrival_count <= INITIAL_WINDOW,
+                "{arrival_count} arrivals, {report}"
+            );
             // On busy cores, the drain also takes connections back from node 3.
             let has_overloaded_target = has_logged(&site.nodes[0], "a target is overloaded");
             let returned_count = report["returned"].as_u64().unwrap();
-            assert!(returned_count <= 16 || has_overloaded_target, "{report}");
+            assert!(
+                returned_count <= INITIAL_WINDOW || has_overloaded_target,
+                "{report}"
+            );
         });
         assert_eq!(report["confirmed"], 2 * CLIENT_COUNT);
     });
