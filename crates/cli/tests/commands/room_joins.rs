@@ -1,8 +1,11 @@
 //! Joins at a connection limit, and of clients that close or do not answer.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quic_handoff_cluster::SERVER_NAME;
+use quic_handoff_cluster::{ClusterOptions, SERVER_NAME};
 use quic_handoff_rooms::protocol::PROTOCOL;
 use quinn::{Connection, Endpoint, RecvStream, SendStream};
 
@@ -23,7 +26,11 @@ struct Member(Connection, SendStream, RecvStream);
 
 impl Member {
     async fn connect(site: &TestSite, endpoint: &Endpoint) -> Self {
-        let connecting = endpoint.connect(site.service_address(), SERVER_NAME);
+        Self::connect_to_address(site.service_address(), endpoint).await
+    }
+
+    async fn connect_to_address(address: SocketAddr, endpoint: &Endpoint) -> Self {
+        let connecting = endpoint.connect(address, SERVER_NAME);
         let connection = connecting.unwrap().await.unwrap();
         let (requests, responses) = connection.open_bi().await.unwrap();
         Self(connection, requests, responses)
@@ -57,6 +64,36 @@ async fn connect_all(site: &TestSite, endpoint: &Endpoint) -> Vec<Member> {
     members
 }
 
+/// Returns the requests that send one chat to each listener's room.
+async fn join_separate_rooms(listeners: &mut [Member]) -> Vec<(u8, String)> {
+    let mut requests = Vec::new();
+    for (index, listener) in listeners.iter_mut().enumerate() {
+        let join = (JOIN, format!("room {index}"));
+        listener.send_requests(std::slice::from_ref(&join)).await;
+        listener.wait_for_response(JOINED).await;
+        requests.extend([join, (CHAT, "text".into()), (LEAVE, String::new())]);
+    }
+    requests
+}
+
+/// Forwards one client's packets to `server`, and the replies until `drops_replies` is set.
+async fn start_proxy(server: SocketAddr, drops_replies: Arc<AtomicBool>) -> SocketAddr {
+    let socket = tokio::net::UdpSocket::bind((server.ip(), 0)).await.unwrap();
+    let address = socket.local_addr().unwrap();
+    tokio::spawn(async move {
+        let (mut buffer, mut client) = (vec![0; 65_536], server);
+        while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
+            if source != server {
+                client = source;
+                socket.send_to(&buffer[..length], server).await.unwrap();
+            } else if !drops_replies.load(Ordering::Relaxed) {
+                socket.send_to(&buffer[..length], client).await.unwrap();
+            }
+        }
+    });
+    address
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clients_of_a_node_at_its_connection_limit_join_its_rooms() {
     let site = TestSite::start_with(1, select_rooms, |layout| {
@@ -74,13 +111,7 @@ async fn acknowledged_chats_of_a_closed_client_reach_the_rooms_of_every_worker()
     let site = TestSite::start_with(1, select_rooms, |_| {});
     let endpoint = create_endpoint(&site, PROTOCOL);
     let mut listeners = connect_all(&site, &endpoint).await;
-    let mut requests = Vec::new();
-    for (index, listener) in listeners.iter_mut().enumerate() {
-        let join = (JOIN, format!("room {index}"));
-        listener.send_requests(std::slice::from_ref(&join)).await;
-        listener.wait_for_response(JOINED).await;
-        requests.extend([join, (CHAT, "text".into()), (LEAVE, String::new())]);
-    }
+    let requests = join_separate_rooms(&mut listeners).await;
     let mut sender = Member::connect(&site, &endpoint).await;
     sender.send_requests(&requests).await;
     sender.1.finish().unwrap();
@@ -113,4 +144,30 @@ async fn outage_of_a_joiner_moves_no_room_to_its_cordoned_node() {
     std::thread::sleep(Duration::from_secs(2));
     joiner.wait_for_response(JOINED).await;
     assert_eq!([0, 1].map(|index| site.count_connections(index)), [0, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn chats_of_a_client_that_acknowledges_nothing_reach_the_rooms_of_other_workers() {
+    let edit_options = |options: &mut ClusterOptions| {
+        select_rooms(options);
+        options.workers = 4;
+    };
+    let site = TestSite::start_with(1, edit_options, |_| {});
+    let endpoint = create_endpoint(&site, PROTOCOL);
+    let mut listeners = connect_all(&site, &endpoint).await;
+    // Each move takes 3 s, and the listeners' connections are idle meanwhile.
+    listeners.truncate(4);
+    let requests = join_separate_rooms(&mut listeners).await;
+    let drops_replies = Arc::<AtomicBool>::default();
+    let proxy_address = start_proxy(site.service_address(), drops_replies.clone()).await;
+    let mut sender = Member::connect_to_address(proxy_address, &endpoint).await;
+    sender
+        .send_requests(&[(JOIN, "lobby".into()), (LEAVE, String::new())])
+        .await;
+    sender.wait_for_response(JOINED).await;
+    drops_replies.store(true, Ordering::Relaxed);
+    sender.send_requests(&requests).await;
+    for listener in &mut listeners {
+        listener.wait_for_response(MEMBER_CHAT).await;
+    }
 }

@@ -419,3 +419,25 @@ fn close_after_a_join_does_not_count_against_a_target() {
         assert_eq!(status.targets[&ServerId(1)].closed_count, expected_count);
     }
 }
+
+#[test]
+#[should_panic(expected = "no connection has left the node")]
+fn known_issue_limited_drain_counts_a_join_within_its_node() {
+    let mut network = Network::new(2, 2, 1);
+    let key = network.add_connections(0, 1, 1_000)[0];
+    let (now, owner) = (network.now, network.find_owner(0, key));
+    for process in network.iter_node(0) {
+        (process.endpoint).add_link(now, owner.server_id, 2, &[9; 32]);
+    }
+    // The drain has no target yet, so the join moves the connection first.
+    (network.get_process(0, owner.index).endpoint).start_drain(now, &[], Some(1));
+    let other_worker = get_worker_id(0, 1 - owner.index);
+    for _ in 0..10 {
+        network.run_for(milliseconds(50));
+        let (now, source) = (network.now, network.get_process(0, owner.index));
+        (source.endpoint).move_connections(now, other_worker, &[key], &mut source.worker);
+    }
+    assert_eq!(network.find_owner(0, key), other_worker);
+    let status = network.get_process(0, owner.index).endpoint.drain_status();
+    assert_eq!(status.moved_count, 0, "no connection has left the node");
+}

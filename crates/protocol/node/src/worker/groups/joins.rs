@@ -23,6 +23,9 @@ use crate::worker::core::Core;
 pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this wait, a join asks a draining node to move its group next. Most drains end sooner.
 const PRIORITY_DELAY: Duration = Duration::from_secs(1);
+/// After this wait, a join moves within its node although the client is silent. Its acknowledged
+/// requests would otherwise fail with the join. A source waits no longer for a confirmation.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -62,6 +65,12 @@ impl Joins {
             join.retry.due_at = Instant::default();
             self.schedule.insert((join.retry.due_at, key));
         }
+    }
+
+    /// Whether the join of `key` has waited for [`CONFIRMATION_TIMEOUT`].
+    pub fn is_overdue(&self, now: Instant, key: ConnectionKey) -> bool {
+        (self.entries.get(&key))
+            .is_some_and(|join| join.deadline - now <= JOIN_TIMEOUT - CONFIRMATION_TIMEOUT)
     }
 
     pub fn list_keys(&self, name: NameHash) -> Vec<ConnectionKey> {

@@ -226,7 +226,9 @@ impl<A: Application> Worker<A> {
             *worker = (host.select_detour(*key, worker.server_id)).unwrap_or(*worker);
         }
         moves.retain(|&(worker, key)| match worker.server_id {
-            peer if peer == server_id => host.can_change_worker(key),
+            peer if peer == server_id => {
+                host.can_change_worker(key) || host.groups.joins.is_overdue(now, key)
+            }
             peer => host.check_join_target(peer, &dependencies, &[key]),
         });
         moves.sort_unstable();
