@@ -8,7 +8,7 @@
 
 **Fix.** The new announcement has new fields, so each release sees the other's nodes as lacking the fast path.
 
-The tester's script also expects the kernel to forward to such a node, and so still fails. That node cannot say whose frames arrive, so
+The finder's script also expects the kernel to forward to such a node, and so still fails. That node cannot say whose frames arrive, so
 forwarding to it would bring KB75 back. It now gets each packet once.
 
 **Test.** `message::tests::node_of_f22cd66_is_no_target_of_kernel_forwarding`.

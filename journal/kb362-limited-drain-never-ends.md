@@ -10,7 +10,7 @@ So its workers kept admitting new clients, and clients that left to join a room 
 **Fix.** A limited drain moves only the connections and groups that a worker has listed within its first second, in any round. It does not wait for the
 confirmation of a join, unless that is overdue. The worker follows the join after the drain as at any other time.
 
-**Failed attempt.** The first change alone ended the tester's drains in 1.4 to 1.9 s. With 200 short-lived clients in 100 rooms, 3 of 3 still timed out.
+**Failed attempt.** The first change alone ended the finder's drains in 1.4 to 1.9 s. With 200 short-lived clients in 100 rooms, 3 of 3 still timed out.
 
 **Tests.** `drain::limited_drain_admits_no_new_connection_after_a_second_in_any_round` and `limited_drain_waits_for_its_own_confirmations_and_not_for_those_of_joins`.
 
