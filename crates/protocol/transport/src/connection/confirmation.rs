@@ -33,6 +33,11 @@ impl Connection {
         self.recovery.require_full_size_confirmation();
     }
 
+    /// Whether [`Self::require_full_size_confirmation`] applies, and the client has not met it.
+    pub fn awaits_full_size_confirmation(&self) -> bool {
+        self.recovery.awaits_full_size_confirmation()
+    }
+
     /// Makes only the packets that are sent from `now` on count for [`Self::get_client_response`].
     pub fn restart_confirmation(&mut self, now: Instant) {
         self.recovery.record_restart(now);

@@ -117,6 +117,10 @@ impl Recovery {
         }
     }
 
+    pub fn awaits_full_size_confirmation(&self) -> bool {
+        self.restart.requires_full_size && !self.restart.is_full_size_acked
+    }
+
     pub fn require_full_size_confirmation(&mut self) {
         self.restart.requires_full_size = true;
     }

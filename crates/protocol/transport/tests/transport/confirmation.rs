@@ -95,3 +95,18 @@ fn recall_replaces_unacknowledged_ids_once() {
             .all(|&(sequence, _)| sequence <= 5)
     );
 }
+
+#[test]
+fn full_size_confirmation_is_awaited_only_from_its_requirement_until_its_acknowledgment() {
+    let is_awaited =
+        |client: &mut ScriptedClient| client.server.connection().awaits_full_size_confirmation();
+    let mut client = ScriptedClient::connect_default();
+    client.hand_off();
+    assert!(!is_awaited(&mut client));
+    client.server.connection().require_full_size_confirmation();
+    client.server.connection().request_confirmation();
+    let packets = client.wait(Duration::from_millis(100));
+    assert!(is_awaited(&mut client));
+    client.acknowledge(&packets);
+    assert!(!is_awaited(&mut client));
+}

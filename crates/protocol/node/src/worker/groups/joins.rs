@@ -24,7 +24,7 @@ pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this wait, a join asks a draining node to move its group next. Most drains end sooner.
 const PRIORITY_DELAY: Duration = Duration::from_secs(1);
 /// After this wait, a join moves within its node although the client is silent. Its acknowledged
-/// requests would otherwise fail with the join. A source waits no longer for a confirmation.
+/// requests would otherwise fail with the join. A connection that its source may recall still stays.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);

@@ -227,7 +227,8 @@ impl<A: Application> Worker<A> {
         }
         moves.retain(|&(worker, key)| match worker.server_id {
             peer if peer == server_id => {
-                host.can_change_worker(key) || host.groups.joins.is_overdue(now, key)
+                host.can_change_worker(key)
+                    || host.groups.joins.is_overdue(now, key) && !host.may_be_recalled(key)
             }
             peer => host.check_join_target(peer, &dependencies, &[key]),
         });
@@ -248,6 +249,13 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         let running = (table.find_by_key(key)).and_then(|slot| table.get_running(slot));
         running.is_some_and(|(_, connection, _)| connection.is_closed())
             || (self.poll_connection_response(key)).is_some_and(|it| it.is_confirmed)
+    }
+
+    /// Whether the client has yet to confirm a move from another node, which alone requires a full-size packet.
+    fn may_be_recalled(&mut self, key: ConnectionKey) -> bool {
+        let table = &mut self.core.table;
+        let running = (table.find_by_key(key)).and_then(|slot| table.get_running(slot));
+        running.is_some_and(|(_, connection, _)| connection.awaits_full_size_confirmation())
     }
 
     /// See [`Host::can_return`](quic_handoff_ownership::Host::can_return). A member that has joined
