@@ -38,4 +38,4 @@ No completed run lost a connection or a byte. The last series had a quiet host:
 | Largest freeze, ms | 4.2 (2.7-5.0), 3.2 (2.9-4.1), 2.5 (2.4-2.8) | 2.4 (2.2-3.3), 2.5 (2.3-5.0), 2.1 (1.9-2.1) |
 | Largest stall of the source's loss-free clients, ms | 12 (11.5-12.4), 10 (8.4-11), 10 (6.7-19) | 12 (11-15), 6.5 (6.0-11), 8.4 (5.8-10) |
 
-Nothing was lost. The median drain took 88 ms longer, nearly all of it after the last commit. In availability, the fixes cost the refusals of [KB279](kb279-vanished-idle-clients-refuse-drain.md) and [KB340](kb340-starved-target-is-refused.md).
+Nothing was lost. The median drain took 88 ms longer, nearly all of it after the last commit. In availability, the fixes cost the refusals of [KB279](bugs/kb279-vanished-idle-clients-refuse-drain.md) and [KB340](bugs/kb340-starved-target-is-refused.md).

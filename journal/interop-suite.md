@@ -39,7 +39,7 @@ worker now remembers the initial IDs of its latest 1,792 to 3,584 handshakes. Th
 
 | client | behaviour | answer |
 |---|---|---|
-| s2n-quic 1.91 | goes back to its old keys after a reordered packet; we had expected this release to be fixed | the server [tolerates it](kb24-client-defects.md) |
+| s2n-quic 1.91 | goes back to its old keys after a reordered packet; we had expected this release to be fixed | the server [tolerates it](bugs/kb24-client-defects.md) |
 | s2n-quic with rustls | discards session tickets | the driver uses s2n-tls |
 | aioquic | updates keys again before an acknowledgment, if asked | the driver waits |
 | Chromium | fails to open a stream at the stream limit | the driver tries again |

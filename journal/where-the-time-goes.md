@@ -47,5 +47,5 @@ The source's four workers. They were 74% busy before the drain and 73% during it
 Handoffs may take only 70% of their idle time, so that no client stalls. The first half therefore moved at 11,000 a second, while 9 cores of the machine stayed idle.
 More source workers, or an earlier bypass of the source, are the things to try. Neither was tried: this measurement changed no code.
 
-Beyond this load, the known hard cases are faults at peak load ([KB341](kb341-trials-at-full-peak.md)), a saturated router in a site of 400 ([KB344](kb344-router-outage-fails-healthy-target.md))
+Beyond this load, the known hard cases are faults at peak load ([KB341](bugs/kb341-trials-at-full-peak.md)), a saturated router in a site of 400 ([KB344](bugs/kb344-router-outage-fails-healthy-target.md))
 and [the fleet](fleet-rollout.md).

@@ -1,6 +1,6 @@
 # Balancing a node's workers by default
 
-Balancing is off by default again: see [KB150](kb150-balance-workers-setting-refused.md).
+Balancing is off by default again: see [KB150](bugs/kb150-balance-workers-setting-refused.md).
 
 ## Problem
 

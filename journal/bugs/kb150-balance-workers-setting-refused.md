@@ -12,4 +12,4 @@ KB146, KB152, KB153 and KB155), and all that it gains is CPU time.
 **Test.** `node_file::balance_workers_is_a_valid_key`.
 
 **Cost.** By default, a node with 32 workers under a moderate load uses the CPU time of the unbalanced runs in
-[worker-balancing.md](worker-balancing.md): 39.0 µs for a message, against 21.0.
+[worker-balancing.md](../worker-balancing.md): 39.0 µs for a message, against 21.0.

@@ -1,6 +1,6 @@
 # KB2: DATAGRAM frames are lost in planned drains (partly fixed)
 
-**Found by** models measuring drains on separate and on starved machines. [The earlier accounting](datagram-losses.md) has their counters.
+**Found by** models measuring drains on separate and on starved machines. [The earlier accounting](../datagram-losses.md) has their counters.
 
 ## The backlog of a starved source (fixed)
 

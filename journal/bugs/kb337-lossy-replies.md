@@ -10,7 +10,7 @@ One run lost a connection that had an idle timeout of 5 s. At 60 to 70%, the con
 **Not fixed.** A fix must compare the clients' loss on the target with their loss on the source, which needs new fields in the target's reports.
 A threshold on the target's loss alone would refuse healthy drains of clients with lossy paths.
 
-**Failed attempt.** In [this patch](../experiments/reply-loss.patch) of 116 lines, each connection counts its acknowledged packets and its separate losses, and a report appends the counts.
+**Failed attempt.** In [this patch](../../experiments/reply-loss.patch) of 116 lines, each connection counts its acknowledged packets and its separate losses, and a report appends the counts.
 A client is sampled if it has had at most one loss for 16 packets of the source. It is lossy if two losses on the target precede 10 acknowledged packets. Six lossy clients that are half of the sample fail the target.
 The drain does not wait for samples. These are simulated drains to a single target, with 20 requests a second and a routing lag of 500 ms:
 

@@ -7,7 +7,7 @@
 **Cause.** The dead process had never issued its IDs. Only the source's record of its commits covered them, and the source is usually off by then.
 
 **Fix.** Once a lookup fails after a crash, a node takes a census of the ID's issuer. The verdict covers only the IDs that the issuer had
-issued when it drained. [crash-resets.md](crash-resets.md#a-drained-nodes-ids) compares the options.
+issued when it drained. [crash-resets.md](../crash-resets.md#a-drained-nodes-ids) compares the options.
 
 **Failed attempt.** The first version also applied the keys that had been committed to the drained node, which reset live connections of a node that served again.
 

@@ -25,6 +25,6 @@ That one counts as a control, which replaces the second trial, although it was n
 |---|---|
 | No control replaces the second trial | `confirmed_connections_come_back_from_a_target_that_fails_during_the_drain` loses 26 of 200 connections |
 | A control must have been confirmed before the target's first failure | The same |
-| [That rule only for a target that no client has confirmed](../experiments/earlier-control.patch) | That test passes. But of 150 drains of 3 to 60 clients beside a target that drops all replies, 74 name it instead of 89. A rollout would more often go on past a broken node, which is worse than a needless stop |
+| [That rule only for a target that no client has confirmed](../../experiments/earlier-control.patch) | That test passes. But of 150 drains of 3 to 60 clients beside a target that drops all replies, 74 name it instead of 89. A rollout would more often go on past a broken node, which is worse than a needless stop |
 
 **Test.** `known_issues::known_issue_outage_of_the_only_router_fails_a_healthy_target`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the client's silence shows the fault, and a shorter wait recalls clients in an ordinary radio outage.
 
-**Not fixed.** A test before COMMIT makes the target a second sender ([confirmation](confirmation.md)).
+**Not fixed.** A test before COMMIT makes the target a second sender ([confirmation](../confirmation.md)).
 
 **Rejected attempt.** A client that goes on sending was made overdue after 2 probe timeouts and 150 ms, as on an unconfirmed target. Six simulated drains gave each range:
 

@@ -5,7 +5,7 @@
 **Why no fix is possible.** After the source has sent COMMIT, consider two runs. In one, COMMIT is lost and the target dies. In the other, the target activates, sends a packet or
 reads client data, and dies before any message of it reaches a member. The source sees the same in both, so it acts the same. Resuming in the second repeats packet numbers under the same
 keys (P2), and delivers the client's bytes twice (P1). If the target is only cut off, there are also two senders (P3). A further acknowledgment before the activation only moves the doubt to
-that message, and so does [an arbiter](arbiter-comparison.md). Skipping packet numbers would keep P2, but not P1.
+that message, and so does [an arbiter](../arbiter-comparison.md). Skipping packet numbers would keep P2, but not P1.
 
 **What holds.** In the simulator, the checker excuses such a loss only for a connection that was committed to the failed target. `target_that_dies_after_ready_takes_only_that_batch` uses that
 rule, and `target_that_dies_before_ready_leaves_connections_on_the_source` covers the earlier steps.
