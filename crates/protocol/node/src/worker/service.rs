@@ -85,6 +85,7 @@ impl<A: Application> Core<A> {
                     deliver,
                 );
                 core.counters.discarded_packets += u64::from(!is_processed);
+                (core.egress).record_client_packet(now, ingress.filter(|_| is_processed));
             }
             core.dispatch_events(now, slot);
         });
@@ -351,7 +352,7 @@ impl<A: Application> Core<A> {
                     let rotation = metadata.reply_route.rotation;
                     ping_ingresses =
                         self.egress
-                            .select_ping_ingresses(metadata.key, ingress, rotation);
+                            .select_ping_ingresses(now, metadata.key, ingress, rotation);
                 }
                 // After a PING that could not be sent, its router stays the next one in turn.
                 if other_ingress.is_none()

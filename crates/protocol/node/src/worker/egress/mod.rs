@@ -1,5 +1,6 @@
 //! Chooses the path of everything that a worker sends.
 
+mod ping_budget;
 mod reply_route;
 mod router_delay;
 
@@ -18,6 +19,7 @@ use rustc_hash::FxHashMap;
 use super::path_probes::is_path_probe;
 use super::transmit_window::TransmitWindow;
 use super::{Output, ReplyMode};
+use ping_budget::PingBudget;
 use reply_route::RouterSockets;
 pub(crate) use reply_route::{ReplyRoute, RouterRotation};
 use router_delay::RouterDelays;
@@ -33,6 +35,7 @@ pub(crate) struct Egress {
     /// progress must still reach its outcome.
     last_endpoints: FxHashMap<ServerId, Endpoint>,
     routers: RouterSockets,
+    ping_budget: PingBudget,
     pub(crate) router_delays: RouterDelays,
     /// Whether only some workers of the node have connections. Each then uses all router workers.
     pub(crate) is_node_concentrated: bool,
@@ -56,6 +59,7 @@ impl Egress {
             members: Arc::default(),
             last_endpoints: FxHashMap::default(),
             routers: RouterSockets::default(),
+            ping_budget: PingBudget::default(),
             router_delays: RouterDelays::default(),
             is_node_concentrated: false,
             stateless_rotation: RouterRotation::default(),
@@ -76,6 +80,9 @@ impl Egress {
         let nodes = members.nodes().iter();
         (self.last_endpoints).extend(nodes.map(|node| (node.server_id, node.endpoint)));
         self.routers.update(&members);
+        let entries = members.router_entries();
+        (self.ping_budget)
+            .retain_ingresses(|it| entries.iter().any(|entry| entry.ingress == Some(it)));
         self.router_delays.retain_members(&members);
         self.sender.set_mtu_limit(members.mtu_limit());
         self.members = members;
@@ -92,15 +99,26 @@ impl Egress {
         self.reply_mode == ReplyMode::Relay && self.routers.has_several()
     }
 
+    /// Records that an authentic client packet has entered the site at `ingress`.
+    #[inline]
+    pub(crate) fn record_client_packet(&mut self, now: Instant, ingress: Option<IngressId>) {
+        if let Some(ingress) = ingress.filter(|_| self.has_several_reply_routes()) {
+            self.ping_budget.record_packet(now, ingress);
+        }
+    }
+
     /// Where to send PINGs, last first, for a client that does not answer the replies through `ingress`.
     pub(crate) fn select_ping_ingresses(
-        &self,
+        &mut self,
+        now: Instant,
         key: ConnectionKey,
         ingress: Option<IngressId>,
         rotation: RouterRotation,
     ) -> Vec<IngressId> {
         ingress.map_or_else(Vec::new, |ingress| {
-            self.routers.select_ping_ingresses(key, ingress, rotation)
+            let limit_count = |count| self.ping_budget.take_pings(now, ingress, count);
+            self.routers
+                .select_ping_ingresses(key, ingress, rotation, limit_count)
         })
     }
 

@@ -159,14 +159,15 @@ impl RouterSockets {
         Some(router.get_destination(index, Channel::Tunnel))
     }
 
-    /// The ingresses for the PINGs of one doubling of a silence, in reverse order. They are half of the
-    /// other routers, so two doublings reach each one, and the idle timeout may leave time for few more.
+    /// The ingresses for the PINGs of one doubling of a silence, in reverse order. Half of the other
+    /// routers would reach each one in two doublings. `limit_count` returns how many of those to use.
     #[cold]
     pub(crate) fn select_ping_ingresses(
         &self,
         key: ConnectionKey,
         ingress: IngressId,
         mut rotation: RouterRotation,
+        limit_count: impl FnOnce(usize) -> usize,
     ) -> Vec<IngressId> {
         let others = self.list_other_ingresses(ingress).unwrap_or_default();
         let select_next = |_| {
@@ -174,7 +175,7 @@ impl RouterSockets {
             rotation.advance();
             other
         };
-        let mut selected: Vec<_> = (0..others.len().div_ceil(2))
+        let mut selected: Vec<_> = (0..limit_count(others.len().div_ceil(2)))
             .filter_map(select_next)
             .collect();
         selected.reverse();

@@ -22,14 +22,14 @@ use rand::SeedableRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::join_targets::JoinTarget;
-use self::join_targets::JoinTargets;
+use self::join_targets::{FamilyCache, JoinTargets};
 use self::joins::Joins;
 use self::requests::Request;
 pub(crate) use self::requests::Requests;
 pub(crate) use self::transfer::{FrozenUnit, PreparedUnit, Unit};
 use super::core::Core;
 use super::host::HandoffHost;
-use super::table::{Metadata, Phase, Slot};
+use super::table::{ConnectionTable, Metadata, Phase, Slot};
 use super::{Output, Worker};
 
 /// Requests cause further requests. After this many generations the worker serves its packets.
@@ -61,6 +61,7 @@ struct GroupEntry<State> {
     members: Vec<ConnectionKey>,
     /// The members that have not arrived with the group.
     joined_members: FxHashSet<ConnectionKey>,
+    families: FamilyCache,
     /// Until then it does not move to another worker of the node.
     stay_end: Instant,
     /// It is `None` during a handoff, whose batch then owns the group, and during a call of it.
@@ -171,6 +172,7 @@ impl<State> GroupEntry<State> {
             metadata: Metadata::new(ConnectionKey::from_bits(id.nonce), epoch, now, age),
             members: Vec::new(),
             joined_members: FxHashSet::default(),
+            families: FamilyCache::default(),
             stay_end: now,
             group: None,
         }
@@ -230,7 +232,7 @@ impl<A: Application> Worker<A> {
                 host.can_change_worker(key)
                     || host.groups.joins.is_overdue(now, key) && !host.may_be_recalled(key)
             }
-            peer => host.check_join_target(peer, &dependencies, &[key]),
+            peer => host.check_join_target(peer, &dependencies, key),
         });
         moves.sort_unstable();
         for moves in moves.chunk_by(|left, right| left.0 == right.0) {
@@ -268,27 +270,46 @@ impl<A: Application, O: Output> HandoffHost<'_, A, O> {
         let Some(entry) = entry.filter(|entry| entry.joined_members.contains(&key)) else {
             return true;
         };
-        let (members, dependencies) = (
-            entry.members.clone(),
-            self.core.application.list_dependencies(),
-        );
-        (groups.members.get_node(source)).is_some_and(|node| node.state != MemberState::Cordoned)
-            && self.check_join_target(source, &dependencies, &members)
+        if (groups.members.get_node(source)).is_none_or(|node| node.state == MemberState::Cordoned)
+        {
+            return false;
+        }
+        let group_key = entry.metadata.key;
+        let entry = (self.groups.entries.get_mut(&group_key)).expect("it has just been found");
+        let families = (entry.families).get_or_scan(self.now, || {
+            find_families(&mut self.core.table, self.now, &entry.members)
+        });
+        let dependencies = self.core.application.list_dependencies();
+        (self.groups.join_targets).check_target(self.now, source, &dependencies, families)
     }
 
     fn check_join_target(
         &mut self,
         peer: ServerId,
         dependencies: &[String],
-        keys: &[ConnectionKey],
+        key: ConnectionKey,
     ) -> bool {
-        let table = &mut self.core.table;
-        let ipv6_flags = keys.iter().filter_map(|key| {
-            let (_, connection, _) = table.get_running(table.find_by_key(*key)?)?;
-            Some(connection.get_client_response(self.now).is_ipv6)
-        });
-        (self.groups.join_targets).check_target(self.now, peer, dependencies, ipv6_flags)
+        let families = find_families(&mut self.core.table, self.now, &[key]);
+        (self.groups.join_targets).check_target(self.now, peer, dependencies, families)
     }
+}
+
+/// Whether one of the running connections `keys` has an IPv4 client, and whether one has an IPv6 client.
+fn find_families<State>(
+    table: &mut ConnectionTable<State>,
+    now: Instant,
+    keys: &[ConnectionKey],
+) -> [bool; 2] {
+    let mut families = [false; 2];
+    for key in keys {
+        if let Some((_, connection, _)) = table
+            .find_by_key(*key)
+            .and_then(|slot| table.get_running(slot))
+        {
+            families[usize::from(connection.get_client_response(now).is_ipv6)] = true;
+        }
+    }
+    families
 }
 
 impl<A: Application> Groups<A> {
