@@ -22,9 +22,13 @@ pub fn verify_resets(clients: Generator) {
     assert_eq!(report.reset_count, CLIENT_COUNT as u64, "{report}");
 }
 
-/// Crashes node 1 after its connections have arrived by a handoff, beside others that survive.
 fn check_crash(prove_death: impl FnOnce(&mut TestSite)) {
-    let mut site = TestSite::start_with(3, |options| options.workers = 2, |_| {});
+    let site = TestSite::start_with(3, |options| options.workers = 2, |_| {});
+    check_crash_in_site(site, prove_death);
+}
+
+/// Crashes node 1 after its connections have arrived by a handoff, beside others that survive.
+pub fn check_crash_in_site(mut site: TestSite, prove_death: impl FnOnce(&mut TestSite)) {
     // These have left node 1, so their IDs and tokens from there must stay secret.
     let survivors = site.connect_clients_to_node(0, CLIENT_COUNT);
     survivors.set_blackhole(0..CLIENT_COUNT, true);

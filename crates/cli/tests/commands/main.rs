@@ -16,6 +16,8 @@ mod mixed_releases;
 mod monitoring;
 mod node_lifecycle;
 mod package;
+#[path = "../previous_release/mod.rs"]
+mod previous_release;
 mod public_tls;
 mod qlog;
 #[path = "../quinn_endpoint/mod.rs"]

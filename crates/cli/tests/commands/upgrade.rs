@@ -3,7 +3,7 @@
 mod failures;
 mod firewalls;
 mod full_disk;
-pub mod previous_release;
+mod previous_release;
 mod routers;
 mod service_addresses;
 mod site;

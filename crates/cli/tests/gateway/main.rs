@@ -5,8 +5,6 @@ mod callback;
 mod closed_clients;
 mod connectors;
 mod credentials;
-#[path = "../earlier_release/mod.rs"]
-mod earlier_release;
 mod end_orders;
 mod failures;
 mod forward;
@@ -18,6 +16,8 @@ mod mixed_releases;
 mod monitoring;
 mod muted_clients;
 mod ports;
+#[path = "../previous_release/mod.rs"]
+mod previous_release;
 mod programs;
 mod stream_ends;
 mod stream_ports;

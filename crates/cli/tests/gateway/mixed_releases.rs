@@ -1,11 +1,8 @@
-//! Gateway sessions on nodes and connectors of this build and of an earlier release.
+//! Gateway sessions on nodes and connectors of this build and of the previous release.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quic_handoff_cluster::Member;
-use quic_handoff_config::save_config;
-use quic_handoff_gateway::ConnectorConfig;
 use quic_handoff_gateway::protocol::ErrorCode;
 use quinn::ReadError;
 use socket2::SockRef;
@@ -13,13 +10,13 @@ use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 
 use crate::closed_clients::fill_buffers;
-use crate::earlier_release::{build_earlier_release, build_previous_release};
+use crate::previous_release::build_previous_release;
 use crate::stream_ends::upload_bytes;
 use crate::support::*;
 
-async fn roll_back_connector(site: &mut GatewaySite, old_binary: PathBuf) {
+async fn replace_connector(site: &mut GatewaySite, binary: PathBuf) {
     let mut successor = site.connector.member.prepare_successor();
-    successor.binary = old_binary;
+    successor.binary = binary;
     successor.start().unwrap();
     wait_until(|| !site.connector.member.is_running()).await;
     site.connector.member = successor;
@@ -28,16 +25,10 @@ async fn roll_back_connector(site: &mut GatewaySite, old_binary: PathBuf) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "needs the git history, and builds an earlier commit"]
 async fn sessions_move_between_releases_with_a_connector_of_either() {
-    let old_binary = build_earlier_release();
+    let old_binary = build_previous_release();
     for is_connector_old in [true, false] {
         let mut site = GatewaySite::start();
-        let path = site.connector.member.config_path().to_owned();
         if is_connector_old {
-            let config = ConnectorConfig {
-                metrics_address: None,
-                ..site.load_connector_config()
-            };
-            save_config(&config, &path).unwrap();
             site.connector.member.binary = old_binary.clone();
             site.connector.member.restart().unwrap();
         }
@@ -53,17 +44,11 @@ async fn sessions_move_between_releases_with_a_connector_of_either() {
             backend.echo_datagrams(1).await;
             assert_eq!(wait_for(client.read_datagram()).await.unwrap(), "voice");
         }
-        if is_connector_old {
-            let error = run_command("upgrade", &path).unwrap_err();
-            assert!(error.contains("8a0f9d9"), "{error}");
-        } else {
-            // The earlier node's link cannot move, so it dials the new process.
-            let mut successor = Member::new(BINARY.as_ref(), "connector", path);
-            successor.arguments.push("--take-over".into());
-            successor.start().unwrap();
-            wait_until(|| !site.connector.member.is_running()).await;
-            site.connector.member = successor;
-        }
+        let next_binary = match is_connector_old {
+            true => BINARY.into(),
+            false => old_binary.clone(),
+        };
+        replace_connector(&mut site, next_binary).await;
         transfer_bytes(&mut send, &mut socket).await;
         transfer_bytes(&mut socket, &mut receive).await;
     }
@@ -86,11 +71,7 @@ async fn connector_upgrades_from_and_back_to_the_previous_release_with_full_buff
         uploads.push((client, receive, socket, size));
     }
     for binary in [BINARY.into(), old_binary] {
-        let mut successor = site.connector.member.prepare_successor();
-        successor.binary = binary;
-        successor.start().unwrap();
-        wait_until(|| !site.connector.member.is_running()).await;
-        site.connector.member = successor;
+        replace_connector(&mut site, binary).await;
         // This release stores the first client's upload, and the previous one must finish it.
         uploads[0].0.close(0u8.into(), b"");
         wait_until(|| site.get_session_count(0) == 1).await;
@@ -98,7 +79,6 @@ async fn connector_upgrades_from_and_back_to_the_previous_release_with_full_buff
     for (_client, _receive, mut socket, size) in uploads {
         expect_end(&mut socket, &vec![1; size]).await;
     }
-    // The node does not wait for a confirmation that the previous release never sends.
     let client = site.connect_client().await;
     let (_send, _receive, mut socket) = backend.open_stream(&client).await;
     client.close(0u8.into(), b"");
@@ -127,7 +107,7 @@ async fn replies_that_wait_for_the_link_survive_a_rollback_of_the_connector() {
     for mut socket in sockets {
         socket.write_all(&reply).await.unwrap();
     }
-    roll_back_connector(&mut site, old_binary).await;
+    replace_connector(&mut site, old_binary).await;
     site.cluster.nodes[0].resume().unwrap();
     let mut readers = JoinSet::new();
     for mut receive in streams {
@@ -160,7 +140,7 @@ async fn backend_reset_stays_a_reset_after_a_rollback_of_the_connector() {
         }
     })
     .await;
-    roll_back_connector(&mut site, old_binary).await;
+    replace_connector(&mut site, old_binary).await;
     let result = wait_for(receive.read_to_end(usize::MAX)).await;
     let expected = ReadError::Reset(encode_code(ErrorCode::BackendReset));
     assert_eq!(result.map(|bytes| bytes.len()), Err(expected.into()));

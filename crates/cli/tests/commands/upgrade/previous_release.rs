@@ -1,17 +1,11 @@
-//! Upgrades in place from the first release that can hand over, and rollbacks to it.
+//! Upgrades in place from the previous release, and rollbacks to it.
 
-use std::fs::Permissions;
-use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
-
-use rustix::process::Signal;
 
 use super::failures::INTERIM_START;
-use super::site::{UpgradableSite, send_signal};
+use super::site::UpgradableSite;
 use super::{CLIENT_COUNT, stop_router};
-pub use crate::mixed_releases::earlier_release::build_previous_release;
+use crate::previous_release::build_previous_release;
 use crate::support::*;
 
 #[test]
@@ -21,7 +15,7 @@ fn site_of_the_previous_release_is_upgraded_in_place_and_rolled_back() {
     let mut site = UpgradableSite::start(2, |options| options.binary = old_binary.clone());
     let clients = site.site.connect_clients(CLIENT_COUNT as usize);
 
-    // A failed upgrade leaves a cordon, although this release has no reservations.
+    // A failed upgrade leaves a cordon.
     site.site.cordon(0).unwrap();
     site.edit_first_config(|config| config.limits.max_connections = 1);
     site.upgrade_first_node().expect_failure(1, &["room for 1"]);
@@ -57,93 +51,5 @@ fn rollout_stops_if_the_old_process_dies_in_a_rollback() {
     rollout.wait_for_log(INTERIM_START);
     site.site.nodes[0].kill().unwrap();
     site.site.routers[0].start().unwrap();
-    (rollout.wait_for_outcome()).expect_failure(1, &["did not complete its handover"]);
-}
-
-#[test]
-#[ignore = "needs the git history, and builds an earlier commit"]
-#[should_panic(expected = "the rollback has hidden its losses")]
-fn known_issue_upgrade_command_of_the_previous_release_exits_with_0_after_losses() {
-    let mut command = Command::new(build_previous_release());
-    let mut site = UpgradableSite::start(1, |_| {});
-    let _clients = site.site.connect_clients(10);
-    // Without a router the interim node is not ready, which holds the rollback before its handover.
-    stop_router(&mut site.site, 0);
-    command
-        .args(["upgrade", "--config"])
-        .arg(site.site.nodes[0].config_path());
-    let upgrade = site.start_upgrade(command);
-    upgrade.wait_for_log(INTERIM_START);
-    site.site.nodes[0].kill().unwrap();
-    site.site.routers[0].start().unwrap();
-    let exit_code = upgrade.wait_for_outcome().exit_code;
-    assert_ne!(exit_code, Some(0), "the rollback has hidden its losses");
-}
-
-#[test]
-#[ignore = "needs the git history, and builds an earlier commit"]
-fn paused_upgrade_does_not_restart_a_drained_and_stopped_node() {
-    let old_binary = build_previous_release();
-    let mut site = UpgradableSite::start(2, |options| options.binary = old_binary);
-    // Without a router the interim node is not ready, which holds the upgrade before its handover.
-    stop_router(&mut site.site, 0);
-    let upgrade = site.start_first_upgrade();
-    upgrade.wait_for_log("state=serving");
-    let pid = site.list_new_pids()[0];
-    send_signal(pid, Signal::STOP);
-    site.site.routers[0].start().unwrap();
-    wait_until("node 1 is safe to stop", || {
-        site.site.run_on_node(0, "drain").exit_code == Some(0)
-    });
-    (site.site.nodes[0].terminate(Duration::from_secs(60))).unwrap();
-    send_signal(pid, Signal::CONT);
-    let outcome = upgrade.wait_for_outcome();
-    assert!(
-        site.site.get_status(0).is_err(),
-        "the upgrade restarted a drained and stopped node"
-    );
-    outcome.expect_failure(1, &["may have been drained and stopped"]);
-}
-
-#[test]
-#[ignore = "needs the git history, and builds an earlier commit"]
-fn version_differs_from_that_of_the_previous_release() {
-    let read_version = |binary| {
-        Command::new(binary)
-            .arg("--version")
-            .output()
-            .unwrap()
-            .stdout
-    };
-    assert_ne!(
-        read_version(get_binary()),
-        read_version(build_previous_release())
-    );
-}
-
-#[test]
-#[ignore = "needs the git history, and builds an earlier commit"]
-fn resumed_rollout_fails_if_its_command_now_installs_another_release() {
-    let old_binary = build_previous_release();
-    let mut site = UpgradableSite::start(2, |options| options.binary = old_binary.clone());
-    let directory = site.site.directory().to_owned();
-    let (program, link) = (directory.join("program"), directory.join("release"));
-    let script = format!(
-        "#!/bin/sh\ncd {directory:?}\ntest ! -e broken-$QUIC_HANDOFF_SERVER_ID && exec {link:?} \"$@\""
-    );
-    std::fs::write(&program, script).unwrap();
-    std::fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
-    let mut run_rollout = |binary: PathBuf, option: Option<&str>| {
-        let _ = std::fs::remove_file(&link);
-        symlink(binary, &link).unwrap();
-        let mut rollout = site.create_rollout_command(&program, "");
-        rollout.args(option);
-        site.run_upgrade(rollout)
-    };
-    std::fs::write(directory.join("broken-2"), "").unwrap();
-    run_rollout(get_binary(), None).expect_failure(1, &["node 1: serving again"]);
-    std::fs::remove_file(directory.join("broken-2")).unwrap();
-    run_rollout(old_binary.clone(), None).expect_failure(1, &["--from-start"]);
-    let outcome = run_rollout(old_binary, Some("--from-start")).expect_success();
-    assert_eq!(outcome.parse_json()["patched"].as_array().unwrap().len(), 2);
+    (rollout.wait_for_outcome()).expect_failure(1, &["old process ended"]);
 }

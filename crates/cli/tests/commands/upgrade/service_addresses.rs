@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use quic_handoff_cluster::PortRange;
 use quic_handoff_config::{NodeConfig, ReplyMode, ServiceConfig};
 
-use super::previous_release::build_previous_release;
 use super::site::UpgradableSite;
+use crate::previous_release::build_previous_release;
 use crate::support::*;
 
 #[test]
@@ -68,11 +68,9 @@ fn node_that_a_balancer_reaches_beside_a_router_stays() {
     check_balancer_beside_router(get_binary());
 }
 
-/// That release reports neither the addresses on which it receives nor their packets.
 #[test]
 #[ignore = "needs the git history, and builds an earlier commit"]
-#[should_panic(expected = "the upgrade has closed the balancer's socket")]
-fn known_issue_upgrade_from_the_previous_release_misses_a_balancer_beside_a_router() {
+fn node_of_the_previous_release_that_a_balancer_reaches_beside_a_router_stays() {
     check_balancer_beside_router(build_previous_release());
 }
 

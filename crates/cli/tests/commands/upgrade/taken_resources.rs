@@ -7,10 +7,10 @@ use std::process::Command;
 use quic_handoff_cluster::PortRange;
 use quic_handoff_config::{ReplyMode, XdpConfig};
 
-use super::previous_release::build_previous_release;
 use super::routers::start_router_upgrade;
 use super::site::{UpgradableSite, create_upgrade_command};
 use crate::direct_mode::run_in_new_namespace;
+use crate::previous_release::build_previous_release;
 use crate::support::*;
 
 #[test]
@@ -35,28 +35,6 @@ fn old_process_stays_if_the_metrics_address_is_the_interim_nodes_admin_address()
     upgrade.wait_for_log("has the interim node's TCP port");
     (upgrade.wait_for_outcome()).expect_failure(1, &["site.upgrade_port"]);
     site.site.nodes[0].check_running().unwrap();
-}
-
-/// That release does not report its `metrics_address`, and the router's listener answers as its own would.
-#[test]
-#[ignore = "needs the git history, and builds an earlier commit"]
-#[should_panic(expected = "the old process has left for a node that cannot start")]
-fn known_issue_upgrade_from_the_previous_release_accepts_a_routers_metrics_address() {
-    let mut ports = PortRange::reserve(1).unwrap();
-    let address = Some(ports.take_address(1));
-    let site = UpgradableSite::start_with(
-        1,
-        |options| options.binary = build_previous_release(),
-        |layout| layout.routers[0].metrics_address = address,
-    );
-    site.edit_first_config(|config| config.metrics_address = address);
-    let upgrade = site.start_first_upgrade();
-    upgrade.wait_for_log("cannot bind TCP address");
-    let is_running = site.site.get_status(0).is_ok();
-    assert!(
-        is_running,
-        "the old process has left for a node that cannot start"
-    );
 }
 
 #[test]

@@ -9,9 +9,9 @@ use quic_handoff_cluster::{Member, receive_notification};
 use rustix::process::Signal;
 
 use super::failures::INTERIM_START;
-use super::previous_release::build_previous_release;
 use super::site::{UpgradableSite, create_upgrade_command, send_signal};
 use super::{read_reload_command, stop_router};
+use crate::previous_release::build_previous_release;
 use crate::support::*;
 
 /// A process that was named as the main one, and its parent at that time.
@@ -89,11 +89,24 @@ fn read_parent_pid(pid: u32) -> Option<u32> {
     value.trim().parse().ok()
 }
 
-/// systemd kills a main process that is not its child at a stop, and misses its crash.
 #[test]
 fn main_process_is_never_a_child_of_the_reload_command() {
+    check_main_processes(&get_binary(), None);
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn main_process_is_never_a_child_of_a_reload_from_or_to_the_previous_release() {
+    check_main_processes(&build_previous_release(), Some(&get_binary()));
+    check_main_processes(&get_binary(), Some(&build_previous_release()));
+}
+
+/// systemd kills a main process that is not its child at a stop, and misses its crash.
+/// Without `new_binary`, the reload runs a copy of this build.
+fn check_main_processes(old_binary: &Path, new_binary: Option<&Path>) {
     for role in ["node", "router"] {
-        let mut site = UpgradableSite::start(1, |_| {});
+        let mut site = UpgradableSite::start(1, |options| options.binary = old_binary.into());
+        let new_binary = new_binary.map_or_else(|| site.copy_program(), PathBuf::from);
         let member = match role {
             "node" => &mut site.site.nodes[0],
             _ => &mut site.site.routers[0],
@@ -101,7 +114,7 @@ fn main_process_is_never_a_child_of_the_reload_command() {
         let supervisor = Supervisor::start(role, member);
         site.site.wait_until_serving().unwrap();
         let clients = site.site.connect_clients(10);
-        let reload = site.start_upgrade(supervisor.create_reload_command(&site.copy_program()));
+        let reload = site.start_upgrade(supervisor.create_reload_command(&new_binary));
         reload.wait_for_outcome().expect_success();
         supervisor.wait_for_main_pid(site.list_new_pids()[0]);
         // The process that has adopted it stands for systemd.
@@ -135,33 +148,6 @@ fn either_process_of_a_reload_can_die_without_ending_the_main_process() {
         assert_ne!(reload.wait_for_outcome().exit_code, Some(0));
         supervisor.wait_for_main_pid(pids[1]);
         assert_eq!(site.get_first_pid(), pids[1]);
-    }
-}
-
-/// The new process is a child of that release's `upgrade`. systemd checks the parent of a main process
-/// only when the main process changes.
-#[test]
-#[ignore = "needs the git history, and builds an earlier commit"]
-fn main_process_is_named_again_after_a_rollback_to_the_previous_release() {
-    let old_binary = build_previous_release();
-    for role in ["node", "router"] {
-        let mut site = UpgradableSite::start(1, |_| {});
-        let member = match role {
-            "node" => &mut site.site.nodes[0],
-            _ => &mut site.site.routers[0],
-        };
-        let supervisor = Supervisor::start(role, member);
-        site.site.wait_until_serving().unwrap();
-        let reload = site.start_upgrade(supervisor.create_reload_command(&old_binary));
-        reload.wait_for_outcome().expect_success();
-        let pid = site.list_new_pids()[0];
-        wait_until("the adopted process has become the main one", || {
-            matches!(
-                supervisor.main_processes.lock().unwrap()[..],
-                [.., previous, last] if previous.pid != pid
-                    && (last.pid, last.parent_pid) == (pid, read_parent_pid(pid))
-            )
-        });
     }
 }
 
