@@ -58,10 +58,15 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
     let mut nodes = Vec::new();
     let members = list_reachable_members(&site)?;
     for member in &members {
-        // A drained node may be powered off already.
-        let (Some(server_id), NodeState::Serving) = (member.server_id, member.state) else {
+        let Some(server_id) = member.server_id else {
             continue;
         };
+        // A drained node may be powered off already.
+        if member.state != NodeState::Serving {
+            let state = member.state;
+            print_progress(format_args!("node {server_id} is {state}, and is left out"));
+            continue;
+        }
         let address = member.address;
         // Neither node of an upgrade in place accepts a drain, and one of them is about to stop.
         if members.iter().any(|other| {

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_admin::{Client, MemberStatus, NodeStatus, SiteTls};
@@ -10,6 +12,9 @@ use quic_handoff_config::{AdminConfig, AnyConfig};
 use quic_handoff_types::ServerId;
 
 use crate::output::format_list;
+
+/// How long a request for the member list waits for silent nodes before it also asks the next ones.
+const CONTACT_DELAY: Duration = Duration::from_millis(500);
 
 /// The arguments that select one node.
 #[derive(clap::Args)]
@@ -102,23 +107,37 @@ impl Site {
 
     /// The live members, as the first node that answers knows them: nodes by ID, then routers.
     pub fn list_members(&self) -> Result<Vec<MemberStatus>> {
-        let mut errors = Vec::new();
-        for &address in &self.contact_addresses {
-            match Client::connect(&self.tls, address).and_then(|mut client| client.list_members()) {
-                Ok(mut members) => {
+        let mut addresses = self.contact_addresses.iter().copied();
+        let (sender, receiver) = mpsc::channel();
+        let (mut errors, mut pending_count, mut batch_size) = (Vec::new(), 0, 1);
+        loop {
+            for address in addresses.by_ref().take(batch_size) {
+                let (tls, sender) = (self.tls.clone(), sender.clone());
+                std::thread::spawn(move || {
+                    sender.send(Client::connect(&tls, address).and_then(|mut it| it.list_members()))
+                });
+                pending_count += 1;
+            }
+            ensure!(
+                pending_count > 0,
+                "no node of site {} answers:\n  {}",
+                self.name,
+                errors.join("\n  ")
+            );
+            match receiver.recv_timeout(CONTACT_DELAY) {
+                Ok(Ok(mut members)) => {
                     members.sort_by_key(|member| {
                         (member.server_id.is_none(), member.server_id, member.address)
                     });
                     return Ok(members);
                 }
-                Err(error) => errors.push(error.to_string()),
+                Ok(Err(error)) => {
+                    errors.push(error.to_string());
+                    (pending_count, batch_size) = (pending_count - 1, 1);
+                }
+                Err(_) => batch_size = 2 * pending_count,
             }
         }
-        bail!(
-            "no node of site {} answers:\n  {}",
-            self.name,
-            errors.join("\n  ")
-        )
     }
 
     /// The view of each node that answers, among those in the configuration file and those that any

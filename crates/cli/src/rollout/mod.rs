@@ -1,6 +1,15 @@
 //! `rollout`: its arguments, the choice of nodes, and the report.
 
+mod drain_step;
 mod executor;
+mod hold;
+mod in_place;
+mod ledger;
+mod monitor;
+mod patch;
+mod report;
+mod schedule;
+mod session;
 mod state;
 mod target_check;
 
@@ -18,8 +27,10 @@ use crate::drain::DeadlineOptions;
 use crate::lock::lock_path;
 use crate::output::{format_list, print_json_outcome, print_outcome, print_progress};
 use crate::site::{NodeAddress, Site, parse_server_id, select_nodes};
-pub use executor::is_taking_over;
-use executor::{Executor, Report};
+use executor::Executor;
+pub use in_place::is_taking_over;
+use report::Report;
+use session::has_stopped_gracefully;
 use state::{NodeRecord, RolloutState, Stage};
 
 #[derive(clap::Args)]
@@ -82,7 +93,7 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
 
     let mut report = match report_dead_patched_nodes(arguments, &site, &state)? {
         Some(report) => report,
-        None => Executor::new(arguments, &site, &state_path, state).patch_nodes(),
+        None => Executor::new(arguments, &site, &state_path, state, members).patch_nodes(),
     };
     report.failures.extend(absent.iter().map(|address| {
         format!("no live node is at {address}; start it, or remove it from the configuration file")
@@ -95,7 +106,7 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     if arguments.json {
         print_json_outcome(&report)?;
     } else {
-        print_outcome(describe_report(&report));
+        print_outcome(&report);
     }
     if report.failures.is_empty() {
         std::fs::remove_file(&state_path)
@@ -166,7 +177,7 @@ fn prepare_state(
             }
     };
     live_nodes.retain(|node| !is_interim(node.server_id, node.address));
-    // Release `f22cd66` records an interim node.
+    // A state file of release 0.1.0 may record an interim node.
     (state.nodes).retain(|&server_id, record| !is_interim(server_id, record.address));
     ensure!(
         arguments.in_place
@@ -232,7 +243,10 @@ fn report_dead_patched_nodes(
             continue;
         } else if stage != Stage::Patched {
             report.remaining.push(server_id);
-        } else if !live_nodes.contains(&node) && site.connect(node).is_err() {
+        } else if !live_nodes.contains(&node)
+            && site.connect(node).is_err()
+            && !has_stopped_gracefully(site, server_id, None)
+        {
             report.absent.push(address);
             report.failures.push(format!(
                 "patched node {server_id} is down, which suggests a bad release; start it, or skip it"
@@ -240,23 +254,4 @@ fn report_dead_patched_nodes(
         }
     }
     Ok((!report.failures.is_empty()).then_some(report))
-}
-
-fn describe_report(report: &Report) -> String {
-    let mut text = format!(
-        "patched {} nodes in {:.1} s, {} remaining: {} handoffs, {} confirmed, {} unconfirmed, {} connections lost, {} closed; freeze time {:.1} ms maximum",
-        report.patched.len(),
-        report.elapsed_ms / 1e3,
-        report.remaining.len(),
-        report.moved,
-        report.confirmed,
-        report.unconfirmed,
-        report.lost + report.unrecovered,
-        report.closed,
-        report.max_freeze_ms
-    );
-    for address in &report.absent {
-        text += &format!("\nnot patched: no live node was at {address}");
-    }
-    text
 }

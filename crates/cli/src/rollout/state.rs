@@ -9,7 +9,9 @@ use quic_handoff_config::write_public_file;
 use quic_handoff_types::ServerId;
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+use super::hold::Withdrawal;
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RolloutState {
     pub site: String,
     pub command: String,
@@ -22,7 +24,7 @@ pub struct RolloutState {
 }
 
 /// What a run has found, until it ends and prints its report.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct UnreportedResults {
     pub failures: Vec<String>,
     pub lost: u64,
@@ -46,6 +48,9 @@ pub struct NodeRecord {
     /// Identifies, by its duration, the drain of `old_incarnation` that no report has to count.
     #[serde(default)]
     pub known_drain_us: Option<u64>,
+    /// How this rollout has taken the node out of service.
+    #[serde(default)]
+    pub withdrawal: Option<Withdrawal>,
 }
 
 impl NodeRecord {
@@ -57,6 +62,7 @@ impl NodeRecord {
             is_takeover_reported: false,
             draining_incarnation: None,
             known_drain_us: None,
+            withdrawal: None,
         }
     }
 }

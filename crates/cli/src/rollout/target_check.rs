@@ -32,14 +32,17 @@ impl<'a> TargetCheck<'a> {
         (plan.targets.iter().any(|it| it.server_id == target)).then_some(check)
     }
 
-    /// Fails if the source keeps rejecting the target, unless that only lacks room.
-    pub fn finish(self) -> Result<()> {
+    /// Fails if the source keeps rejecting the target, unless that only lacks room, or an operator
+    /// has taken it out of service.
+    pub fn finish(self, is_held: impl Fn() -> bool) -> Result<()> {
         let deadline = Instant::now() + REJECTION_TIMEOUT;
         let find_rejection = |plan: DrainPlan| {
             (plan.rejected_targets.into_iter())
                 .find(|it| it.server_id == self.target && it.reason != RejectedTarget::FULL_REASON)
         };
-        while let Some(rejection) = self.request_plan().and_then(find_rejection) {
+        while let Some(rejection) = self.request_plan().and_then(find_rejection)
+            && !is_held()
+        {
             ensure!(
                 Instant::now() < deadline,
                 "after the command it is no longer a target for node {}: {}",

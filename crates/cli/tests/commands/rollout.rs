@@ -1,4 +1,6 @@
+mod holds;
 mod interruptions;
+mod slow_sites;
 mod target_checks;
 
 use serde_json::json;
@@ -86,16 +88,6 @@ fn skipped_node_is_the_first_target_and_must_exist() {
     let outcome = site.run_rollout("true", "--skip 1").expect_success();
     assert_eq!(outcome.parse_json()["moved"], 30);
     assert_eq!(site.count_connections(0), 30);
-    verify_clients(clients);
-}
-
-#[test]
-fn report_leaves_out_an_earlier_drain() {
-    let mut site = TestSite::start(2);
-    let clients = site.connect_clients_to_node(0, 10);
-    site.drain(0).unwrap();
-    let outcome = site.run_rollout("true", "").expect_success();
-    assert_eq!(outcome.parse_json()["moved"], 10);
     verify_clients(clients);
 }
 

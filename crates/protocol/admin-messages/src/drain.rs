@@ -17,6 +17,9 @@ pub struct DrainOptions {
     pub timeout_ms: u64,
     /// What happens to connections that remain at the timeout.
     pub on_timeout: TimeoutAction,
+    /// Whether the caller returns the node to service itself, as a rollout does. Any other full drain
+    /// counts in [`ProcessStatus::hold_count`](crate::ProcessStatus::hold_count).
+    pub is_temporary: bool,
 }
 
 impl Default for DrainOptions {
@@ -27,6 +30,7 @@ impl Default for DrainOptions {
             preferred_targets: Vec::new(),
             timeout_ms: 30_000,
             on_timeout: TimeoutAction::Keep,
+            is_temporary: false,
         }
     }
 }
@@ -198,4 +202,9 @@ pub struct RejectedTarget {
 impl RejectedTarget {
     /// The `reason` of a node that only lacks room.
     pub const FULL_REASON: &str = "it is full";
+
+    /// Whether a drain gave the target up because its heartbeats stopped, and not for what it did.
+    pub fn is_absent(&self) -> bool {
+        self.reason.starts_with("it stopped ")
+    }
 }

@@ -120,6 +120,9 @@ pub struct ProcessStatus {
     /// The service addresses on which it receives, if packets have come there or it hears no router.
     /// `None` if its release does not report them.
     pub balancer_addresses: Option<Vec<SocketAddr>>,
+    /// The cordons, and the full drains that are not temporary, that it has started or joined for
+    /// admin clients. Release 0.1.1 does not count them.
+    pub hold_count: u64,
 }
 
 impl ProcessStatus {

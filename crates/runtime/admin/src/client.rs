@@ -32,6 +32,25 @@ pub enum Error {
     Failed(String),
 }
 
+impl Error {
+    /// Whether the node or its network was slow or silent, so that the same request may succeed later.
+    /// A machine that refuses the connection has answered.
+    pub fn is_timeout(&self) -> bool {
+        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        match self {
+            Self::Connection { cause, .. } => {
+                matches!(
+                    cause.kind(),
+                    TimedOut | HostUnreachable | NetworkUnreachable
+                )
+            }
+            // The protocol has only text for the node's own timeouts.
+            Self::Failed(message) => (["within 10s", "a thread does not answer"].iter())
+                .any(|suffix| message.ends_with(suffix)),
+        }
+    }
+}
+
 /// A blocking connection to one node's admin API.
 pub struct Client {
     address: SocketAddr,
@@ -90,9 +109,19 @@ impl Client {
     pub fn run_drain(
         &mut self,
         options: &DrainOptions,
+        report_progress: impl FnMut(&DrainProgress),
+    ) -> Result<DrainProgress, Error> {
+        let progress = self.start_drain(options)?;
+        self.follow_drain(options, progress, report_progress)
+    }
+
+    /// The rest of [`run_drain`](Self::run_drain), for a drain with `options` that has made `progress`.
+    pub fn follow_drain(
+        &mut self,
+        options: &DrainOptions,
+        mut progress: DrainProgress,
         mut report_progress: impl FnMut(&DrainProgress),
     ) -> Result<DrainProgress, Error> {
-        let mut progress = self.start_drain(options)?;
         let mut was_delayed = false;
         while !progress.phase.is_finished() {
             let start_time = Instant::now();

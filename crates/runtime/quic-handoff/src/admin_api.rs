@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use quic_handoff_admin::{Channel, IdRotationStatus, Protocol, Request, Response};
+use quic_handoff_admin::{Channel, DrainPhase, IdRotationStatus, Protocol, Request, Response};
 use quic_handoff_config::Role;
 use quic_handoff_io::{ConnectionSlot, TcpServer};
 
@@ -154,7 +154,12 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                 ) {
                     tracing::info!(?request, "received an admin request");
                 }
-                handle_request(shared, request, Arc::downgrade(&connection))
+                let is_hold = is_hold_request(&request);
+                let response = handle_request(shared, request, Arc::downgrade(&connection));
+                if is_hold && !is_refusal(&response) {
+                    shared.lock_process().hold_count += 1;
+                }
+                response
             }
             Err(error) => Response::Error(format!(
                 "release {} does not understand the request: {error}",
@@ -162,5 +167,20 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
             )),
         };
         channel.send_message(&response, SEND_TIMEOUT)?;
+    }
+}
+
+/// Whether the sender expects the node to stay out of service.
+fn is_hold_request(request: &Request) -> bool {
+    match request {
+        Request::StartDrain(options) => options.limit.is_none() && !options.is_temporary,
+        request => *request == Request::Cordon,
+    }
+}
+
+fn is_refusal(response: &Response) -> bool {
+    match response {
+        Response::Progress(progress) => progress.phase == DrainPhase::Refused,
+        response => matches!(response, Response::Error(_)),
     }
 }

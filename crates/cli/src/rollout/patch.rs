@@ -1,0 +1,335 @@
+//! Patches one node: drains it, runs the operator's command, and waits until it serves again.
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use quic_handoff_admin::{DrainOptions, NodeState, NodeStatus, TimeoutAction};
+
+use super::Arguments;
+use super::executor::Executor;
+use super::hold::{HoldWatcher, get_hold_count, is_held};
+use super::in_place::is_taking_over;
+use super::schedule::Assignment;
+use super::session::{Probe, Session};
+use super::state::{NodeRecord, Stage};
+use super::target_check::TargetCheck;
+use crate::drain::describe_drain;
+use crate::output::print_progress;
+use crate::site::NodeAddress;
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Each attempt to reach a node is a TLS handshake, so the interval grows to this while it reboots.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct NodePatch<'a> {
+    pub executor: &'a Executor<'a>,
+    pub arguments: &'a Arguments,
+    pub assignment: &'a Assignment,
+    pub node: NodeAddress,
+}
+
+pub enum Outcome {
+    /// It was patched, and serves.
+    Serving,
+    /// It was patched, and stays out of service for an operator.
+    PatchedAndHeld,
+    /// Its drain has failed, but may succeed with fewer others.
+    DrainUnfinished,
+    /// It was not patched, because an operator has put it into this state.
+    Held(NodeState),
+    /// It was not patched, because it does not answer.
+    Unreachable(anyhow::Error),
+    /// It has drained and stopped by itself.
+    Stopped,
+}
+
+impl<'a> NodePatch<'a> {
+    pub fn new(executor: &'a Executor<'a>, assignment: &'a Assignment) -> Self {
+        Self {
+            executor,
+            arguments: executor.arguments,
+            assignment,
+            node: executor.ledger.get_node(assignment.server_id),
+        }
+    }
+
+    pub fn patch_node(&self) -> Result<Outcome> {
+        let is_resumed = self.get_record().stage == Stage::Started;
+        if self.arguments.in_place && is_resumed {
+            self.wait_for_earlier_upgrade()?;
+        }
+        let (mut session, mut status) = match self.probe_node(self.node) {
+            Probe::Answering(session, status) => (session, *status),
+            Probe::Silent(error) | Probe::Down(error) if is_resumed => {
+                self.check_node_is_down(error)?;
+                return self.replace_process(None, None, None);
+            }
+            _ if self.has_stopped() => return Ok(Outcome::Stopped),
+            Probe::Silent(error) | Probe::Down(error) => return Ok(Outcome::Unreachable(error)),
+        };
+        self.record_interrupted_drain(&status)?;
+        if self.arguments.in_place {
+            // An upgrade keeps a cordon, and refuses a drained node.
+            if !is_resumed && matches!(status.state, NodeState::Draining | NodeState::Drained) {
+                return Ok(Outcome::Held(status.state));
+            }
+            self.record_undone_upgrade(&status)?;
+            return self.replace_process(Some(&status), None, None);
+        }
+        if is_held(&self.get_record(), &status) {
+            return Ok(Outcome::Held(status.state));
+        }
+        let target_check = self.start_target_check();
+        match self.drain_node(&mut session, &mut status) {
+            Ok(None) => {}
+            Ok(Some(outcome)) => return Ok(outcome),
+            Err(_) if self.executor.site.connect(self.node).is_err() && self.has_stopped() => {
+                return Ok(Outcome::Stopped);
+            }
+            Err(error) => return Err(error),
+        }
+        let watcher = HoldWatcher::start(session.into_client(), get_hold_count(&status));
+        self.replace_process(Some(&status), Some(&watcher), target_check)
+    }
+
+    pub fn get_record(&self) -> NodeRecord {
+        self.executor.ledger.get_record(self.node.server_id)
+    }
+
+    pub fn update_record(&self, update: impl FnOnce(&mut NodeRecord)) -> Result<()> {
+        (self.executor.ledger).update_record(self.node.server_id, update)
+    }
+
+    pub fn record_failure(&self, failure: impl std::fmt::Display) {
+        (self.executor.ledger).record_failure(format!("node {}: {failure}", self.node.server_id));
+    }
+
+    pub fn probe_node(&self, node: NodeAddress) -> Probe<'a> {
+        Session::probe_node(self.executor.site, node, self.executor.silence_timeout)
+    }
+
+    fn has_stopped(&self) -> bool {
+        (self.executor.monitor).has_stopped(self.executor, self.node.server_id)
+    }
+
+    /// An earlier command may have left the node down. But it may hold connections if its peers still
+    /// hear it, or if it fell silent without a drain.
+    fn check_node_is_down(&self, connect_error: anyhow::Error) -> Result<()> {
+        let site = self.executor.site;
+        let peers = site.list_nodes()?;
+        if peers.contains(&self.node) {
+            return Err(connect_error);
+        }
+        let mut statuses = (peers.into_iter()).filter_map(|peer| Some(site.connect(peer).ok()?.1));
+        let server_id = self.node.server_id;
+        ensure!(
+            self.arguments.in_place || !statuses.any(|it| it.silent_nodes.contains(&server_id)),
+            "it is silent, and has neither drained nor been proven dead; if it is down, run `declare-dead --node {server_id}`"
+        );
+        Ok(())
+    }
+
+    /// The source is among the last queued nodes with connections, which are the least likely to be
+    /// patched meanwhile. Simultaneous checks use different ones, because each restarts its source's
+    /// path checks. A rollout that may close connections accepts a patch to which they cannot move.
+    fn start_target_check(&self) -> Option<TargetCheck<'a>> {
+        if self.arguments.deadline.to_drain_options().on_timeout == TimeoutAction::Close {
+            return None;
+        }
+        let executor = self.executor;
+        let loaded_nodes = executor.monitor.list_nodes(|node| node.connections > 0);
+        let sources: Vec<_> = (executor.lock_schedule().iter_last_nodes())
+            .filter(|server_id| loaded_nodes.contains(server_id))
+            .take(self.arguments.max_unavailable.into())
+            .collect();
+        let source = sources[self.assignment.index.checked_rem(sources.len())?];
+        let source = executor.ledger.get_node(source);
+        TargetCheck::start(executor.site, source, self.node.server_id)
+    }
+
+    /// Runs the command for the process with `old_status`, or for a node that is down.
+    fn replace_process(
+        &self,
+        old_status: Option<&NodeStatus>,
+        watcher: Option<&HoldWatcher>,
+        target_check: Option<TargetCheck>,
+    ) -> Result<Outcome> {
+        let replaced_incarnation = old_status.map(|status| status.incarnation);
+        let mut old_incarnation = replaced_incarnation;
+        if self.arguments.in_place && self.record_earlier_takeover(old_incarnation)? {
+            // The command may find nothing to do.
+            old_incarnation = None;
+        } else {
+            self.update_record(|record| {
+                record.stage = Stage::Started;
+                record.old_incarnation = old_incarnation.filter(|_| self.arguments.in_place);
+                record.is_takeover_reported = false;
+            })?;
+        }
+        let result = (self.run_operator_command())
+            .and_then(|()| self.wait_until_serving(old_incarnation, watcher));
+        if self.arguments.in_place {
+            // The command fails after a takeover that lost connections, which the report must count.
+            self.record_takeover(result.as_ref().ok().cloned(), replaced_incarnation)?;
+        }
+        let mut status = result?;
+        if let Some(old_status) = old_status.filter(|_| self.arguments.in_place) {
+            status = self.restore_cordon(old_status, status)?;
+        }
+        if let Some(earlier_release) = &self.executor.earlier_release {
+            ensure!(
+                status.release == *earlier_release,
+                "it now runs release {}, but an earlier run patched nodes to {earlier_release}; \
+                 pass --from-start to patch those again, as in a rollback, or --resume to keep them",
+                status.release
+            );
+        }
+        if let Some(check) = target_check.filter(|_| status.state == NodeState::Serving) {
+            let connect = || self.executor.site.connect(self.node);
+            check.finish(|| connect().is_ok_and(|it| it.1.state != NodeState::Serving))?;
+        }
+        self.record_patch(status)
+    }
+
+    fn record_patch(&self, status: NodeStatus) -> Result<Outcome> {
+        let (executor, server_id) = (self.executor, self.node.server_id);
+        executor.ledger.lock_entries().state.release = Some(status.release);
+        self.update_record(|record| (record.stage, record.withdrawal) = (Stage::Patched, None))?;
+        (executor.monitor).add_patched_node(server_id, status.incarnation);
+        let report = &mut executor.ledger.lock_entries().report;
+        report.patched.push(server_id);
+        report.remaining.retain(|&it| it != server_id);
+        let (outcome, text) = match status.state {
+            NodeState::Serving => (Outcome::Serving, "serving again".to_owned()),
+            state => {
+                report.held.push(server_id);
+                let text = format!("patched, and left {state} for an operator");
+                (Outcome::PatchedAndHeld, text)
+            }
+        };
+        print_progress(format_args!(
+            "node {server_id}: {text}; {} patched, {} remaining",
+            report.patched.len(),
+            report.remaining.len()
+        ));
+        Ok(outcome)
+    }
+
+    fn run_operator_command(&self) -> Result<()> {
+        let status = Command::new("sh")
+            .args(["-c", &self.arguments.command])
+            .env("QUIC_HANDOFF_SERVER_ID", self.node.server_id.to_string())
+            .env("QUIC_HANDOFF_HOST", self.node.address.ip().to_string())
+            .env("QUIC_HANDOFF_ADDRESS", self.node.address.to_string())
+            .stdin(Stdio::null())
+            .stdout(std::io::stderr())
+            .status()
+            .context("cannot start sh")?;
+        ensure!(
+            status.success(),
+            "the command ended with {status}{}",
+            if self.arguments.in_place {
+                ""
+            } else {
+                "; the node stays drained"
+            }
+        );
+        Ok(())
+    }
+
+    /// Returns the status of the patched node, once it is ready or an operator holds it. Without
+    /// `--no-restart`, the old process is never undrained: a command such as `reboot` returns before
+    /// it has stopped that process.
+    fn wait_until_serving(
+        &self,
+        old_incarnation: Option<u64>,
+        watcher: Option<&HoldWatcher>,
+    ) -> Result<NodeStatus> {
+        let start_time = Instant::now();
+        loop {
+            // A process that is stopping, or starting, may fail any call.
+            let reason = match self.probe_node(self.node) {
+                Probe::Answering(mut session, status) => {
+                    let is_old_process = Some(status.incarnation) == old_incarnation;
+                    if is_old_process && self.arguments.in_place {
+                        "no new process has taken over; `systemctl reload` starts one only for a changed executable or file".to_owned()
+                    } else if is_old_process && !self.arguments.no_restart {
+                        "its process has not restarted; pass --no-restart if that is intended"
+                            .to_owned()
+                    } else if is_taking_over(&status) {
+                        "it is still taking over".to_owned()
+                    } else {
+                        let held_state = watcher.and_then(HoldWatcher::get_held_state);
+                        let lost_hold = held_state.filter(|_| !is_old_process);
+                        match self.return_to_service(&mut session, *status, lost_hold)? {
+                            status if status.is_ready || is_held_after_patch(&status) => {
+                                return Ok(status);
+                            }
+                            status => format!("it is {} and not ready", status.state),
+                        }
+                    }
+                }
+                Probe::Silent(error) | Probe::Down(error) => format!("{error:#}"),
+            };
+            if start_time.elapsed() >= self.arguments.restart_timeout {
+                bail!(
+                    "not serving {:?} after the command returned: {reason}",
+                    self.arguments.restart_timeout
+                );
+            }
+            std::thread::sleep((start_time.elapsed() / 20).clamp(POLL_INTERVAL, MAX_POLL_INTERVAL));
+        }
+    }
+
+    /// Undoes the rollout's own drain of a patched process, or repeats the operator's request that
+    /// has ended with the old process. Returns the new status.
+    fn return_to_service(
+        &self,
+        session: &mut Session,
+        status: NodeStatus,
+        lost_hold: Option<NodeState>,
+    ) -> Result<NodeStatus> {
+        let record = self.get_record();
+        match lost_hold {
+            Some(state) => self.repeat_hold(session, state),
+            None if status.state == NodeState::Serving
+                || record.withdrawal.is_none()
+                || is_held(&record, &status) =>
+            {
+                Ok(status)
+            }
+            None => session.call(|client| client.undrain()),
+        }
+    }
+
+    /// The command itself may have made the request, and would then take every node out of service.
+    /// So the rollout stops.
+    fn repeat_hold(&self, session: &mut Session, state: NodeState) -> Result<NodeStatus> {
+        if state == NodeState::Cordoned {
+            session.call(|client| client.cordon())?;
+        } else {
+            let options = DrainOptions::default();
+            let drain = session.call(|client| client.run_drain(&options, |_| {}))?;
+            self.record_drain(&drain);
+            ensure!(
+                drain.phase.is_success(),
+                "it was drained during the command, and has restarted since; the new drain {}",
+                describe_drain(&drain)
+            );
+        }
+        self.record_failure(format_args!(
+            "somebody else {state} it during the command, so its new process was {state} too"
+        ));
+        session.get_status()
+    }
+}
+
+/// A process that is draining without a request is shutting down.
+fn is_held_after_patch(status: &NodeStatus) -> bool {
+    match status.state {
+        NodeState::Serving => false,
+        NodeState::Draining => get_hold_count(status) > 0,
+        NodeState::Cordoned | NodeState::Drained => true,
+    }
+}

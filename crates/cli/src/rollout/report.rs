@@ -1,0 +1,80 @@
+//! What one invocation of `rollout` did.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use quic_handoff_admin::DrainProgress;
+use quic_handoff_types::ServerId;
+use serde::Serialize;
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    pub patched: Vec<ServerId>,
+    pub remaining: Vec<ServerId>,
+    /// The nodes that were left out of service, because an operator has drained or cordoned them.
+    pub held: Vec<ServerId>,
+    /// The nodes that drained and stopped by themselves meanwhile, as in a scale-in.
+    pub stopped: Vec<ServerId>,
+    /// The addresses in the configuration file that had no live node.
+    pub absent: Vec<SocketAddr>,
+    pub moved: u64,
+    pub confirmed: u64,
+    pub unconfirmed: u64,
+    pub unrecovered: u64,
+    pub lost: u64,
+    pub closed: u64,
+    pub max_freeze_ms: f64,
+    pub elapsed_ms: f64,
+    pub failures: Vec<String>,
+}
+
+impl Report {
+    pub fn add_drain(&mut self, source: ServerId, drain: &DrainProgress) {
+        self.moved += drain.moved;
+        self.confirmed += drain.confirmed;
+        self.unconfirmed += drain.moved.saturating_sub(drain.confirmed);
+        self.unrecovered += drain.unrecovered;
+        self.lost += drain.lost;
+        self.closed += drain.closed;
+        self.max_freeze_ms = self.max_freeze_ms.max(drain.max_freeze_ms);
+        if drain.has_losses() {
+            self.failures.push(format!(
+                "node {source}: {} connections were lost in the drain",
+                drain.lost + drain.unrecovered
+            ));
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "patched {} nodes in {:.1} s, {} remaining: {} handoffs, {} confirmed, {} unconfirmed, {} connections lost, {} closed; freeze time {:.1} ms maximum",
+            self.patched.len(),
+            self.elapsed_ms / 1e3,
+            self.remaining.len(),
+            self.moved,
+            self.confirmed,
+            self.unconfirmed,
+            self.lost + self.unrecovered,
+            self.closed,
+            self.max_freeze_ms
+        )?;
+        for (server_ids, fate) in [
+            (&self.held, "stays out of service for an operator"),
+            (&self.stopped, "has drained and stopped meanwhile"),
+        ] {
+            for server_id in server_ids {
+                let prefix = match self.patched.contains(server_id) {
+                    true => "patched",
+                    false => "not patched",
+                };
+                write!(formatter, "\n{prefix}: node {server_id} {fate}")?;
+            }
+        }
+        (self.absent.iter()).try_for_each(|address| {
+            write!(formatter, "\nnot patched: no live node was at {address}")
+        })
+    }
+}

@@ -1,0 +1,47 @@
+//! Nodes that are slow, full or leaving make a rollout slower, and do not stop it.
+
+use serde_json::json;
+
+use crate::support::*;
+
+#[test]
+fn rollout_continues_after_a_scale_in() {
+    let mut site = TestSite::start(5);
+    let clients = site.connect_clients(20);
+    // Node 1 is patched by then, and node 5 is not.
+    let stop_nodes = format!(
+        "{{ test $QUIC_HANDOFF_SERVER_ID != 2 || for id in 1 5; do \
+         pid=$('{}' status --json --config node-$id.toml | grep -o '\"pid\":[0-9]*' | cut -d: -f2); \
+         kill $pid; while grep -qs '^State:.[^Z]' /proc/$pid/status; do sleep 0.05; done; done; }}",
+        get_binary().display()
+    );
+    let report = (site.run_rollout(&stop_nodes, "").expect_success()).parse_json();
+    assert_eq!(report["patched"], json!([1, 2, 3, 4]));
+    assert_eq!(report["stopped"], json!([1, 5]));
+    verify_clients(clients);
+}
+
+#[test]
+fn drains_that_are_refused_together_run_in_turn() {
+    let mut site = TestSite::start_with(
+        4,
+        |_| {},
+        |layout| (layout.nodes.iter_mut()).for_each(|node| node.drain.min_serving_nodes = 3),
+    );
+    let clients = site.connect_clients(20);
+    let outcome = (site.run_rollout("true", "--max-unavailable 3")).expect_success();
+    assert!(outcome.stderr.contains("the site is slow"), "{outcome:?}");
+    assert_eq!(outcome.parse_json()["remaining"], json!([]));
+    verify_clients(clients);
+}
+
+#[test]
+fn node_that_dies_before_its_turn_does_not_stop_the_others() {
+    let mut site = TestSite::start(4);
+    let kill_node = format!(
+        "{{ test $QUIC_HANDOFF_SERVER_ID != 1 || kill -KILL {}; }}",
+        site.nodes[1].pid().unwrap()
+    );
+    let outcome = (site.run_rollout(&kill_node, "")).expect_failure(1, &["node 2: not patched"]);
+    assert_eq!(outcome.parse_json()["patched"], json!([1, 3, 4]));
+}
