@@ -162,9 +162,15 @@ impl<'a> UnmaskedPacket<'a> {
         self.header[0] & reserved_bits != 0
     }
 
+    /// The size of the Packet Number field in bytes.
+    #[inline]
+    pub(crate) fn get_number_length(&self) -> usize {
+        usize::from(self.header[0] & 3) + 1
+    }
+
     /// The packet's number if `expected` is the next one, and not the largest received plus one.
     pub(crate) fn expand_number_near(&self, expected: u64) -> u64 {
-        let length = usize::from(self.header[0] & 3) + 1;
+        let length = self.get_number_length();
         let truncated = self.number & ((1 << (8 * length)) - 1);
         expand_packet_number(truncated, length, expected.checked_sub(1))
     }

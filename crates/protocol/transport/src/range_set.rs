@@ -116,6 +116,25 @@ impl RangeSet {
         (!self.is_empty()).then(|| self.ranges.remove(0))
     }
 
+    /// Removes all but the highest `range_count` ranges, and returns the end of the removed ones.
+    pub fn keep_highest(&mut self, range_count: usize) -> Option<u64> {
+        let last_index = self.ranges.len().checked_sub(range_count + 1)?;
+        let end = self.ranges.drain(..=last_index).next_back()?.end;
+        if self.ranges.capacity() > 4 * range_count {
+            self.ranges.shrink_to_fit();
+        }
+        Some(end)
+    }
+
+    /// The ranges that end above `value`, lowest first.
+    pub fn iter_from(
+        &self,
+        value: u64,
+    ) -> impl DoubleEndedIterator<Item = Range<u64>> + ExactSizeIterator + '_ {
+        let index = self.ranges.partition_point(|range| range.end <= value);
+        self.ranges[index..].iter().cloned()
+    }
+
     /// The ranges, lowest first.
     #[inline]
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Range<u64>> + '_ {

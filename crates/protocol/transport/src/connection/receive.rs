@@ -258,6 +258,11 @@ impl Connection {
                 keys.correct_overtaken_number(&mut packet, start, &self.recovery);
             }
         }
+        if packet.get_number_length() == 1 {
+            for alias in self.recovery.iter_missing_aliases(packet.number) {
+                keys.correct_overtaken_number(&mut packet, alias, &self.recovery);
+            }
+        }
         let (number, has_reserved_bits) = (packet.number, packet.has_reserved_bits());
         let key_phase = packet.key_phase();
         let Some(payload) = keys.open(packet, &self.recovery, context.now)? else {

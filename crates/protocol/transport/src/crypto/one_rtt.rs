@@ -204,7 +204,7 @@ impl OneRttKeys {
     }
 
     /// Corrects the number of a `packet` that later ones have overtaken by more than its header can
-    /// express. `first_missing` is the first packet that another node may still forward.
+    /// express. It tries the number that is nearest to `first_missing`.
     #[cold]
     pub(crate) fn correct_overtaken_number(
         &mut self,

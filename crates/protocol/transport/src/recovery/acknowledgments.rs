@@ -28,6 +28,12 @@ impl Recovery {
         (self.find_space(Space::Application)?.received).find_overtaken_number()
     }
 
+    /// The missing 1-RTT packets that a one-byte number, decoded as `number`, may also stand for.
+    #[inline]
+    pub fn iter_missing_aliases(&self, number: u64) -> impl Iterator<Item = u64> {
+        self.application.received.iter_missing_aliases(number)
+    }
+
     /// The first number of each run of missing 1-RTT packets, the longest first.
     #[cold]
     pub fn list_gap_starts(&self) -> Vec<u64> {

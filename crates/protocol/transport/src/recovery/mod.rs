@@ -301,6 +301,7 @@ impl Recovery {
     /// The approximate size in bytes that the sent packets and their frames have in a snapshot.
     pub fn estimate_snapshot_size(&self) -> usize {
         self.application.sent.estimate_snapshot_size()
+            + self.application.received.estimate_snapshot_size()
     }
 
     /// Whether the handshake is confirmed and a packet is in flight.

@@ -1,6 +1,7 @@
 //! Duplicate detection and ACK generation for one packet number space
 //! ([RFC 9000 §13.2](https://www.rfc-editor.org/rfc/rfc9000#section-13.2)).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use quic_handoff_snapshot::{self as snapshot, InvalidField, require};
@@ -12,8 +13,14 @@ use crate::codec::{MAX_VARINT, Writer};
 use crate::frame::{self, EcnCounts};
 use crate::range_set::RangeSet;
 
-/// Beyond this many ranges, the lowest is dropped and its packet numbers count as duplicates.
-const MAX_RANGE_COUNT: usize = 32;
+/// This many of the highest ranges are kept at any age, and are repeated in ACK frames.
+const RECENT_RANGE_COUNT: usize = 32;
+/// Older ranges are kept for at least this long, and about twice as long at most.
+const RANGE_RETENTION: Duration = Duration::from_secs(5);
+/// Beyond this many ranges, the lowest is dropped and the numbers below it count as duplicates.
+const MAX_RANGE_COUNT: usize = 4096;
+/// A packet with a one-byte number is recognized if it is late by up to this many times 256 packets.
+const MAX_NUMBER_WRAP_COUNT: u64 = 4;
 /// The most packets in a row that may be missing from a previous owner's backlog: half of the range
 /// of the shortest packet number.
 const MAX_BACKLOG_GAP: u64 = 128;
@@ -36,6 +43,8 @@ pub(super) struct ReceivedPackets {
     report_floor: u64,
     /// The previous owner has forwarded no packet from this number on. [`NO_BACKLOG`] if it has none.
     backlog_start: u64,
+    /// Present while there are more than [`RECENT_RANGE_COUNT`] ranges.
+    overflow: Option<Box<Overflow>>,
     pub largest_received_at: Instant,
     /// The deadline of the delayed ACK, until it expires.
     ack_deadline: Instant,
@@ -46,6 +55,16 @@ pub(super) struct ReceivedPackets {
     /// A packet that elicits no ACK revealed a gap, so the next one that does is urgent.
     has_unreported_gap: bool,
     policy: AckPolicy,
+}
+
+/// The state of the ranges below the recent ones.
+#[derive(Debug)]
+struct Overflow {
+    /// At `expires_at`, the ranges that end at or below this number are dropped.
+    expiring_end: u64,
+    expires_at: Instant,
+    /// The lowest number that has arrived since the last ACK frame, or `u64::MAX`.
+    lowest_unreported: u64,
 }
 
 /// The parameters of
@@ -66,6 +85,7 @@ impl ReceivedPackets {
             floor: 0,
             report_floor: 0,
             backlog_start: NO_BACKLOG,
+            overflow: None,
             largest_received_at: Instant::default(),
             ack_deadline: Instant::NEVER,
             ecn_counts: EcnCounts::default(),
@@ -106,8 +126,23 @@ impl ReceivedPackets {
         if start >= self.ranges.last()?.start {
             return None;
         }
-        let received = self.ranges.iter().find(|range| range.contains(&start));
+        let received = (self.ranges.iter_from(start).next()).filter(|range| range.start <= start);
         Some(received.map_or(start, |range| range.end))
+    }
+
+    /// The missing packets that a one-byte packet number, decoded as `number`, may also stand for.
+    /// A packet in order has none, unless many are missing.
+    #[inline]
+    pub fn iter_missing_aliases(&self, number: u64) -> impl Iterator<Item = u64> {
+        let is_in_order = number == self.end_number() && self.overflow.is_none();
+        (1..=if is_in_order { 0 } else { MAX_NUMBER_WRAP_COUNT })
+            .map_while(move |wrap_count| number.checked_sub(wrap_count << 8))
+            .filter(|&alias| !self.is_duplicate(alias))
+    }
+
+    /// The approximate size in bytes that the ranges have in a snapshot.
+    pub fn estimate_snapshot_size(&self) -> usize {
+        2 * self.ranges.range_count()
     }
 
     /// The first number of each run of missing packets, the longest and then the latest first.
@@ -136,10 +171,8 @@ impl ReceivedPackets {
         }
         let previous_end = self.end_number();
         self.ranges.insert(number..number + 1);
-        if self.ranges.range_count() > MAX_RANGE_COUNT
-            && let Some(dropped) = self.ranges.pop_first()
-        {
-            self.floor = dropped.end;
+        if self.ranges.range_count() > RECENT_RANGE_COUNT || self.overflow.is_some() {
+            self.update_overflow(number, received_at);
         }
         if number >= previous_end {
             self.largest_received_at = received_at;
@@ -169,6 +202,32 @@ impl ReceivedPackets {
         self.ack_deadline = self
             .ack_deadline
             .min(self.compute_ack_deadline(received_at));
+    }
+
+    /// Drops the ranges that have expired or exceed the limit, after the packet `number` has arrived.
+    #[cold]
+    fn update_overflow(&mut self, number: u64, now: Instant) {
+        let (end, range_count) = (self.end_number(), self.ranges.range_count());
+        let overflow = self.overflow.get_or_insert_with(|| {
+            Box::new(Overflow {
+                expiring_end: end,
+                expires_at: now + RANGE_RETENTION,
+                lowest_unreported: self.report_floor,
+            })
+        });
+        overflow.lowest_unreported = overflow.lowest_unreported.min(number);
+        let mut kept_count = MAX_RANGE_COUNT;
+        if overflow.expires_at <= now {
+            let newer_count = self.ranges.iter_from(overflow.expiring_end).len();
+            kept_count = newer_count.clamp(RECENT_RANGE_COUNT, MAX_RANGE_COUNT);
+            (overflow.expiring_end, overflow.expires_at) = (end, now + RANGE_RETENTION);
+        }
+        if let Some(dropped_end) = self.ranges.keep_highest(kept_count) {
+            self.floor = dropped_end;
+        }
+        if range_count.min(kept_count) <= RECENT_RANGE_COUNT {
+            self.overflow = None;
+        }
     }
 
     #[inline]
@@ -256,11 +315,9 @@ impl ReceivedPackets {
         }
         let delay = measure_age(self.largest_received_at, now) >> ACK_DELAY_EXPONENT;
         let report_floor = self.report_floor.min(self.end_number().saturating_sub(1));
-        let ranges = self
-            .ranges
-            .iter()
-            .rev()
+        let recent_ranges = (self.ranges.iter().rev().take(RECENT_RANGE_COUNT))
             .take_while(|range| range.end > report_floor);
+        let ranges = recent_ranges.chain(self.iter_late_ranges());
         let ecn_counts = Some(self.ecn_counts).filter(|counts| *counts != EcnCounts::default());
         if !frame::write_ack(writer, delay, ranges, ecn_counts) {
             return false;
@@ -269,9 +326,23 @@ impl ReceivedPackets {
         true
     }
 
+    /// The ranges below the recent ones that the next ACK frame has, highest first. They start at the
+    /// lowest unreported packet, so that the client learns that it was late and not lost.
+    #[inline]
+    fn iter_late_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.overflow.iter().flat_map(|overflow| {
+            let ranges = self.ranges.iter_from(overflow.lowest_unreported);
+            let late_count = ranges.len().saturating_sub(RECENT_RANGE_COUNT);
+            ranges.take(late_count.min(RECENT_RANGE_COUNT)).rev()
+        })
+    }
+
     /// Sends no ACK frame until another ack-eliciting packet arrives.
     #[inline]
     pub fn clear_pending_ack(&mut self) {
+        if let Some(overflow) = &mut self.overflow {
+            overflow.lowest_unreported = u64::MAX;
+        }
         self.unreported_count = 0;
         self.is_ack_urgent = false;
         self.has_unreported_gap = false;
@@ -302,6 +373,8 @@ impl ReceivedPackets {
             floor,
             report_floor,
             backlog_start: _,
+            // The retention starts again on the target.
+            overflow: _,
             largest_received_at,
             ack_deadline: _,
             ecn_counts,
@@ -316,9 +389,13 @@ impl ReceivedPackets {
                     next_sequence,
                 },
         } = *self;
+        let mut recent_ranges = ranges.to_snapshot(floor);
+        let older_length = recent_ranges.len().saturating_sub(2 * RECENT_RANGE_COUNT);
+        let older_ranges = Vec::from_iter(recent_ranges.drain(..older_length));
         snapshot::ReceivedPackets {
-            floor,
-            ranges: ranges.to_snapshot(floor),
+            floor: floor + older_ranges.iter().sum::<u64>(),
+            ranges: recent_ranges,
+            older_ranges,
             report_floor,
             largest_age: measure_age(largest_received_at, frozen_at),
             unreported_count,
@@ -337,6 +414,7 @@ impl ReceivedPackets {
         let snapshot::ReceivedPackets {
             floor,
             ref ranges,
+            ref older_ranges,
             report_floor,
             largest_age,
             unreported_count,
@@ -346,13 +424,25 @@ impl ReceivedPackets {
             reordering_threshold,
             next_ack_frequency_sequence,
         } = *saved;
-        let ranges = RangeSet::from_snapshot(ranges, floor..MAX_VARINT + 1, "received.ranges")?;
+        let lowest_floor = (older_ranges.iter()).try_fold(floor, |end, &it| end.checked_sub(it));
+        require(
+            lowest_floor.is_some(),
+            "received.floor",
+            floor,
+            "at least the sum of older_ranges",
+        )?;
+        let floor = lowest_floor.unwrap_or(floor);
+        let encoded = match older_ranges.is_empty() {
+            true => ranges,
+            false => &[&older_ranges[..], ranges].concat(),
+        };
+        let ranges = RangeSet::from_snapshot(encoded, floor..MAX_VARINT + 1, "received.ranges")?;
         let range_count = ranges.range_count();
         require(
             range_count <= MAX_RANGE_COUNT,
             "received.ranges length",
             range_count,
-            "at most 32 ranges",
+            "at most 4,096 ranges",
         )?;
         require(
             range_count > 0 || (floor == 0 && unreported_count == 0),
@@ -368,6 +458,7 @@ impl ReceivedPackets {
         )?;
         Ok(Self {
             backlog_start: ranges.last().map_or(0, |range| range.end),
+            overflow: None,
             ranges,
             floor,
             report_floor,
@@ -421,14 +512,39 @@ mod tests {
         );
     }
 
+    /// Has received the even numbers below `2 * range_count`.
+    fn create_with_ranges(range_count: u64) -> ReceivedPackets {
+        let mut packets = ReceivedPackets::new(MAX_ACK_DELAY);
+        (0..range_count).for_each(|index| packets.record_packet(2 * index, true, Ecn::NotEct, NOW));
+        packets
+    }
+
     #[test]
     fn packets_below_the_tracked_ranges_count_as_duplicates() {
-        let mut packets = ReceivedPackets::new(MAX_ACK_DELAY);
-        for index in 0..100 {
-            packets.record_packet(1000 * index, true, Ecn::NotEct, NOW);
-        }
+        let packets = create_with_ranges(5000);
         assert_eq!(packets.ranges.range_count(), MAX_RANGE_COUNT);
-        assert!((0..100).all(|index| packets.is_duplicate(1000 * index)));
-        assert!(packets.is_duplicate(66_999) && !packets.is_duplicate(67_001));
+        assert!((0..5000).all(|index| packets.is_duplicate(2 * index)));
+        assert!(packets.is_duplicate(1805) && !packets.is_duplicate(1807));
+    }
+
+    #[test]
+    fn gaps_of_lost_packets_expire() {
+        let mut packets = create_with_ranges(1000);
+        packets.record_packet(1999, true, Ecn::NotEct, NOW + RANGE_RETENTION);
+        assert!(!packets.is_duplicate(101));
+        packets.record_packet(2000, true, Ecn::NotEct, NOW + 2 * RANGE_RETENTION);
+        assert_eq!(packets.ranges.range_count(), RECENT_RANGE_COUNT);
+        assert!(packets.is_duplicate(101) && packets.overflow.is_none());
+    }
+
+    /// Release 0.1.1 ignores `older_ranges`, and refuses over 32 `ranges`.
+    #[test]
+    fn snapshot_without_older_ranges_admits_no_duplicate() {
+        let mut saved = create_with_ranges(100).to_snapshot(NOW);
+        saved.older_ranges.clear();
+        let packets = ReceivedPackets::from_snapshot(&saved, NOW).unwrap();
+        assert_eq!(packets.ranges.range_count(), 32);
+        assert!((0..100).all(|index| packets.is_duplicate(2 * index)));
+        assert!(!packets.is_duplicate(135));
     }
 }

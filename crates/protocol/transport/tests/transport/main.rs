@@ -21,6 +21,7 @@ mod handshake_errors;
 mod handshake_loss;
 mod key_update;
 mod late_input;
+mod late_packets;
 mod liveness;
 mod moving_handshakes;
 mod outages;
