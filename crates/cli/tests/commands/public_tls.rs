@@ -1,14 +1,15 @@
 //! The `[tls]` section, as clients see it.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use quic_handoff_config::CertificateFiles;
+use quic_handoff_config::{CertificateAuthority, CertificateFiles, Validity};
 use quinn::crypto::rustls::QuicClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::support::TestSite;
+use crate::support::{TestSite, wait_until};
 
 /// An echo request of the probe protocol with no payload and no response body.
 const EMPTY_REQUEST: [u8; 9] = [0; 9];
@@ -99,4 +100,56 @@ fn server_name_selects_among_the_configured_certificates() {
     );
     send_request(&site, "localhost", "ca", None).unwrap();
     send_request(&site, &second_name, "site-ca", None).unwrap();
+}
+
+#[test]
+fn unusable_certificate_affects_no_other_at_start_or_reload() {
+    let mut site = TestSite::prepare_with(
+        1,
+        |_| {},
+        |layout| {
+            layout.nodes[0].tls.certificates =
+                Vec::from(["expired", "missing", "server", "second"].map(|stem| {
+                    CertificateFiles {
+                        certificate: format!("{stem}.pem").into(),
+                        private_key: format!("{stem}.key").into(),
+                    }
+                }));
+        },
+    );
+    let directory = site.directory().to_owned();
+    let name_files = |stem: &str| CertificateFiles {
+        certificate: directory.join(stem).with_extension("pem"),
+        private_key: directory.join(stem).with_extension("key"),
+    };
+    let authority = CertificateAuthority::generate("test", &name_files("test-ca")).unwrap();
+    let issue_certificate = |stem, name: &str, day_count: u64| {
+        let validity = Validity {
+            not_after: SystemTime::now() + Duration::from_secs(day_count * 86_400)
+                - Duration::from_secs(60),
+            ..Validity::from_days(0)
+        };
+        (authority.issue_server_certificate(&[name.to_owned()], validity, &name_files(stem)))
+            .unwrap();
+    };
+    issue_certificate("expired", "localhost", 0);
+    issue_certificate("second", "first.example", 1);
+    site.start_members().unwrap();
+    site.wait_until_serving().unwrap();
+    send_request(&site, "localhost", "ca", None).unwrap();
+    let wait_until_served = |name| {
+        wait_until("the renewed certificate is served", || {
+            send_request(&site, name, "test-ca", None).is_ok()
+        });
+    };
+
+    issue_certificate("second", "second.example", 1);
+    site.run_on_node(0, "reload").expect_success();
+    wait_until_served("second.example");
+
+    std::fs::write(name_files("server").certificate, "").unwrap();
+    issue_certificate("second", "third.example", 1);
+    (site.run_on_node(0, "reload")).expect_failure(1, &["server.pem", "everything but"]);
+    wait_until_served("third.example");
+    send_request(&site, "localhost", "ca", None).unwrap();
 }

@@ -36,7 +36,8 @@ pub use identity::{Role, SiteIdentity};
 pub use keyring::{Key, Keyring, NodeKeyring, RotationStep, SiteKeyring};
 pub use node::{ApplicationConfig, DrainConfig, LimitsConfig, NodeConfig};
 pub use public_tls::{
-    CertificateFiles, CipherSuite, PublicCertificate, PublicCredentials, TlsConfig,
+    CertificateFailure, CertificateFiles, CipherSuite, PublicCertificate, PublicCredentials,
+    TlsConfig,
 };
 pub use quic_handoff_routing::IdFormat;
 pub use quic_handoff_types::ReplyMode;

@@ -19,7 +19,8 @@ pub struct TlsConfig {
     pub require_client_certificate: Option<bool>,
     /// The cipher suite for every client that offers it. By default the client's order decides.
     pub preferred_cipher_suite: Option<CipherSuite>,
-    /// A client gets the first certificate that names its SNI, or else the first of all.
+    /// A client gets the first certificate that names its SNI and has one of its signature schemes.
+    /// Without one, it gets the first with such a scheme.
     pub certificates: Vec<CertificateFiles>,
 }
 
@@ -58,13 +59,26 @@ pub struct CertificateFiles {
 pub struct PublicCredentials {
     /// The certificates, in the configured order.
     pub certificates: Vec<PublicCertificate>,
+    /// The configured certificates that cannot be used.
+    pub failures: Vec<CertificateFailure>,
     /// The CAs that issue client certificates, if clients need one.
     pub client_roots: Option<Vec<CertificateDer<'static>>>,
+}
+
+/// Why the files of a certificate cannot be used.
+#[derive(Debug)]
+pub struct CertificateFailure {
+    /// The entry of [`TlsConfig::certificates`].
+    pub files: CertificateFiles,
+    /// The cause, which names the file.
+    pub error: ConfigError,
 }
 
 /// A certificate that is valid now, with the matching key.
 #[derive(Debug)]
 pub struct PublicCertificate {
+    /// The files that it came from.
+    pub files: CertificateFiles,
     /// The certificate, followed by any intermediate certificates.
     pub chain: Vec<CertificateDer<'static>>,
     /// The certificate's private key.
@@ -73,12 +87,24 @@ pub struct PublicCertificate {
     pub expiry: SystemTime,
 }
 
+impl Clone for PublicCertificate {
+    fn clone(&self) -> Self {
+        Self {
+            files: self.files.clone(),
+            chain: self.chain.clone(),
+            private_key: self.private_key.clone_key(),
+            expiry: self.expiry,
+        }
+    }
+}
+
 impl CertificateFiles {
     /// Reads the files, and checks that the certificate is valid now and matches the key.
     pub fn load(&self) -> Result<PublicCertificate, ConfigError> {
         let (certified_key, private_key, summary) =
             load_certified_key(&self.certificate, &self.private_key)?;
         Ok(PublicCertificate {
+            files: self.clone(),
             chain: certified_key.cert.clone(),
             private_key,
             expiry: summary.not_after,
@@ -87,14 +113,40 @@ impl CertificateFiles {
 }
 
 impl TlsConfig {
-    /// Reads and checks the files.
+    /// Reads and checks the files. Any unusable certificate is an error.
     pub fn load(&self) -> Result<PublicCredentials, ConfigError> {
+        let mut credentials = self.load_usable(&[])?;
+        match credentials.failures.is_empty() {
+            true => Ok(credentials),
+            false => Err(credentials.failures.remove(0).error),
+        }
+    }
+
+    /// Like [`Self::load`], but fails for certificates only if none loads. An unusable one is
+    /// replaced by its unexpired version in `previous`, or else left out.
+    pub fn load_usable(
+        &self,
+        previous: &[PublicCertificate],
+    ) -> Result<PublicCredentials, ConfigError> {
+        let (mut certificates, mut failures) = (Vec::new(), Vec::new());
+        for files in &self.certificates {
+            match files.load() {
+                Ok(certificate) => certificates.push(certificate),
+                Err(error) => {
+                    let kept = (previous.iter())
+                        .find(|it| it.files == *files && it.expiry >= SystemTime::now());
+                    certificates.extend(kept.cloned());
+                    let files = files.clone();
+                    failures.push(CertificateFailure { files, error });
+                }
+            }
+        }
+        if !failures.is_empty() && failures.len() == self.certificates.len() {
+            return Err(failures.remove(0).error);
+        }
         Ok(PublicCredentials {
-            certificates: self
-                .certificates
-                .iter()
-                .map(CertificateFiles::load)
-                .collect::<Result<_, _>>()?,
+            certificates,
+            failures,
             client_roots: self
                 .client_ca
                 .as_deref()

@@ -20,6 +20,9 @@ pub enum Error {
     /// A reload changed a value that the running node cannot change.
     #[error("`{0}` has changed, which needs a restart")]
     NeedsRestart(&'static str),
+    /// A reload has applied everything but a certificate for clients, whose files are unusable.
+    #[error("{0}; everything but that certificate was reloaded")]
+    SkippedCertificate(String),
     /// A socket or a thread failed.
     #[error(transparent)]
     Io(#[from] io::Error),

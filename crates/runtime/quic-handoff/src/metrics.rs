@@ -242,12 +242,13 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
             .unwrap_or_default()
             .as_secs()
     };
-    let mut expiries = vec![("site", to_unix_time(settings.site_certificate_expiry))];
-    expiries.extend(
-        settings
-            .public_certificate_expiry
-            .map(|time| ("public", to_unix_time(time))),
-    );
+    let expiries = vec![
+        ("site", to_unix_time(settings.site_certificate_expiry)),
+        (
+            "public",
+            to_unix_time(settings.get_public_certificate_expiry()),
+        ),
+    ];
     let load = membership.local().measured_load.unwrap_or_default();
     let describe_resource = |name, help, index: usize, divisor: u64| {
         let amounts = [

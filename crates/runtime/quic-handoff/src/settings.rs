@@ -27,8 +27,7 @@ pub(crate) struct Settings {
     pub(crate) site_keyring: Arc<SiteKeyring>,
     pub(crate) keyring_fingerprints: KeyringFingerprints,
     pub(crate) site_certificate_expiry: SystemTime,
-    /// The earliest expiry of the certificates that clients see.
-    pub(crate) public_certificate_expiry: Option<SystemTime>,
+    public_credentials: PublicCredentials,
     pub(crate) id_keyring: Arc<IdKeyring>,
     keyrings: RoutingKeyrings,
     transport: ServerConfig,
@@ -37,24 +36,61 @@ pub(crate) struct Settings {
 impl Settings {
     /// Reads the credential files that `config` names.
     pub(crate) fn load(config: NodeConfig, application: &Descriptor) -> Result<Self, Error> {
+        Self::load_with_fallback(config, application, &[])
+    }
+
+    /// Like [`Self::load`], but a certificate whose files have become unusable stays in service.
+    pub(crate) fn load_again(
+        &self,
+        config: NodeConfig,
+        application: &Descriptor,
+    ) -> Result<Self, Error> {
+        Self::load_with_fallback(config, application, &self.public_credentials.certificates)
+    }
+
+    fn load_with_fallback(
+        config: NodeConfig,
+        application: &Descriptor,
+        previous_certificates: &[config::PublicCertificate],
+    ) -> Result<Self, Error> {
         check_application_name(&config, application)?;
         let site_credentials = config.load_credentials()?;
-        let public_credentials = config.tls.load()?;
+        let public_credentials = config.tls.load_usable(previous_certificates)?;
+        for config::CertificateFailure { error, .. } in &public_credentials.failures {
+            tracing::error!(%error, "skipped an unusable entry of tls.certificates");
+        }
         let keyrings = RoutingKeyrings::load(&config.keyring)?;
         Ok(Self {
             site_tls: create_site_tls(&config, &site_credentials),
             site_certificate_expiry: site_credentials.expiry,
-            public_certificate_expiry: public_credentials
-                .certificates
-                .iter()
-                .map(|certificate| certificate.expiry)
-                .min(),
-            transport: create_transport_config(&config, public_credentials, application)?,
+            transport: create_transport_config(&config, &public_credentials, application)?,
+            public_credentials,
             keyring_fingerprints: keyrings.fingerprints,
             site_keyring: keyrings.site.clone(),
             id_keyring: keyrings.connection_ids.clone(),
             keyrings,
             config,
+        })
+    }
+
+    /// The earliest expiry of the certificates that clients see, or the epoch if one is unusable.
+    pub(crate) fn get_public_certificate_expiry(&self) -> SystemTime {
+        let credentials = &self.public_credentials;
+        (credentials.certificates.iter().map(|it| it.expiry).min())
+            .filter(|_| credentials.failures.is_empty())
+            .unwrap_or(SystemTime::UNIX_EPOCH)
+    }
+
+    /// Checks that `reloaded` has skipped no certificate that is new or still in service. Any other
+    /// has expired, or was unusable before.
+    pub(crate) fn check_skipped_certificates(&self, reloaded: &Self) -> Result<(), Error> {
+        let credentials = &reloaded.public_credentials;
+        let failure = credentials.failures.iter().find(|failure| {
+            !self.config.tls.certificates.contains(&failure.files)
+                || (credentials.certificates.iter()).any(|it| it.files == failure.files)
+        });
+        failure.map_or(Ok(()), |it| {
+            Err(Error::SkippedCertificate(it.error.to_string()))
         })
     }
 
@@ -244,10 +280,10 @@ pub(crate) fn create_site_tls(
 
 fn create_transport_config(
     config: &NodeConfig,
-    credentials: PublicCredentials,
+    credentials: &PublicCredentials,
     application: &Descriptor,
 ) -> Result<ServerConfig, Error> {
-    let identities = credentials.certificates.into_iter();
+    let identities = credentials.certificates.iter().cloned();
     let tls = TlsSettings {
         identities: identities
             .map(|certificate| Identity {
@@ -257,10 +293,13 @@ fn create_transport_config(
             .collect(),
         protocols: application.protocols.clone(),
         preferred_cipher_suite: config.tls.preferred_cipher_suite.map(Into::into),
-        client_authentication: credentials.client_roots.map(|roots| ClientAuthentication {
-            roots,
-            is_required: config.tls.require_client_certificate.unwrap_or(true),
-        }),
+        client_authentication: credentials
+            .client_roots
+            .clone()
+            .map(|roots| ClientAuthentication {
+                roots,
+                is_required: config.tls.require_client_certificate.unwrap_or(true),
+            }),
     };
     let keyring = NodeKeyring::load(&config.node_keyring)?;
     let token_keys = Zeroizing::new(

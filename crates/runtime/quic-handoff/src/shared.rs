@@ -84,7 +84,8 @@ impl Shared {
         }
     }
 
-    /// Reads all files again on the calling thread. On an error nothing changes.
+    /// Reads all files again on the calling thread. On an error nothing changes, except on
+    /// [`Error::SkippedCertificate`].
     pub(crate) fn reload_config(&self) -> Result<(), Error> {
         let _guard = self
             .reload_lock
@@ -94,10 +95,12 @@ impl Shared {
             self.failed_reload_count.fetch_add(1, Ordering::Relaxed);
             tracing::error!(%error, "the reload failed, so the previous configuration stays");
         })?;
+        let result = self.get_settings().check_skipped_certificates(&settings);
+        (self.failed_reload_count).fetch_add(result.is_err().into(), Ordering::Relaxed);
         *self.settings.lock().unwrap_or_else(PoisonError::into_inner) = settings.clone();
         self.control.post(Event::Reload(settings));
         tracing::info!("reloaded the configuration");
-        Ok(())
+        result
     }
 
     /// The span that gives each log line of a thread the node's ID.
@@ -106,7 +109,8 @@ impl Shared {
     }
 
     fn load_settings(&self) -> Result<Arc<Settings>, Error> {
-        let settings = Settings::load(NodeConfig::load(&self.config_path)?, &self.application)?;
+        let config = NodeConfig::load(&self.config_path)?;
+        let settings = self.get_settings().load_again(config, &self.application)?;
         self.get_settings().check_reloadable(&settings)?;
         self.reload_application(&settings.config)?;
         Ok(Arc::new(settings))
