@@ -375,6 +375,12 @@ fn classify_error(error: &anyhow::Error) -> Outcome {
     match error.chain().find_map(|cause| cause.downcast_ref()) {
         None => Outcome::Corrupted,
         Some(ConnectionError::TimedOut) => Outcome::TimedOut,
+        // The server's idle timeout.
+        Some(ConnectionError::ConnectionClosed(close))
+            if close.error_code == TransportErrorCode::NO_VIABLE_PATH =>
+        {
+            Outcome::TimedOut
+        }
         Some(ConnectionError::Reset) => Outcome::StatelessReset,
         Some(ConnectionError::ConnectionClosed(close))
             if [

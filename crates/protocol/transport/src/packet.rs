@@ -92,9 +92,9 @@ impl<'a> DatagramHeader<'a> {
         if version != VERSION {
             return Some(header);
         }
-        if first_byte & FIXED_BIT == 0
-            || header.destination_id.len().max(header.source_id.len()) > ConnectionId::MAX_LENGTH
-        {
+        // The fixed bit may be 0: a client with a token of the server that this site has replaced
+        // greases it (https://www.rfc-editor.org/rfc/rfc9287#section-3.1).
+        if header.destination_id.len().max(header.source_id.len()) > ConnectionId::MAX_LENGTH {
             return None;
         }
         header.kind = [

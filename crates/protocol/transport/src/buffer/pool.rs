@@ -1,5 +1,7 @@
 //! Free lists of storage blocks.
 
+use quic_handoff_types::Instant;
+
 const MIN_BLOCK_SIZE: usize = 256;
 /// Blocks of 256 bytes to 2 MiB are reused.
 const SIZE_CLASS_COUNT: usize = 14;
@@ -8,7 +10,8 @@ const FREE_LIST_LENGTH: usize = 32;
 const MIN_FREE_LIST_BYTES: usize = 256 << 10;
 const MAX_FREE_LIST_BYTES: usize = 2 << 20;
 
-/// The unused storage blocks of one worker, in power-of-two size classes.
+/// The unused storage blocks of one worker, in power-of-two size classes, and what its connections
+/// record together.
 ///
 /// Each free list is a stack, so a reused block is the one most likely to be in the CPU cache.
 #[derive(Debug, Default)]
@@ -16,6 +19,8 @@ pub struct BufferPool {
     free_lists: [Vec<Box<[u8]>>; SIZE_CLASS_COUNT],
     /// The datagrams that the worker's connections have dropped from their queues.
     pub dropped_datagram_count: u64,
+    /// When any of those connections last got a packet or was activated.
+    pub(crate) last_activity_at: Instant,
 }
 
 impl BufferPool {

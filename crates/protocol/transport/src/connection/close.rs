@@ -144,9 +144,13 @@ impl Connection {
         self.enter_closed_phase(now, Phase::Draining, reason, frame);
     }
 
+    /// Unacknowledged packets may have reached the client and restarted its idle timer. It then gets
+    /// a CONNECTION_CLOSE frame, or it would wait for another timeout.
     #[cold]
-    pub(super) fn close_silently(&mut self, now: Instant, reason: CloseReason) {
-        self.enter_closed_phase(now, Phase::Drained, reason, None);
+    pub(super) fn close_after_idle_timeout(&mut self, now: Instant) {
+        let frame = (self.recovery.is_awaiting_ack())
+            .then(|| CloseFrame::new(ErrorCode::NO_VIABLE_PATH.0, Some(0), "idle timeout"));
+        self.enter_closed_phase(now, Phase::Drained, CloseReason::IdleTimeout, frame);
     }
 
     /// Ends a handshake at its deadline. A client with Handshake keys may know the longer idle

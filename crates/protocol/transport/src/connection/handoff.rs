@@ -390,6 +390,7 @@ impl Prepared {
     /// Takes ownership of the connection, `frozen_for` after its freeze. Its next packet replaces
     /// the connection IDs. A snapshot may be activated only once, on one node.
     pub fn activate(self, context: &mut Context, frozen_for: Duration) -> Box<Connection> {
+        context.buffers.last_activity_at = context.now;
         let mut connection = self.connection.restart(self.base, context.now, frozen_for);
         connection.rotate_connection_ids();
         connection

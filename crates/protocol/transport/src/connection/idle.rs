@@ -160,6 +160,13 @@ impl IdleTimer {
         self.expires_at <= now
     }
 
+    /// Whether the liveness test ends early, because no client has reached the worker for
+    /// `worker_silence`. A client that only answers late would not be the sole one after an outage.
+    pub(super) fn is_ingress_lost(&self, worker_silence: Duration, pto: Duration) -> bool {
+        let timeout = self.timeout().max(3 * pto);
+        self.is_testing_liveness && self.is_ping_due && worker_silence >= timeout * 11 / 8
+    }
+
     /// Converts the timers from `base` as the time of the freeze to `now - frozen_for`. They run
     /// during a freeze, because the client's do.
     pub(super) fn rebase_timers(&mut self, base: Instant, now: Instant, frozen_for: Duration) {

@@ -251,8 +251,13 @@ impl Connection {
         {
             return self.abandon_handshake(context);
         }
-        if self.idle.handle_timeout(now) {
-            return self.close_silently(now, CloseReason::IdleTimeout);
+        let worker_silence = now - context.buffers.last_activity_at;
+        if self.idle.handle_timeout(now)
+            || self
+                .idle
+                .is_ingress_lost(worker_silence, self.recovery.pto())
+        {
+            return self.close_after_idle_timeout(now);
         }
         if self.idle.is_ping_due() {
             self.streams.repeat_blocked_frames();

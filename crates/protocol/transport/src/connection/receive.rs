@@ -368,6 +368,7 @@ impl Connection {
             arrival.ecn,
             arrival.received_at,
         );
+        context.buffers.last_activity_at = now;
         let keep_alive_interval = self.select_keep_alive_interval(context, space);
         let is_ack_missing = self.recovery.is_awaiting_ack()
             && self.recovery.largest_acked(Space::Application) == previous_largest_acked;

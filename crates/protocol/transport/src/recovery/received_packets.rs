@@ -135,7 +135,11 @@ impl ReceivedPackets {
     #[inline]
     pub fn iter_missing_aliases(&self, number: u64) -> impl Iterator<Item = u64> {
         let is_in_order = number == self.end_number() && self.overflow.is_none();
-        (1..=if is_in_order { 0 } else { MAX_NUMBER_WRAP_COUNT })
+        (1..=if is_in_order {
+            0
+        } else {
+            MAX_NUMBER_WRAP_COUNT
+        })
             .map_while(move |wrap_count| number.checked_sub(wrap_count << 8))
             .filter(|&alias| !self.is_duplicate(alias))
     }

@@ -16,17 +16,23 @@ use rustls::server::{
     WebPkiClientVerifier,
 };
 use rustls::sign::CertifiedKey;
-use rustls::{CipherSuite, RootCertStore};
+use rustls::{CipherSuite, RootCertStore, SignatureScheme};
 
 pub(crate) use self::session::{TlsOutput, TlsSession};
 use self::tickets::SiteTicketer;
 use crate::config::ConfigError;
 use crate::crypto::SiteKey;
 
+const PKCS1_SCHEMES: [SignatureScheme; 3] = [
+    SignatureScheme::RSA_PKCS1_SHA256,
+    SignatureScheme::RSA_PKCS1_SHA384,
+    SignatureScheme::RSA_PKCS1_SHA512,
+];
+
 /// What the server presents and accepts in the TLS handshake.
 pub struct TlsSettings {
-    /// The server uses the first identity whose certificate is valid for the client's server name,
-    /// or else the first identity.
+    /// The server uses the first identity that covers the client's server name and has one of its
+    /// signature schemes. Without one, it uses the first with such a scheme.
     pub identities: Vec<Identity>,
     /// The ALPN protocols, most preferred first.
     pub protocols: Vec<Vec<u8>>,
@@ -127,7 +133,8 @@ fn build_client_verifier(
         .map_err(|error| ConfigError::ClientRoots(error.to_string()))
 }
 
-/// Selects a certificate by the subject alternative names that it covers, wildcards included.
+/// Selects a certificate by the subject alternative names that it covers, wildcards included, and by
+/// its key type.
 #[derive(Debug)]
 struct IdentityResolver {
     identities: Vec<Arc<CertifiedKey>>,
@@ -150,17 +157,13 @@ impl IdentityResolver {
             .collect::<Result<_, _>>()?;
         Ok(Self { identities })
     }
+}
 
-    fn find_identity(&self, server_name: &str) -> Option<&Arc<CertifiedKey>> {
-        let server_name = ServerName::try_from(server_name).ok()?;
-        self.identities.iter().find(|identity| {
-            identity
-                .end_entity_cert()
-                .and_then(ParsedCertificate::try_from)
-                .and_then(|certificate| verify_server_name(&certificate, &server_name))
-                .is_ok()
-        })
-    }
+fn covers_name(identity: &CertifiedKey, server_name: &ServerName<'_>) -> bool {
+    (identity.end_entity_cert())
+        .and_then(ParsedCertificate::try_from)
+        .and_then(|certificate| verify_server_name(&certificate, server_name))
+        .is_ok()
 }
 
 impl ResolvesServerCert for IdentityResolver {
@@ -168,10 +171,20 @@ impl ResolvesServerCert for IdentityResolver {
         if let Some(identity) = record::find_replayed_identity() {
             return Some(identity);
         }
-        hello
-            .server_name()
-            .filter(|_| self.identities.len() > 1)
-            .and_then(|name| self.find_identity(name))
+        if let [identity] = &self.identities[..] {
+            return Some(identity.clone());
+        }
+        // https://www.rfc-editor.org/rfc/rfc8446#section-4.2.3. TLS 1.3 permits the PKCS #1 schemes
+        // only in certificates.
+        let mut schemes = hello.signature_schemes().to_vec();
+        schemes.retain(|scheme| !PKCS1_SCHEMES.contains(scheme));
+        let server_name = (hello.server_name()).and_then(|name| ServerName::try_from(name).ok());
+        let named = self.identities.iter().filter(|identity| {
+            (server_name.as_ref()).is_some_and(|name| covers_name(identity, name))
+        });
+        let can_sign =
+            |identity: &&Arc<CertifiedKey>| identity.key.choose_scheme(&schemes).is_some();
+        (named.chain(&self.identities).find(can_sign))
             .or(self.identities.first())
             .cloned()
     }

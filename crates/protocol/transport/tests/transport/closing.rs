@@ -130,18 +130,18 @@ fn clients_shorter_idle_timeout_runs_through_a_freeze() {
     .concat();
     let mut client = ScriptedClient::new(create_server_config(), CLIENT_ID, parameters);
     client.connect();
-    client.wait(Duration::from_secs(2));
+    client.wait(Duration::from_secs(5));
     let snapshot = client.server.freeze(client.elapsed);
     client.elapsed += Duration::from_secs(3);
     client
         .server
         .activate(client.elapsed, &snapshot, Duration::from_secs(3));
     // An unanswered liveness test doubles the timeout.
-    client.wait(Duration::from_millis(14_990));
+    client.wait(Duration::from_millis(11_990));
     assert_eq!(client.server.find_close_reason(), None);
     assert_eq!(
         find_close_code(&client.wait(Duration::from_millis(20))),
-        None
+        Some(ErrorCode::NO_VIABLE_PATH)
     );
     assert_eq!(
         client.server.find_close_reason(),

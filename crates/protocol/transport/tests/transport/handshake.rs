@@ -148,6 +148,41 @@ fn server_selects_the_certificate_for_the_server_name() {
     }
 }
 
+#[test]
+fn server_selects_a_certificate_with_a_signature_scheme_of_the_client() {
+    let identities = vec![
+        create_identity(&["other.example"]),
+        crate::server::create_identity_for(&rcgen::PKCS_ECDSA_P256_SHA256, &[SERVER_NAME]),
+        create_identity(&[SERVER_NAME]),
+    ];
+    let chains = Vec::from_iter(identities.iter().map(|identity| identity.chain.clone()));
+    let settings = TlsSettings {
+        identities,
+        ..create_tls_settings()
+    };
+    let config = ServerConfig::new(settings, &[SITE_KEY]).unwrap();
+    for (has_ecdsa, expected_index) in [(true, 1), (false, 2)] {
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        let mapping = &mut provider.signature_verification_algorithms.mapping;
+        let offered = (mapping.iter().copied())
+            .filter(|(scheme, _)| has_ecdsa || *scheme == rustls::SignatureScheme::ED25519);
+        *mapping = Vec::from_iter(offered).leak();
+        let client_config = create_client_config(create_client_tls(provider, None));
+        let mut pair = Pair::new(config.clone(), client_config, 1);
+        pair.connect();
+        assert_eq!(get_server_chain(&pair), chains[expected_index]);
+    }
+}
+
+/// RFC 9287 §3.1.
+#[test]
+fn handshake_packets_may_grease_the_quic_bit() {
+    let mut client = crate::scripted::ScriptedClient::new_default();
+    client.flipped_header_bits = 0x40;
+    client.connect();
+    assert!(client.server.connection().is_established());
+}
+
 pub fn get_server_chain(pair: &Pair) -> Vec<CertificateDer<'static>> {
     *pair
         .client

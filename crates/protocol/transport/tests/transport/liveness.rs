@@ -30,7 +30,7 @@ fn idle_client_that_answers_gets_one_ping_and_then_times_out() {
     let mut client = connect_quietly();
     assert_eq!(list_ping_times(&mut client, 93, true), [33]);
     assert_eq!(client.server.find_close_reason(), None);
-    client.wait(Duration::from_secs(1));
+    assert!(client.wait(Duration::from_secs(1)).is_empty());
     assert_eq!(
         client.server.find_close_reason(),
         Some(&CloseReason::IdleTimeout)
@@ -107,4 +107,31 @@ fn client_that_cannot_answer_pings_has_until_twice_the_timeout() {
         client.server.find_close_reason(),
         Some(&CloseReason::IdleTimeout)
     );
+}
+
+/// The idle timeouts of silence after which the client gets CONNECTION_CLOSE.
+fn count_timeouts_until_close(has_other_client: bool) -> f64 {
+    let (mut client, mut other) = (connect_quietly(), connect_quietly());
+    let is_closed = |_: &u32| {
+        if has_other_client {
+            other.elapsed = client.elapsed;
+            std::mem::swap(
+                &mut client.server.node.buffers,
+                &mut other.server.node.buffers,
+            );
+            other.send(&[Frame::Ping]);
+            std::mem::swap(
+                &mut client.server.node.buffers,
+                &mut other.server.node.buffers,
+            );
+        }
+        find_close_code(&client.wait(Duration::from_secs(1))).is_some()
+    };
+    f64::from((1..200).find(is_closed).expect("a close is sent")) / 60.0
+}
+
+#[test]
+fn client_that_the_server_cannot_hear_gets_a_close_and_sooner_if_no_client_is_heard() {
+    assert!((1.95..2.05).contains(&count_timeouts_until_close(true)));
+    assert!((1.3..1.5).contains(&count_timeouts_until_close(false)));
 }

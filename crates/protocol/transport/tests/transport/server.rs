@@ -33,7 +33,14 @@ pub static AUTHORITY: LazyLock<CertifiedIssuer<KeyPair>> = LazyLock::new(|| {
 
 /// An identity from [`AUTHORITY`]. Ed25519 signatures have one length, so seeded runs replay.
 pub fn create_identity(names: &[&str]) -> Identity {
-    let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    create_identity_for(&rcgen::PKCS_ED25519, names)
+}
+
+pub fn create_identity_for(
+    algorithm: &'static rcgen::SignatureAlgorithm,
+    names: &[&str],
+) -> Identity {
+    let key = KeyPair::generate_for(algorithm).unwrap();
     let names: Vec<_> = names.iter().map(ToString::to_string).collect();
     let certificate = CertificateParams::new(names)
         .unwrap()
