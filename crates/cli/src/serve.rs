@@ -46,6 +46,7 @@ pub fn exit_process(result: Result<()>) -> ! {
                 Some(
                     quic_handoff::Error::LossyTakeover(_) | quic_handoff::Error::DiscardedInput(_),
                 ) => EXIT_LOST,
+                _ if error.is::<quic_handoff_router::BalancerTimeoutError>() => EXIT_LOST,
                 _ => 1,
             }
         },

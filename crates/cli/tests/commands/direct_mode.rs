@@ -9,9 +9,11 @@ pub use quic_handoff_cluster::run_in_new_namespace;
 use quic_handoff_cluster::{Namespace, SiteLayout, run_script};
 use quic_handoff_config::{ReplyMode, ServiceConfig, XdpConfig};
 use quic_handoff_load::{Generator, GeneratorOptions};
+use rustix::process::Signal;
 
 use crate::support::{
-    TestSite, connect_clients, create_client_options, fetch_http, verify_clients, wait_until,
+    TIMEOUT, TestSite, connect_clients, create_client_options, fetch_http, has_logged,
+    verify_clients, wait_until,
 };
 
 pub const SITE_SIZE: usize = 3;
@@ -60,6 +62,28 @@ fn node_behind_ecmp_forwards_until_its_route_is_withdrawn() {
             site.get_status(0).unwrap().state == NodeState::Drained
         });
         kill_source_and_verify(&mut site, clients);
+    });
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn router_forwards_until_its_route_is_withdrawn_or_reports_the_timeout() {
+    run_in_new_namespace(|| {
+        let (mut site, _namespaces) = start_site_with(3, get_ipv4_address, |layout| {
+            layout.routers[1].drain.balancer_timeout = Duration::from_millis(500);
+        });
+        route_service_addresses(SITE_SIZE..SITE_SIZE + 3);
+        let clients = connect_both_families(&site);
+        site.routers[0].send_signal(Signal::TERM).unwrap();
+        std::thread::sleep(Duration::from_millis(2500));
+        assert!(site.routers[0].is_running());
+        route_service_addresses(SITE_SIZE + 1..SITE_SIZE + 3);
+        assert!(site.routers[0].terminate(TIMEOUT).unwrap().success());
+
+        assert_eq!(site.routers[1].terminate(TIMEOUT).unwrap().code(), Some(6));
+        assert!(has_logged(&site.routers[1], "drain.balancer_timeout"));
+        route_service_addresses(SITE_SIZE + 2..SITE_SIZE + 3);
+        drop(clients.map(verify_clients));
     });
 }
 

@@ -1,5 +1,6 @@
 //! Identifiers, time and other values shared by the quic-handoff crates.
 
+mod arrival_intervals;
 mod client_response;
 mod cost;
 mod identifiers;
@@ -14,6 +15,7 @@ mod time;
 mod timer_wheel;
 pub mod timing;
 
+pub use arrival_intervals::ArrivalIntervals;
 pub use client_response::ClientResponse;
 pub use cost::{Cost, NodeLoad};
 pub use identifiers::{ConnectionKey, ServerId, StreamId, WorkerId};

@@ -41,9 +41,9 @@ pub use public_tls::{
 };
 pub use quic_handoff_routing::IdFormat;
 pub use quic_handoff_types::ReplyMode;
-pub use router::RouterConfig;
+pub use router::{RouterConfig, RouterDrainConfig};
 pub use routing_keyrings::RoutingKeyrings;
-pub use site::{MAX_WORKERS, ServiceConfig, SiteConfig, count_site_ports};
+pub use site::{MAX_WORKERS, ServiceConfig, SiteConfig, count_site_ports, is_local_address};
 pub use site_credentials::{SiteCredentialFiles, SiteCredentials};
 pub use site_files::SiteFiles;
 pub use staged_file::{StagedFile, write_public_file, write_secret_file};

@@ -28,9 +28,55 @@ pub struct RouterConfig {
     pub site: SiteConfig,
     /// The addresses that clients connect to.
     pub service: ServiceConfig,
+    /// How long the router forwards after SIGTERM.
+    #[serde(default, skip_serializing_if = "RouterDrainConfig::is_default")]
+    pub drain: RouterDrainConfig,
     /// Bypasses the kernel's IP and UDP layers. Off by default.
     #[serde(default)]
     pub fast_path: FastPathConfig,
+}
+
+/// A router's `[drain]` section, whose keys a node's has too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RouterDrainConfig {
+    /// The shortest time without a client packet that shows that a balancer has removed the member.
+    #[serde(with = "crate::duration")]
+    pub balancer_quiet_period: Duration,
+    /// The longest time after SIGTERM for which the member waits for that.
+    #[serde(with = "crate::duration")]
+    pub balancer_timeout: Duration,
+}
+
+impl Default for RouterDrainConfig {
+    fn default() -> Self {
+        Self {
+            balancer_quiet_period: Duration::from_secs(1),
+            // An AWS Network Load Balancer needs two failed checks at 30 s, and then propagates that.
+            balancer_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+impl RouterDrainConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(crate) fn validate(&self) -> Validation {
+        require_range(
+            "drain.balancer_quiet_period",
+            self.balancer_quiet_period,
+            Duration::ZERO,
+            Duration::from_secs(600),
+        )?;
+        require_range(
+            "drain.balancer_timeout",
+            self.balancer_timeout,
+            Duration::ZERO,
+            Duration::from_secs(86_400),
+        )
+    }
 }
 
 impl RouterConfig {
@@ -57,6 +103,7 @@ impl ConfigFile for RouterConfig {
             Duration::ZERO,
             Duration::from_secs(600),
         )?;
+        self.drain.validate()?;
         self.site.validate(self.workers)?;
         self.service.validate()
     }

@@ -190,7 +190,7 @@ impl SiteConfig {
 
 /// Whether `address` is on this machine. Binding it proves nothing under `ip_nonlocal_bind`, but the
 /// kernel chooses a local address as the source of the route to itself. No packet is sent.
-fn is_local_address(address: SocketAddr) -> io::Result<bool> {
+pub fn is_local_address(address: SocketAddr) -> io::Result<bool> {
     let socket = match address {
         SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
         SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),

@@ -202,6 +202,7 @@ impl SiteFiles {
     /// Returns a router's configuration with default settings.
     pub fn create_router_config(&self, site: SiteConfig, service: ServiceConfig) -> RouterConfig {
         RouterConfig {
+            drain: Default::default(),
             fast_path: Default::default(),
             workers: get_default_worker_count(),
             routing_lag: Default::default(),

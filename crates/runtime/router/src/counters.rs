@@ -34,10 +34,12 @@ pub enum Counter {
     Skipped,
     /// Such a datagram came after all.
     Late,
+    /// A routed client datagram had a connection ID of this site.
+    WithSiteId,
 }
 
 impl Counter {
-    /// Every counter, with its value of the `outcome` metric label.
+    /// Every outcome, with its value of the `outcome` metric label.
     pub const LABELS: [(Self, &str); 14] = [
         (Self::RoutedById, "routed_by_id"),
         (Self::RoutedByHash, "routed_by_hash"),
@@ -58,7 +60,7 @@ impl Counter {
 
 /// A total for each [`Counter`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counters([u64; Counter::LABELS.len()]);
+pub struct Counters([u64; Counter::WithSiteId as usize + 1]);
 
 impl Index<Counter> for Counters {
     type Output = u64;

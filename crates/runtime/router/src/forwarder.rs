@@ -141,6 +141,7 @@ impl Forwarder {
             return;
         };
         if let Some(id) = route.id {
+            self.counters[Counter::WithSiteId] += 1;
             (self.recent_clients).record_datagram(id.key, (ingress, client_address), datagram);
             if (id.worker != route.worker || self.copies.is_table_stale())
                 && let Some(node) = self.client_table.get_node(route.worker.server_id)

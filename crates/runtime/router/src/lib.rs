@@ -10,7 +10,9 @@ mod forwarder;
 mod process;
 mod recent_clients;
 mod rerouting;
+mod stop;
 
 pub use counters::{Counter, Counters};
 pub use forwarder::Forwarder;
 pub use process::{RunningRouter, run_router, take_over_router};
+pub use stop::BalancerTimeoutError;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings};
+use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings, is_local_address};
 use quic_handoff_fast_path::ForwardingTable;
 use quic_handoff_io::{
     Poller, ReceiveBatch, UdpSocket, Waker, notify_supervisor, read_clock, send_heartbeats,
@@ -13,27 +13,19 @@ use quic_handoff_io::{
 use quic_handoff_routing::{
     Endpoint, JoinStatus, MemberInfo, MemberState, MemberTable, Membership, MembershipConfig, Role,
 };
-use quic_handoff_types::{Instant, Random};
+use quic_handoff_types::{Instant, Random, timing};
 use signal_hook::consts::SIGHUP;
 
 use super::shared::Shared;
 use crate::Counter;
 use crate::active_workers::ActiveWorkers;
+use crate::stop::{BalancerTimeoutError, StopTimer, Traffic};
 
-/// A stopping router exits once it has forwarded nothing for this long.
-const STOP_QUIET_PERIOD: Duration = Duration::from_millis(300);
-/// It exits after this long in any case: traffic to a shared port never stops by itself.
-const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const BATCH_SIZE: usize = 32;
 /// The most batches that one iteration reads, so that a flood cannot suppress heartbeats.
 const MAX_BATCHES: usize = 64;
-
-/// The progress of a graceful stop.
-struct Stop {
-    deadline: Instant,
-    packet_count: u64,
-    quiet_since: Instant,
-}
+/// The time that systemd is asked to allow after `drain.balancer_timeout`.
+const STOP_TIMEOUT_MARGIN: Duration = Duration::from_secs(15);
 
 pub(super) struct ControlThread<'a> {
     config: &'a RouterConfig,
@@ -43,7 +35,10 @@ pub(super) struct ControlThread<'a> {
     poller: Poller,
     batch: ReceiveBatch,
     is_reload_requested: Arc<AtomicBool>,
-    stop: Option<Stop>,
+    stop_timer: StopTimer,
+    /// The latest result of `find_alternative`, which makes system calls for each router.
+    has_alternative: bool,
+    next_alternative_check: Instant,
     active_workers: ActiveWorkers,
     has_draining_node: bool,
     forwarding_table: Option<ForwardingTable>,
@@ -74,7 +69,9 @@ impl<'a> ControlThread<'a> {
             poller,
             batch: ReceiveBatch::new(BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
             is_reload_requested,
-            stop: None,
+            stop_timer: StopTimer::new(config.drain),
+            has_alternative: false,
+            next_alternative_check: Instant::default(),
         })
     }
 
@@ -83,7 +80,7 @@ impl<'a> ControlThread<'a> {
         mut self,
         wakers: &[Waker],
         has_worker_exited: impl Fn() -> bool,
-    ) -> io::Result<()> {
+    ) -> anyhow::Result<()> {
         let (mut has_joined, mut is_receiving) = (false, self.shared.is_receiving());
         loop {
             let timeout = self.membership.next_timeout() - read_clock();
@@ -94,9 +91,12 @@ impl<'a> ControlThread<'a> {
             if self.is_reload_requested.swap(false, Ordering::Relaxed) {
                 self.reload_keyrings();
             }
-            if has_worker_exited() || self.advance_stop(now) {
+            if let Some(result) = self
+                .advance_stop(now)
+                .or(has_worker_exited().then_some(Ok(())))
+            {
                 self.shared.lifecycle.announce_successor();
-                return Ok(());
+                return Ok(result?);
             }
             let previous_table = self.membership.table().clone();
             if let Some(table) = self.membership.poll_table(now) {
@@ -114,11 +114,9 @@ impl<'a> ControlThread<'a> {
                 has_joined = true;
                 notify_supervisor("READY=1");
             }
-            let nodes = self.membership.table().nodes();
-            let has_node = nodes.iter().any(|node| node.state != MemberState::Drained);
             if !is_receiving
-                && self.stop.is_none()
-                && !nodes.is_empty()
+                && !self.stop_timer.is_stopping()
+                && !self.membership.table().nodes().is_empty()
                 && self.membership.is_state_applied_by_nodes()
             {
                 (self.shared.lifecycle.is_receiving).store(true, Ordering::Relaxed);
@@ -128,7 +126,8 @@ impl<'a> ControlThread<'a> {
                 wakers.iter().for_each(Waker::wake);
             }
             // The machine stays ready while another process takes this one's place.
-            let is_ready = has_node && (self.stop.is_none() || self.shared.is_replaced());
+            let is_ready =
+                self.has_node() && (!self.stop_timer.is_stopping() || self.shared.is_replaced());
             self.shared.is_ready.store(is_ready, Ordering::Relaxed);
         }
     }
@@ -192,45 +191,70 @@ impl<'a> ControlThread<'a> {
         }
     }
 
-    /// Returns true when the process should exit.
-    fn advance_stop(&mut self, now: Instant) -> bool {
+    /// Returns the result of the stop when the process should exit.
+    fn advance_stop(&mut self, now: Instant) -> Option<Result<(), BalancerTimeoutError>> {
+        let sum_counters =
+            |counters: &[Counter]| counters.iter().map(|&it| self.shared.sum_counter(it)).sum();
+        let client_packet_count = sum_counters(&[Counter::WithSiteId, Counter::RoutedInKernel]);
+        let other_count =
+            sum_counters(&[Counter::RoutedByHash, Counter::Replied, Counter::Relayed]);
+        let traffic = Traffic {
+            client_packet_count,
+            forwarded_count: client_packet_count + other_count,
+        };
+        self.stop_timer.record_traffic(now, traffic);
         let lifecycle = &self.shared.lifecycle;
         lifecycle.check_successor();
         if !lifecycle.is_stop_requested.load(Ordering::Relaxed) && !self.shared.is_replaced() {
-            if self.stop.take().is_some() {
-                self.membership.set_state(MemberState::Serving);
-            }
-            return false;
+            self.stop_timer.cancel_stop();
+            self.membership.set_state(MemberState::Serving);
+            return None;
         }
-        let stop = self.stop.get_or_insert_with(|| {
-            tracing::info!("stopping: nodes will reply through other routers");
+        if !self.stop_timer.is_stopping() {
+            let timeout = self.config.drain.balancer_timeout;
+            tracing::info!(
+                ?timeout,
+                "stopping once no balancer uses this router; a second SIGINT stops it at once"
+            );
             // The old process may stay if the interim router stops.
             if !self.shared.is_replaced() && !lifecycle.is_interim {
+                let micros = (timeout + STOP_TIMEOUT_MARGIN).as_micros();
                 notify_supervisor("STOPPING=1");
+                notify_supervisor(&format!("EXTEND_TIMEOUT_USEC={micros}"));
             }
             self.membership.set_state(MemberState::Draining);
-            Stop {
-                deadline: now + STOP_TIMEOUT,
-                packet_count: 0,
-                quiet_since: now,
-            }
-        });
-        let packet_count = [
-            Counter::RoutedById,
-            Counter::RoutedByHash,
-            Counter::RoutedInKernel,
-            Counter::Replied,
-            Counter::Relayed,
-        ]
-        .map(|counter| self.shared.sum_counter(counter))
-        .iter()
-        .sum();
-        if std::mem::replace(&mut stop.packet_count, packet_count) != packet_count {
-            stop.quiet_since = now;
+            self.stop_timer.start_stop(now);
         }
-        now >= stop.deadline
-            || (now - stop.quiet_since >= STOP_QUIET_PERIOD
-                && self.membership.is_state_applied_by_nodes())
+        let is_announced = self.membership.is_state_applied_by_nodes();
+        if now >= self.next_alternative_check {
+            self.next_alternative_check = now + timing::HEARTBEAT_INTERVAL;
+            self.has_alternative = self.find_alternative();
+        }
+        (self.stop_timer).poll_exit(now, self.has_alternative, is_announced)
+    }
+
+    /// Whether the clients of this router need a balancer to move them to another one. The kernel
+    /// moves them at once to a router that shares this one's sockets.
+    fn find_alternative(&self) -> bool {
+        let mut routers = (self.membership.members())
+            .filter(|it| it.role == Role::Router && it.state == MemberState::Serving)
+            .peekable();
+        let shares_sockets = |router: &MemberInfo| {
+            let mut addresses = self.config.service.addresses.iter();
+            addresses.all(|it| router.service_addresses.contains(it))
+                && is_local_address(router.endpoint.site_address).unwrap_or(false)
+        };
+        // One that falls silent during the wait may only be paused.
+        let has_lost_router =
+            self.has_alternative && self.membership.list_unused_routers().next().is_some();
+        self.shared.is_receiving()
+            && self.has_node()
+            && (routers.peek().is_some() || has_lost_router)
+            && !routers.any(shares_sockets)
+    }
+
+    fn has_node(&self) -> bool {
+        (self.membership.table().nodes().iter()).any(|node| node.state != MemberState::Drained)
     }
 }
 

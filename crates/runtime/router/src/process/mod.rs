@@ -31,7 +31,8 @@ pub use takeover::take_over_router;
 pub use upgrade_socket::RunningRouter;
 use worker::WorkerThread;
 
-/// Runs a router until SIGTERM or SIGINT. SIGHUP reloads the keyring.
+/// Runs a router until SIGTERM or SIGINT, and then until no balancer uses it, or it fails with a
+/// [`BalancerTimeoutError`](crate::BalancerTimeoutError). SIGHUP reloads the keyring.
 pub fn run_router(config: &RouterConfig) -> anyhow::Result<()> {
     let lifecycle = Arc::new(Lifecycle {
         is_receiving: true.into(),
@@ -130,5 +131,5 @@ fn run_instance(config: &RouterConfig, lifecycle: Arc<Lifecycle>) -> anyhow::Res
             .map_err(|_| anyhow!("router worker {index} panicked"))?
             .with_context(|| format!("router worker {index} failed"))?;
     }
-    Ok(result?)
+    result
 }

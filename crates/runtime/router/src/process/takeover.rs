@@ -86,9 +86,10 @@ impl Lifecycle {
     }
 }
 
-/// Returns the flag for [`Lifecycle::is_stop_requested`].
+/// Returns the flag for [`Lifecycle::is_stop_requested`]. Once that is set, SIGINT ends the process.
 pub(super) fn register_stop_signals() -> io::Result<Arc<AtomicBool>> {
     let flag = Arc::<AtomicBool>::default();
+    signal_hook::flag::register_conditional_shutdown(SIGINT, 1, flag.clone())?;
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, flag.clone())?;
     }
