@@ -30,17 +30,33 @@ pub enum Counter {
     DroppedInvalidLength,
     /// A fragment of a record never arrived.
     DroppedIncomplete,
+    /// A client datagram without a connection ID of this site was shed during an overload.
+    DroppedOverload,
     /// A site datagram was missing when a later one of its sender arrived.
     Skipped,
     /// Such a datagram came after all.
     Late,
+    /// A client datagram was tunnelled to a node.
+    SentClientPacket,
+    /// A copy of one went to a second node.
+    SentCopy,
+    /// A client's header was repeated, to get it a stateless reset.
+    SentResetTrigger,
+    /// A node's forwarded client packet was relayed.
+    RelayedClientPacket,
+    /// A handoff or lookup message was relayed, or an echo returned.
+    RelayedPeerMessage,
+    /// A probe of a path or an acknowledgment was relayed.
+    RelayedProbe,
+    /// A site datagram was sent. It holds one or more records.
+    SentSiteDatagram,
     /// A routed client datagram had a connection ID of this site.
     WithSiteId,
 }
 
 impl Counter {
     /// Every outcome, with its value of the `outcome` metric label.
-    pub const LABELS: [(Self, &str); 14] = [
+    pub const LABELS: [(Self, &str); 15] = [
         (Self::RoutedById, "routed_by_id"),
         (Self::RoutedByHash, "routed_by_hash"),
         (Self::RoutedInKernel, "routed_in_kernel"),
@@ -53,8 +69,20 @@ impl Counter {
         (Self::DroppedOnSend, "dropped_on_send"),
         (Self::DroppedInvalidLength, "dropped_invalid_length"),
         (Self::DroppedIncomplete, "dropped_incomplete"),
+        (Self::DroppedOverload, "dropped_overload"),
         (Self::Skipped, "skipped"),
         (Self::Late, "late"),
+    ];
+
+    /// Every kind of record or reply that a worker sends, with its value of the `purpose` metric label.
+    pub const PURPOSES: [(Self, &str); 7] = [
+        (Self::SentClientPacket, "client_packet"),
+        (Self::Replied, "reply"),
+        (Self::SentCopy, "copy"),
+        (Self::SentResetTrigger, "reset_trigger"),
+        (Self::RelayedClientPacket, "relayed_client_packet"),
+        (Self::RelayedPeerMessage, "relayed_peer_message"),
+        (Self::RelayedProbe, "relayed_probe"),
     ];
 }
 

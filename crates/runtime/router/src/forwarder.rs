@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_routing::{
-    Channel, GsoBatch, IdKeyring, Incarnation, IngressId, MemberState, MemberTable, NodeEntry,
-    RecordKind, Route, SiteKeyring, SiteReceiver, SiteSender,
+    Channel, DecodedId, GsoBatch, IdKeyring, Incarnation, IngressId, MemberState, MemberTable,
+    NodeEntry, RecordKind, SiteKeyring, SiteReceiver, SiteSender, read_destination_id,
 };
-use quic_handoff_types::{Ecn, Instant, Random};
+use quic_handoff_types::{Ecn, Instant, Random, WorkerId};
 use rustc_hash::FxHashSet;
 
+use crate::pressure::{LoadShedder, Packer};
 use crate::recent_clients::RecentClients;
 use crate::rerouting::{DatagramCopies, DatagramCopy};
 use crate::{Counter, Counters};
@@ -28,6 +29,10 @@ pub struct Forwarder {
     sender: SiteSender,
     receiver: SiteReceiver,
     recent_clients: RecentClients,
+    shedder: LoadShedder,
+    packer: Packer,
+    /// The number of the workers in `table`.
+    destination_count: usize,
     counters: Counters,
 }
 
@@ -50,6 +55,9 @@ impl Forwarder {
             sender: SiteSender::new(site_keyring.clone(), site_mtu, random),
             receiver: SiteReceiver::new(site_keyring, incarnation, worker_index),
             recent_clients: RecentClients::new(),
+            shedder: LoadShedder::default(),
+            packer: Packer::default(),
+            destination_count: 0,
             counters: Counters::default(),
         }
     }
@@ -72,6 +80,7 @@ impl Forwarder {
         self.recent_clients.may_await_verdict = table.may_await_verdict();
         self.responsive_table = (table.nodes().iter().any(|node| table.is_overdue(node)))
             .then(|| Arc::new(table.filter_nodes(|node| !table.is_overdue(node))));
+        self.destination_count = table.nodes().iter().flat_map(NodeEntry::workers).count();
         self.table = table;
         self.reroute_copies();
     }
@@ -81,9 +90,25 @@ impl Forwarder {
     #[inline]
     pub fn advance_time(&mut self, now: Instant) {
         self.copies.advance_time(now);
+        self.shedder.advance_time(now);
+    }
+
+    /// Notes that a socket has dropped client datagrams. The least urgent work is then shed for a while.
+    pub fn record_overload(&mut self, now: Instant) {
+        self.shedder.record_overload(now);
+    }
+
+    /// Whether the next [`flush`](Self::flush) should wait for the client datagrams that are queued in
+    /// a socket, so that it sends fewer and fuller datagrams.
+    pub fn should_delay_flush(&mut self, now: Instant) -> bool {
+        self.packer.should_wait(now, self.destination_count)
     }
 
     fn reroute_copies(&mut self) {
+        // A router that is overloaded misses heartbeats itself.
+        if self.copies.is_empty() || self.shedder.is_overloaded() {
+            return;
+        }
         let nodes = self
             .responsive_table
             .as_ref()
@@ -108,6 +133,8 @@ impl Forwarder {
             let kind = build_client_record(copy.ingress, copy.client_address, copy.ecn);
             (self.sender).push_to_worker(table, worker, Channel::Tunnel, kind, &copy.bytes);
             copy.destination = node.endpoint.incarnation;
+            copy.send_count += 1;
+            self.counters[Counter::SentCopy] += 1;
         }
         self.copies.insert(copy);
     }
@@ -136,15 +163,23 @@ impl Forwarder {
         ecn: Ecn,
         datagram: &[u8],
     ) {
-        let Some(route) = self.send_client_datagram(ingress, client_address, ecn, datagram) else {
+        let id = self.id_keyring.decode_datagram(datagram);
+        if !self.shedder.admit_datagram(id.is_some()) {
+            self.counters[Counter::DroppedOverload] += 1;
+            return;
+        }
+        let kind = build_client_record(ingress, client_address, ecn);
+        let Some(worker) = self.send_client_datagram(kind, id, datagram) else {
             self.counters[Counter::DroppedUnroutable] += 1;
             return;
         };
-        if let Some(id) = route.id {
+        self.counters[Counter::SentClientPacket] += 1;
+        self.packer.count_record(false);
+        if let Some(id) = id {
             self.counters[Counter::WithSiteId] += 1;
             (self.recent_clients).record_datagram(id.key, (ingress, client_address), datagram);
-            if (id.worker != route.worker || self.copies.is_table_stale())
-                && let Some(node) = self.client_table.get_node(route.worker.server_id)
+            if (id.worker != worker || self.copies.is_table_stale())
+                && let Some(node) = self.client_table.get_node(worker.server_id)
             {
                 let copy = DatagramCopy {
                     destination: node.endpoint.incarnation,
@@ -153,14 +188,15 @@ impl Forwarder {
                     client_address,
                     ecn,
                     bytes: datagram.into(),
+                    send_count: 0,
                 };
-                match self.table.is_overdue(node) {
+                match self.table.is_overdue(node) && !self.shedder.is_overloaded() {
                     true => self.reroute_copy(copy),
                     false => self.copies.insert(copy),
                 }
             }
         }
-        let counter = match route.id.is_some_and(|id| id.worker == route.worker) {
+        let counter = match id.is_some_and(|id| id.worker == worker) {
             true => Counter::RoutedById,
             false => Counter::RoutedByHash,
         };
@@ -170,18 +206,21 @@ impl Forwarder {
     #[inline]
     fn send_client_datagram(
         &mut self,
-        ingress: IngressId,
-        client_address: SocketAddr,
-        ecn: Ecn,
+        kind: RecordKind,
+        id: Option<DecodedId>,
         datagram: &[u8],
-    ) -> Option<Route> {
-        let kind = build_client_record(ingress, client_address, ecn);
+    ) -> Option<WorkerId> {
         let table = &self.client_table;
-        let route = table.route(&self.id_keyring, datagram)?;
+        let worker = match &id {
+            Some(id) => table.route_decoded_id(id),
+            None => {
+                table.route_foreign_id(read_destination_id(datagram, self.id_keyring.id_length())?)
+            }
+        }?;
         (self
             .sender
-            .push_to_worker(table, route.worker, Channel::Tunnel, kind, datagram))
-        .then_some(route)
+            .push_to_worker(table, worker, Channel::Tunnel, kind, datagram))
+        .then_some(worker)
     }
 
     /// Handles a datagram from the socket of `channel`. It passes each reply to `send_reply`, which
@@ -211,6 +250,12 @@ impl Forwarder {
                         .sender
                         .push_to_worker(&self.table, worker, channel, kind, payload) =>
                 {
+                    self.packer.count_record(channel == Channel::Handoff);
+                    self.counters[match kind {
+                        RecordKind::Client { .. } => Counter::RelayedClientPacket,
+                        RecordKind::Peer { .. } => Counter::RelayedPeerMessage,
+                        _ => Counter::RelayedProbe,
+                    }] += 1;
                     Counter::Relayed
                 }
                 _ => Counter::DroppedUndeliverable,
@@ -221,16 +266,23 @@ impl Forwarder {
     }
 
     /// Passes the queued site datagrams to `send_batch`.
-    pub fn flush(&mut self, now: Instant, send_batch: impl FnMut(GsoBatch<'_>)) {
+    pub fn flush(&mut self, now: Instant, mut send_batch: impl FnMut(GsoBatch<'_>)) {
         self.advance_time(now);
         let triggers = self.recent_clients.poll_triggers(now, |header| {
             let id = self.id_keyring.decode_datagram(header);
             id.is_some_and(|id| self.table.deaths().find_issuer_of_ended(&id).is_some())
         });
         for (ingress, client_address, datagram) in triggers {
-            self.send_client_datagram(ingress, client_address, Ecn::NotEct, &datagram);
+            let kind = build_client_record(ingress, client_address, Ecn::NotEct);
+            let id = self.id_keyring.decode_datagram(&datagram);
+            let is_sent = self.send_client_datagram(kind, id, &datagram).is_some();
+            self.counters[Counter::SentResetTrigger] += u64::from(is_sent);
         }
-        self.sender.flush(now, send_batch);
+        self.packer = Packer::default();
+        self.sender.flush(now, |gso_batch| {
+            self.counters[Counter::SentSiteDatagram] += gso_batch.datagrams().count() as u64;
+            send_batch(gso_batch);
+        });
     }
 }
 

@@ -7,6 +7,7 @@
 mod active_workers;
 mod counters;
 mod forwarder;
+mod pressure;
 mod process;
 mod recent_clients;
 mod rerouting;

@@ -4,16 +4,17 @@
 //! keep-alive. So once a connection is known to have ended, the router repeats the header of its
 //! latest packet. These headers are a cache: without one, the client is reset at its next packet.
 
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_routing::{IdFormat, IngressId};
 use quic_handoff_types::{ConnectionKey, Instant};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A shard is resized, swept or searched within a fraction of a millisecond.
 const SHARD_COUNT: usize = 64;
-/// Fills a table of 4,096 entries, so a worker remembers 229,000 clients in 19 MB at most.
+/// Fills a table of 4,096 entries, so a worker remembers 229,000 clients in 23 MB at most.
 const MAX_SHARD_LENGTH: usize = 3_584;
 /// The time between the sweeps of two shards. A silent client is forgotten after 16 to 32 s,
 /// unless a verdict may follow and its shard has room.
@@ -29,6 +30,8 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(1);
 const HEADER_LENGTH: usize = 1 + IdFormat::Encrypted.id_length();
 /// A reset is shorter than its trigger. One byte less than this is long enough for every client.
 const MAX_TRIGGER_LENGTH: usize = 44;
+/// With this many fingerprints for each entry, at most 12% of the clients share a slot.
+const FINGERPRINTS_PER_ENTRY: usize = 8;
 
 struct Entry {
     ingress: IngressId,
@@ -39,8 +42,16 @@ struct Entry {
     is_recently_used: bool,
 }
 
+#[derive(Default)]
+struct Shard {
+    entries: FxHashMap<ConnectionKey, Entry>,
+    /// For each slot of keys, a hash of the ID and the path that were last recorded, or 0. Most packets
+    /// repeat those, and this array stays in the cache, unlike the entries. Its length is a power of two.
+    fingerprints: Vec<u16>,
+}
+
 pub(crate) struct RecentClients {
-    shards: [FxHashMap<ConnectionKey, Entry>; SHARD_COUNT],
+    shards: [Shard; SHARD_COUNT],
     /// The index of the next shard to sweep, and when.
     next_sweep: (usize, Instant),
     /// The same for a search in progress.
@@ -55,7 +66,7 @@ pub(crate) struct RecentClients {
 impl RecentClients {
     pub(crate) fn new() -> Self {
         Self {
-            shards: std::array::from_fn(|_| FxHashMap::default()),
+            shards: std::array::from_fn(|_| Shard::default()),
             next_sweep: Default::default(),
             next_search: None,
             search_count: 0,
@@ -72,8 +83,20 @@ impl RecentClients {
         datagram: &[u8],
     ) {
         let shard = &mut self.shards[key.to_bits() as usize % SHARD_COUNT];
-        if let Some(&header) = datagram.first_chunk()
-            && (shard.len() < MAX_SHARD_LENGTH || shard.contains_key(&key))
+        let Some(&header) = datagram.first_chunk::<HEADER_LENGTH>() else {
+            return;
+        };
+        let slot_count = ((shard.entries.len() + 1) * FINGERPRINTS_PER_ENTRY).next_power_of_two();
+        if shard.fingerprints.len() < slot_count {
+            shard.fingerprints.clear();
+            shard.fingerprints.resize(slot_count, 0);
+        }
+        // Header protection makes the first byte differ between packets.
+        let hash = FxBuildHasher.hash_one((&header[1..], ingress, client_address));
+        let index = (key.to_bits() as usize / SHARD_COUNT) & (shard.fingerprints.len() - 1);
+        let fingerprint = (hash as u16).max(1);
+        if std::mem::replace(&mut shard.fingerprints[index], fingerprint) != fingerprint
+            && (shard.entries.len() < MAX_SHARD_LENGTH || shard.entries.contains_key(&key))
         {
             let entry = Entry {
                 ingress,
@@ -83,7 +106,7 @@ impl RecentClients {
                 trigger_count: 0,
                 is_recently_used: true,
             };
-            shard.insert(key, entry);
+            shard.entries.insert(key, entry);
         }
     }
 
@@ -96,7 +119,8 @@ impl RecentClients {
     ) -> Vec<(IngressId, SocketAddr, Vec<u8>)> {
         let (index, due_time) = self.next_sweep;
         if now >= due_time {
-            let shard = &mut self.shards[index];
+            self.shards[index].fingerprints.clear();
+            let shard = &mut self.shards[index].entries;
             let is_search_due = self.has_new_verdict || self.next_search.is_some();
             let keeps_silent =
                 (self.may_await_verdict || is_search_due) && shard.len() < MAX_SHARD_LENGTH;
@@ -109,7 +133,8 @@ impl RecentClients {
         }
         let mut triggers = Vec::new();
         while let Some((index, due_time)) = self.next_search.take_if(|it| it.1 <= now) {
-            self.shards[index].retain(|_, entry| {
+            self.shards[index].fingerprints.clear();
+            self.shards[index].entries.retain(|_, entry| {
                 if has_ended(&entry.header) {
                     let mut datagram = entry.header.to_vec();
                     datagram.resize(entry.trigger_length.into(), 0);
@@ -132,6 +157,30 @@ impl RecentClients {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn trigger_has_the_latest_id_and_address_of_a_client_that_outlasts_the_sweeps() {
+        let (mut clients, mut now) = (RecentClients::new(), Instant::default());
+        let key = ConnectionKey::from_bits(1);
+        let get_path = |port| {
+            let address: SocketAddr = ([192, 0, 2, 1], port).into();
+            (IngressId::new(address, address), address)
+        };
+        for (id_byte, port) in [(1, 1), (2, 1), (2, 2), (1, 2), (2, 2), (2, 1)] {
+            for _ in 0..4 * SHARD_COUNT {
+                clients.record_datagram(key, get_path(port), &[id_byte; HEADER_LENGTH]);
+                now += SWEEP_INTERVAL;
+                clients.poll_triggers(now, |_| false);
+            }
+            clients.has_new_verdict = true;
+            clients.poll_triggers(now, |_| true);
+            let (ingress, address) = get_path(port);
+            assert_eq!(
+                clients.poll_triggers(now + SWEEP_INTERVAL, |_| true),
+                [(ingress, address, vec![id_byte; HEADER_LENGTH])]
+            );
+        }
+    }
 
     #[test]
     fn silent_client_is_remembered_while_a_verdict_may_follow() {

@@ -18,6 +18,8 @@ const STALE_TABLE_PERIOD: Duration = Duration::from_secs(2);
 /// A node that has missed no heartbeat this long after a datagram was running when that arrived.
 const COPY_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_BYTES: usize = 16 << 20;
+/// Under loss some node is always overdue, and a copy would otherwise circulate for as long.
+const MAX_SEND_COUNT: u8 = 3;
 
 pub(crate) struct DatagramCopy {
     /// The process that the datagram was sent to.
@@ -27,6 +29,8 @@ pub(crate) struct DatagramCopy {
     pub(crate) client_address: SocketAddr,
     pub(crate) ecn: Ecn,
     pub(crate) bytes: Box<[u8]>,
+    /// How often the copy has been sent.
+    pub(crate) send_count: u8,
 }
 
 impl DatagramCopy {
@@ -67,8 +71,15 @@ impl DatagramCopies {
     }
 
     pub(crate) fn insert(&mut self, copy: DatagramCopy) {
+        if copy.send_count >= MAX_SEND_COUNT {
+            return;
+        }
         self.byte_count += copy.compute_size();
         (self.queue).push_back((self.now.unwrap_or_default() + COPY_LIFETIME, copy));
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
     }
 
     /// Removes and returns the copies whose destination `is_suspect`, oldest first.

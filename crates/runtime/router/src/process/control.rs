@@ -110,6 +110,8 @@ impl<'a> ControlThread<'a> {
             }
             self.update_active_workers(now, wakers);
             (self.membership).flush(now, |gso_batch| send_heartbeats(&self.socket, &gso_batch));
+            let heartbeat_count = self.membership.counters().sent_datagrams;
+            (self.shared.heartbeat_count).store(heartbeat_count, Ordering::Relaxed);
             if !has_joined && self.membership.join_status() == JoinStatus::Joined {
                 has_joined = true;
                 notify_supervisor("READY=1");

@@ -58,6 +58,8 @@ pub(super) struct Shared {
     pub service_sockets: Vec<(Arc<UdpSocket>, SharedBatches)>,
     pub fast_path: Option<Arc<FastPath>>,
     control_waker: Waker,
+    /// The control thread's datagrams so far.
+    pub heartbeat_count: AtomicU64,
     pub has_backlog: AtomicBool,
     pub is_ready: AtomicBool,
     pub should_stop: AtomicBool,
@@ -95,6 +97,7 @@ impl Shared {
                 .collect::<io::Result<_>>()?,
             fast_path: fast_path.map(Arc::new),
             control_waker,
+            heartbeat_count: AtomicU64::new(0),
             has_backlog: AtomicBool::new(false),
             is_ready: AtomicBool::new(false),
             should_stop: AtomicBool::new(false),
@@ -191,6 +194,24 @@ impl Monitored for Monitor {
                 .inc_by(self.0.sum_counter(counter));
         }
         registry.register("packets", "Datagrams and records by outcome", packets);
+        let sent = Family::<_, CounterMetric>::default();
+        let heartbeat_count = self.0.heartbeat_count.load(Ordering::Relaxed);
+        let counts = Counter::PURPOSES.map(|(counter, label)| (self.0.sum_counter(counter), label));
+        for (count, label) in counts.into_iter().chain([(heartbeat_count, "heartbeat")]) {
+            sent.get_or_create(&[("purpose", label)]).inc_by(count);
+        }
+        registry.register(
+            "sent_messages",
+            "Records, replies and heartbeats by purpose",
+            sent,
+        );
+        let site_datagrams = CounterMetric::<u64>::default();
+        site_datagrams.inc_by(self.0.sum_counter(Counter::SentSiteDatagram));
+        registry.register(
+            "sent_site_datagrams",
+            "Datagrams that carried the records",
+            site_datagrams,
+        );
         let nodes = Family::<_, Gauge>::default();
         let table = lock(&self.0.settings).table.clone();
         for state in [

@@ -61,6 +61,8 @@ pub(super) struct WorkerThread {
     client_batch: ReceiveBatch,
     site_batch: ReceiveBatch,
     tunnel_queue: FairQueue,
+    /// The sockets' drops at the latest report.
+    receive_drop_count: u64,
 }
 
 impl WorkerThread {
@@ -127,6 +129,7 @@ impl WorkerThread {
             client_batch: ReceiveBatch::new(CLIENT_BATCH_SIZE, MAX_CLIENT_DATAGRAM_LENGTH),
             site_batch: ReceiveBatch::new(SITE_BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
             tunnel_queue: FairQueue::default(),
+            receive_drop_count: 0,
         })
     }
 
@@ -156,7 +159,10 @@ impl WorkerThread {
                     has_backlog |= self.serve_site_socket(now, port_index, channel)?;
                 }
             }
-            let is_flushed = self.flush_output(now, has_backlog);
+            if should_stop || !(has_client_backlog && self.forwarder.should_delay_flush(now)) {
+                self.queue_site_datagrams(now);
+            }
+            let is_flushed = self.flush_output(has_backlog);
             timeout = match (has_backlog, is_flushed) {
                 (true, _) => Duration::ZERO,
                 (false, true) => REPORT_INTERVAL,
@@ -334,8 +340,7 @@ impl WorkerThread {
         Ok(self.site_batch.is_full() || !self.tunnel_queue.is_empty())
     }
 
-    /// Returns false if output may remain.
-    fn flush_output(&mut self, now: Instant, has_backlog: bool) -> bool {
+    fn queue_site_datagrams(&mut self, now: Instant) {
         self.forwarder.flush(now, |gso_batch| {
             let port_index = if gso_batch.channel == Channel::Handoff {
                 HANDOFF_INDEX
@@ -346,6 +351,10 @@ impl WorkerThread {
                 (self.site_ports[port_index].queue).push(gso_batch.address, Ecn::NotEct, datagram);
             }
         });
+    }
+
+    /// Returns false if output may remain.
+    fn flush_output(&mut self, has_backlog: bool) -> bool {
         let mut is_flushed = true;
         for port in &mut self.site_ports {
             is_flushed &= port.queue.flush(&port.socket);
@@ -368,7 +377,7 @@ impl WorkerThread {
         }
     }
 
-    fn report_counters(&self, time: Instant) -> io::Result<()> {
+    fn report_counters(&mut self, time: Instant) -> io::Result<()> {
         let mut counters = self.forwarder.counters();
         counters[Counter::DroppedInvalidLength] = self.client_batch.count_discarded();
         counters[Counter::DroppedRejected] += self.site_batch.count_discarded();
@@ -379,6 +388,10 @@ impl WorkerThread {
         for port in &self.service_ports {
             counters[Counter::DroppedOnSend] += port.queue.count_drops();
             counters[Counter::DroppedOnReceive] += port.count_receive_drops()?;
+        }
+        let drop_count = counters[Counter::DroppedOnReceive];
+        if std::mem::replace(&mut self.receive_drop_count, drop_count) < drop_count {
+            self.forwarder.record_overload(time);
         }
         self.shared
             .store_report(self.index, WorkerReport { time, counters });
