@@ -10,8 +10,7 @@ The rollback also installs that release's units, so only the old process can hel
 **Fix.** A node, router or connector whose successor is a child of `upgrade` executes `watch-upgrade` instead of exiting. That is the main process until the command has
 exited, and then names the successor, which systemd has adopted by then.
 
-**Still open.** That release's `upgrade` exits with 0 after a loss, which no later build can change:
-`known_issue_upgrade_command_of_the_previous_release_exits_with_0_after_losses`. `rollout --in-place` notices a dead old process ([KB186](kb186-rollback-rollout-hides-losses.md)).
+**Closed.** What remained concerned only releases before 0.1.1, which are no longer supported. The code and the tests for them are deleted.
 
 **Test.** `upgrade::units::main_process_is_named_again_after_a_rollback_to_the_previous_release` tests the cause. CI does not boot systemd.
 

@@ -11,7 +11,6 @@ Earlier releases report none. If such a node hears no router, the takeover tests
 
 **Tests.** Those in `upgrade::service_addresses`.
 
-**Still open.** For an old process of an earlier release, the check misses a balancer beside routers, and the removal of one of two addresses:
-`known_issue_upgrade_from_the_previous_release_misses_a_balancer_beside_a_router`.
+**Closed.** What remained concerned only releases before 0.1.1, which are no longer supported. The code and the tests for them are deleted.
 
 **Cost.** Such a change needs a drain and a restart. The status has the new field `process.balancer_addresses`.

@@ -12,7 +12,6 @@ If the old release does not report that, the listener must answer HTTP as this p
 
 **Tests.** The two for `metrics_address` in `upgrade::taken_resources`.
 
-**Still open.** With an old process of an earlier release, the listener of another node or router passes as its own:
-`known_issue_upgrade_from_the_previous_release_accepts_a_routers_metrics_address`.
+**Closed.** What remained concerned only releases before 0.1.1, which are no longer supported. The code and the tests for them are deleted.
 
 **Cost.** A refusal can take 2 s. Earlier releases ignore the longer greeting.

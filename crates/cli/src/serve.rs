@@ -12,7 +12,6 @@ use crate::application::BuiltinApplication;
 use crate::drain::EXIT_LOST;
 use crate::logging::LogOptions;
 use crate::output::print_progress;
-use crate::supervision::watch_unadopted_successor;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,7 +37,6 @@ pub struct ConnectorArguments {
 /// Ends the process with the status for `result`, and runs no exit handler. That of the TLS library
 /// frees state that a detached thread, such as one that dials a peer, may still use.
 pub fn exit_process(result: Result<()>) -> ! {
-    let result = result.and_then(|()| watch_unadopted_successor());
     let status = result.map_or_else(
         |error| {
             print_progress(format_args!("error: {error:#}"));

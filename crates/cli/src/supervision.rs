@@ -4,9 +4,6 @@
 //! So the new process starts as an orphan, which systemd adopts at once. And either process may die
 //! during the upgrade while the other serves on. So a third one, `watch-upgrade`, is the main
 //! process until only one of them is left.
-//!
-//! The `upgrade` of release `f22cd66` stays the new process's parent. In a rollback to that release,
-//! the old process therefore becomes the watcher, until that command has exited.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -14,7 +11,7 @@ use std::process::{Command, ExitCode, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quic_handoff_io::{WatchedProcess, get_successor, is_supervised, notify_supervisor};
+use quic_handoff_io::{WatchedProcess, notify_supervisor};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -59,21 +56,6 @@ pub fn spawn_orphan(arguments: &[OsString]) -> Result<WatchedProcess> {
 pub fn spawn_watcher(old_pid: u32, new_pid: u32) -> Result<WatchedProcess> {
     let (old_pid, new_pid) = (old_pid.to_string(), new_pid.to_string());
     spawn_orphan(&["watch-upgrade", &old_pid, &new_pid].map(OsString::from))
-}
-
-/// Replaces this process with `watch-upgrade`, if its successor took over as the child of an `upgrade`.
-pub fn watch_unadopted_successor() -> Result<()> {
-    let successor = get_successor().filter(|it| it.is_child_of_upgrade && is_supervised());
-    let Some(successor) = successor else {
-        return Ok(());
-    };
-    // The installed program is the successor's by now.
-    let error = Command::new("/proc/self/exe")
-        .arg0("quic-handoff")
-        .arg("watch-upgrade")
-        .args([successor.parent_pid, successor.pid].map(|pid| pid.to_string()))
-        .exec();
-    Err(error).context("cannot start watch-upgrade")
 }
 
 pub fn run_watcher(arguments: &Arguments) -> Result<ExitCode> {

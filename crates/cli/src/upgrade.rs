@@ -82,30 +82,24 @@ pub fn run_upgrade(arguments: &Arguments) -> Result<ExitCode> {
 
 fn upgrade_router(arguments: &Arguments, config: &RouterConfig) -> Result<()> {
     RoutingKeyrings::load(&config.keyring)?;
-    let main_pid = read_main_pid().filter(|_| arguments.if_needed);
-    if let Some(pid) = main_pid
-        && !RunningRouter::is_listening(pid)?
-    {
-        return reload_router(pid, "; its release needs a restart for an upgrade");
-    }
     let router = RunningRouter::find(config).context("site.address must stay in an upgrade")?;
     router.check_keyring()?;
     let (old_pid, is_current) = (router.pid, router.is_current);
     // The router serves one such connection at a time.
     drop(router);
     if arguments.if_needed && is_current {
-        return reload_router(old_pid, "");
+        return reload_router(old_pid);
     }
     replace_process("router", &[], &arguments.config, old_pid, |pid| {
         (RunningRouter::find(config).ok()?.pid == pid).then_some(())
     })
 }
 
-fn reload_router(pid: u32, note: &str) -> Result<()> {
+fn reload_router(pid: u32) -> Result<()> {
     let process = i32::try_from(pid).ok().and_then(Pid::from_raw);
     let process = process.with_context(|| format!("{pid} is not a process ID"))?;
     kill_process(process, Signal::HUP)?;
-    print_outcome(format_args!("the router has reloaded{note}"));
+    print_outcome("the router has reloaded");
     Ok(())
 }
 
@@ -113,26 +107,20 @@ fn upgrade_node(arguments: &Arguments) -> Result<ExitCode> {
     let config = arguments.config.clone();
     let selection = NodeSelection { config, node: None };
     let (mut client, status) = selection.connect()?;
-    let own_program = quic_handoff_io::read_program_id();
-    if arguments.if_needed
-        && (status.process.as_ref()).is_none_or(|it| it.program_id == own_program)
-    {
+    let old_process = status
+        .process
+        .context("the node's release cannot hand over in place; drain and restart it")?;
+    if arguments.if_needed && old_process.program_id == quic_handoff_io::read_program_id() {
         match client.reload_config() {
-            Ok(_) if status.process.is_none() => {
-                print_outcome("the node has reloaded; its release needs a restart for an upgrade");
-                return Ok(ExitCode::SUCCESS);
-            }
             Ok(_) => {
                 print_outcome("the node has reloaded");
                 return Ok(ExitCode::SUCCESS);
             }
-            Err(error) if status.process.is_none() => return Err(error.into()),
             // The new process reports the error again, unless the change only needs a restart.
             Err(error) => print_progress(format_args!("the node cannot reload: {error}")),
         }
     }
-    let old_pid = status.process.map_or(0, |process| process.pid);
-    let result = replace_process("node", &[], &arguments.config, old_pid, |pid| {
+    let result = replace_process("node", &[], &arguments.config, old_process.pid, |pid| {
         let process = selection.connect().ok()?.1.process;
         process.filter(|process| process.pid == pid && !process.is_taking_over)
     });

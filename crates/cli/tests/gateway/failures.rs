@@ -144,7 +144,7 @@ async fn connector_refuses_a_backend_outside_its_own_allowlist() {
 }
 
 /// Connects to the connector as a peer that has `files` and offers `protocol`.
-pub fn connect_link(
+fn connect_link(
     site: &GatewaySite,
     files: &SiteCredentialFiles,
     role: Role,

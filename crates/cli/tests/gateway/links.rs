@@ -1,20 +1,15 @@
 //! Links that fail and return, and nodes that are paused.
 
-use std::io::{Read, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quic_handoff_config::{NodeConfig, Role, SiteCredentialFiles, save_config};
-use quic_handoff_gateway::protocol::{Frame, LINK_PROTOCOL, NO_SESSION, Output, read_frames};
+use quic_handoff_config::{NodeConfig, SiteCredentialFiles, save_config};
 use quic_handoff_gateway::{ConnectorConfig, GatewaySettings};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::connectors::reload_nodes;
-use crate::failures::connect_link;
-use crate::handover::upgrade_connector;
 use crate::limits::relay_streams;
 use crate::support::*;
 
@@ -111,56 +106,5 @@ async fn session_outlives_a_pause_of_its_node_while_the_backend_sends() {
     for (send, receive, socket) in &mut streams {
         expect_bytes(receive, &[1; 100_000]).await;
         transfer_bytes(send, socket).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn link_of_version_1_outlives_key_updates_and_upgrades_of_the_connector() {
-    let site = GatewaySite::start();
-    site.start_backend()
-        .await
-        .open_stream(&site.connect_client().await)
-        .await;
-    let node = &site.cluster.layout.nodes[0];
-    let mut link = connect_link(
-        &site,
-        &node.credentials,
-        Role::Node(node.server_id),
-        LINK_PROTOCOL,
-    );
-    link.sock
-        .set_read_timeout(Some(Duration::from_secs(60)))
-        .unwrap();
-    // As a node does, it shows that it is alive while it waits.
-    let interval = Duration::from_secs(1);
-    let keepalive = TcpKeepalive::new()
-        .with_time(interval)
-        .with_interval(interval);
-    SockRef::from(&link.sock)
-        .set_tcp_keepalive(&keepalive)
-        .unwrap();
-    link.read_exact(&mut [0]).unwrap();
-    // These fill several records in each direction.
-    let mut pings = Output::default();
-    (0..3_000).for_each(|_| pings.push(NO_SESSION, Frame::Ping));
-    let mut successors = Vec::new();
-    for round in 0..4 {
-        if round > 0 {
-            successors.push(upgrade_connector(&site));
-        }
-        if round % 2 == 1 {
-            link.conn.refresh_traffic_keys().unwrap();
-        }
-        link.write_all(&pings.reliable).unwrap();
-        let (mut input, mut echo_count) = (Vec::new(), 0);
-        while echo_count < 3_000 {
-            let mut buffer = [0; 4096];
-            let length = link.read(&mut buffer).unwrap();
-            assert!(length > 0);
-            input.extend(&buffer[..length]);
-            let count_echo = |_, frame: Frame<'_>| echo_count += usize::from(frame == Frame::Ping);
-            let length = read_frames(&input, count_echo).unwrap();
-            input.drain(..length);
-        }
     }
 }

@@ -17,7 +17,6 @@ mod reporter;
 mod routes;
 mod send;
 mod socket;
-mod successor;
 mod system;
 mod tcp_info;
 mod tcp_server;
@@ -29,9 +28,7 @@ pub use clock::{read_clock, read_thread_cpu_time};
 pub use descriptors::{open_with_reserve, reserve_descriptors};
 pub use listeners::{check_listener_address, have_overlap};
 pub use moderation::Moderator;
-pub use monitoring::{
-    Monitored, may_be_monitoring_server, serve_monitoring, start_monitoring_server,
-};
+pub use monitoring::{Monitored, serve_monitoring, start_monitoring_server};
 pub use poller::{Poller, Waker};
 pub use process::{
     SmallPageGuard, disable_core_dumps, disable_transparent_huge_pages, is_supervised,
@@ -42,7 +39,6 @@ pub use reporter::{Reporter, send_heartbeats};
 pub use routes::RouteTable;
 pub use send::{SendCounters, SendQueue};
 pub use socket::{SocketOptions, UdpSocket, count_receive_drops};
-pub use successor::{Successor, get_successor, record_successor};
 pub use tcp_info::{count_received_segments, count_unacknowledged_bytes};
 pub use tcp_server::{ConnectionSlot, TcpServer, bind_listener};
 pub use timer::Timer;

@@ -41,19 +41,6 @@ pub fn serve_monitoring(listener: TcpListener, process: impl Monitored) -> io::R
     })
 }
 
-/// Whether the listener on `address` answers as [`start_monitoring_server`] does, or a firewall hides it.
-pub fn may_be_monitoring_server(address: SocketAddr) -> bool {
-    let Ok(mut connection) = TcpStream::connect_timeout(&address, REQUEST_TIMEOUT) else {
-        return true;
-    };
-    let mut response = Vec::new();
-    // What has been read decides.
-    let _ = (connection.set_read_timeout(Some(REQUEST_TIMEOUT)))
-        .and_then(|()| connection.write_all(b"GET /absent HTTP/1.0\r\n\r\n"))
-        .and_then(|()| connection.take(1024).read_to_end(&mut response));
-    response.ends_with(b"\r\n\r\n404 Not Found\n")
-}
-
 fn serve_request(mut connection: TcpStream, process: &impl Monitored) -> io::Result<()> {
     let request = read_request(&mut connection)?;
     let reply_with = |status: &'static str| (status, PLAIN_TEXT, format!("{status}\n"));

@@ -12,7 +12,7 @@ use crate::protocol::ConnectorId;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Dependency {
     pub connector: String,
-    /// Its address on the source, and its identity. A state of release 8a0f9d9 has only the name.
+    /// Its address on the source, and its identity. Unknown until it has answered.
     pub process: Option<(SocketAddr, ConnectorId)>,
 }
 

@@ -33,8 +33,6 @@ pub struct LinkAddress {
 struct Link {
     is_up: bool,
     has_echoed: bool,
-    has_frame: bool,
-    supports_closing: bool,
     /// The pings sent since the latest echo.
     ping_count: u8,
     /// The pings sent since the latest frame. An echo can wait behind a lot of data.
@@ -61,11 +59,6 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
-    /// Whether it is known to ignore [`Frame::Closing`], whose support it would announce first.
-    pub fn ignores_closing(&self) -> bool {
-        (self.links.iter()).any(|link| link.has_frame && !link.supports_closing)
-    }
-
     /// Whether the links to all of its workers are up and answer pings.
     pub fn is_reachable(&self) -> bool {
         (self.links.iter()).all(|link| link.is_up && link.ping_count <= MAX_REACHABLE_PING_COUNT)
@@ -236,13 +229,7 @@ impl Links {
     #[inline]
     pub fn record_frame(&mut self, link: LinkAddress) {
         if let Some(link) = self.get_mut(link) {
-            (link.has_frame, link.silent_count) = (true, 0);
-        }
-    }
-
-    pub fn set_closing_supported(&mut self, link: LinkAddress, is_supported: bool) {
-        if let Some(link) = self.get_mut(link) {
-            link.supports_closing = is_supported;
+            link.silent_count = 0;
         }
     }
 

@@ -186,7 +186,7 @@ impl<N: Network> Application for Gateway<N> {
         self.relay.get_mut().handle_event(state, connection, event);
     }
 
-    /// The connector's address and identity come last, where release 8a0f9d9 ignores them.
+    /// The connector's address and identity come last, if they are known.
     fn save(&self, state: &GatewayState, output: &mut Vec<u8>) {
         let Dependency { connector, process } =
             Dependency::new(self.relay.borrow().links.get_endpoint(state.connector));

@@ -253,10 +253,7 @@ impl Relay {
     pub fn count_pending_input(&self, state: &GatewayState) -> usize {
         match &state.admission {
             Some(admission) => admission.early_datagrams.len(),
-            None => {
-                let endpoint = self.links.get_endpoint(state.connector);
-                (state.session).count_unconfirmed_input(!endpoint.ignores_closing())
-            }
+            None => state.session.count_unconfirmed_input(),
         }
     }
 
@@ -461,12 +458,8 @@ impl Relay {
                 self.attach_all(connections, link);
             }
             NetworkEvent::Frame(link, _, Frame::Ping) => self.links.handle_ping(link),
-            NetworkEvent::Frame(link, _, Frame::SupportsClosing(is_supported)) => {
-                self.links.set_closing_supported(link, is_supported);
-                if !is_supported {
-                    // Closed connections that wait for an echo count their pending input again.
-                    self.attach_all(connections, link);
-                } else if let Some(output) = self.links.get_output(link) {
+            NetworkEvent::Frame(link, _, Frame::SupportsClosing(_)) => {
+                if let Some(output) = self.links.get_output(link) {
                     // Each new process of the connector sends that frame, and knows no origin yet.
                     output.push(NO_SESSION, self.origin);
                 }

@@ -83,13 +83,10 @@ impl GatewaySession {
 
     /// The client's bytes and stream ends that the connector has not confirmed, and one more until
     /// it knows of the close: it would otherwise take a lost link for this node's death, and reset.
-    /// Without `supports_closing`, it confirms neither that nor an unfinished stream's last bytes.
-    pub fn count_unconfirmed_input(&self, supports_closing: bool) -> usize {
+    pub fn count_unconfirmed_input(&self) -> usize {
         // The connector can still have a channel that is removed here.
-        let is_close_pending =
-            supports_closing && !self.is_close_confirmed && self.next_channel_number > 0;
+        let is_close_pending = !self.is_close_confirmed && self.next_channel_number > 0;
         (self.channels.iter().map(|channel| &channel.pipe))
-            .filter(|pipe| supports_closing || !pipe.is_below_confirmation_threshold())
             .map(|pipe| {
                 let has_unconfirmed_end = pipe.is_finished() && !pipe.is_finish_confirmed();
                 pipe.count_unconfirmed_bytes() + usize::from(has_unconfirmed_end)

@@ -96,9 +96,8 @@ impl Link {
         if std::mem::replace(&mut self.end.packet_size, size) != size && self.error.is_none() {
             let mut frame = Vec::new();
             Frame::PacketSize(size as u64).encode(NO_SESSION, &mut frame);
-            self.error = (self.end.stream.queue_frames(&frame))
-                .and_then(|()| self.end.stream.send_queued(&self.socket, epoll))
-                .err();
+            self.end.stream.queue_frames(&frame);
+            self.error = self.end.stream.send_queued(&self.socket, epoll).err();
         }
     }
 }
@@ -142,7 +141,7 @@ impl SocketNetwork {
                     site_mtu
                 };
                 let dial = move || {
-                    let result = dial_link(&identity, base_address, address, mtu);
+                    let result = dial_link(&identity, address, mtu);
                     sender.send(Message::Dialed(link_address, base_address, result.into()));
                 };
                 let result = std::thread::Builder::new().name("dial".into()).spawn(dial);

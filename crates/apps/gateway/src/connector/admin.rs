@@ -80,9 +80,7 @@ pub fn call_connector(
         (address, MIN_MTU),
         &[ADMIN_PROTOCOL],
     )
-    .with_context(|| {
-        format!("no connector answers at {address}; one of release 8a0f9d9 has no admin API")
-    })?;
+    .with_context(|| format!("no connector answers at {address}"))?;
     write_line(&mut stream, &request)?;
     let answer: Result<_, String> = read_line(&mut stream)
         .with_context(|| format!("the connector at {address} gave no answer"))?;

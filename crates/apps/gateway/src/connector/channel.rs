@@ -195,11 +195,6 @@ impl<S: BackendStream> Channel<S> {
         self.stream.is_none() && self.failure.is_none()
     }
 
-    /// Whether the socket has reported a reset, so that the end of its bytes is no FIN.
-    pub fn is_reset(&self) -> bool {
-        self.failure == Some(ErrorCode::BackendReset)
-    }
-
     pub fn has_failed(&self) -> bool {
         self.failure.is_some()
     }

@@ -82,15 +82,12 @@ impl<B: Backend> Connector<B> {
         copies
     }
 
-    /// Calls `save` while the buffers lack the bytes that `progress` has copied, and while every
-    /// channel with unsent output is scheduled.
+    /// Calls `save` while the buffers lack the bytes that `progress` has copied.
     pub fn omit_copied_bytes<T>(
         &mut self,
         progress: &CopyProgress,
         save: impl FnOnce(&Self, OmittedBytes) -> T,
     ) -> T {
-        // A new process of release f22cd66 restores the schedule, but does not rebuild it.
-        self.schedule_unsent_output();
         let (mut omitted, mut originals) = (Vec::new(), Vec::new());
         for (&id, &(copy_offset, copy_length)) in &progress.ranges {
             if let Some((offset, buffer)) = self.find_buffer(id)

@@ -234,10 +234,10 @@ impl<B: Backend> Connector<B> {
         }
     }
 
-    /// Tells every node whether the process that serves from now on handles [`Frame::Closing`].
-    pub fn announce_closing_support(&mut self, is_supported: bool) {
+    /// Makes every node repeat its [`Frame::Origin`], which a handover does not carry.
+    fn announce_closing_support(&mut self) {
         for output in self.outputs.values_mut() {
-            output.push(NO_SESSION, Frame::SupportsClosing(is_supported));
+            output.push(NO_SESSION, Frame::SupportsClosing(true));
         }
     }
 

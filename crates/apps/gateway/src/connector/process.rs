@@ -137,8 +137,7 @@ impl RunningConnector {
             Start::Fresh => (None, Ports::bind(config)?),
         };
         let is_takeover = takeover.is_some();
-        let mut channels = (takeover.iter_mut())
-            .flat_map(|it| it.channels.drain(..).zip(std::iter::repeat(it.has_copies)));
+        let mut channels = (takeover.iter_mut()).flat_map(|it| it.channels.drain(..));
         let quarantine = Arc::new(PortQuarantine::open(config, is_takeover));
         let backend_ranges = config.allowed_backends.iter().map(|it| it.get_ports());
         let stream_ports = Arc::new(StreamPorts::new(backend_ranges.collect()));
@@ -255,7 +254,7 @@ fn start_worker(
     budget: Arc<DescriptorBudget>,
     quarantine: Arc<PortQuarantine>,
     stream_ports: Arc<StreamPorts>,
-    channel: Option<(UnixStream, bool)>,
+    channel: Option<UnixStream>,
 ) -> Result<(MailboxSender<Message>, StartingWorker)> {
     let epoll = Epoll::new()?;
     let mailbox = Mailbox::new(&epoll, MAILBOX_TOKEN)?;
@@ -279,8 +278,8 @@ fn start_worker(
                 quarantine,
                 stream_ports,
             )?;
-            if let Some((channel, has_copies)) = channel {
-                let sockets = worker.receive_sockets(&channel, has_copies)?;
+            if let Some(channel) = channel {
+                let sockets = worker.receive_sockets(&channel)?;
                 report(Ok(()));
                 worker.receive_state(&channel, sockets)?;
             }

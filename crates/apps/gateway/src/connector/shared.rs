@@ -11,8 +11,7 @@ use anyhow::{Context, Result, ensure};
 use quic_handoff::{encode_metrics, list_application_metrics};
 use quic_handoff_application::Metrics;
 use quic_handoff_config::Role;
-use quic_handoff_io::{Monitored, bind_listener, record_successor};
-use rustix::net::sockopt::socket_peercred;
+use quic_handoff_io::{Monitored, bind_listener};
 
 use super::admin::serve_request;
 use super::descriptors::DescriptorBudget;
@@ -21,8 +20,7 @@ use super::worker::{Link, Message};
 use super::{ConnectorRequest, ConnectorState, ConnectorStatus};
 use crate::ConnectorConfig;
 use crate::link::{
-    ADMIN_PROTOCOL, Identity, MailboxSender, TrafficSecrets, accept_link, accept_tls,
-    bind_datagram_socket,
+    ADMIN_PROTOCOL, Identity, MailboxSender, accept_link, accept_tls, bind_datagram_socket,
 };
 use crate::protocol::ConnectorId;
 
@@ -98,8 +96,7 @@ impl Shared {
     }
 
     fn admit_peer(&self, worker: usize, socket: TcpStream) -> Result<()> {
-        let secrets = Arc::new(TrafficSecrets::default());
-        let (stream, peer) = accept_tls(&self.identity, socket, secrets.clone())?;
+        let (stream, peer) = accept_tls(&self.identity, socket)?;
         if stream.conn.alpn_protocol() == Some(ADMIN_PROTOCOL) {
             let may_cordon = match peer {
                 Role::Admin | Role::Node(_) => true,
@@ -122,7 +119,7 @@ impl Shared {
             matches!(peer, Role::Node(_)),
             "the peer is {peer}, not a node"
         );
-        let (end, socket) = accept_link(stream, &secrets, self.id, self.config.workers)?;
+        let (end, socket) = accept_link(stream, self.id, self.config.workers)?;
         self.workers[worker].send(Message::Link(Link::new(end, socket, peer.to_string())));
         Ok(())
     }
@@ -166,9 +163,6 @@ impl Shared {
             let cause = format!("{error:#}");
             tracing::warn!(cause, "a handover failed, so this process goes on serving");
             return false;
-        }
-        if let Ok(peer) = socket_peercred(control) {
-            record_successor(peer.pid.as_raw_pid() as u32);
         }
         *has_ended = true;
         true

@@ -5,17 +5,14 @@ use std::io;
 use anyhow::Context;
 use quic_handoff_application::ConnectionKey;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use super::channel::Channel;
 use super::linger::Linger;
 use super::{Backend, BackendSession, Connector, LinkId, SocketId};
 
 /// A part of the saved state ends with the session that fills this size.
 const PART_SIZE: usize = 32 << 10;
 
-/// A session, whether it is closing, and its lingering channels. The list of these ends the first
-/// part, where release f22cd66 writes nothing and ignores it.
+/// A session, whether it is closing, and its lingering channels.
 type SavedLingering = (ConnectionKey, bool, Vec<u64>);
 
 /// A socket of a session.
@@ -32,8 +29,8 @@ impl<B: Backend> Connector<B> {
     pub fn save_sessions(&self) -> impl Iterator<Item = Vec<u8>> {
         let links: Vec<_> = self.outputs.keys().collect();
         let state = (&self.barriers, &self.scheduled_channels, self.is_cordoned);
-        let first_part = append_value(Vec::new(), &(self.sessions.len(), links, state));
-        let first_part = append_value(first_part, &self.list_lingering());
+        let summary = (self.sessions.len(), links, state, self.list_lingering());
+        let first_part = append_value(Vec::new(), &summary);
         let mut sessions = self.sessions.values();
         std::iter::once(first_part).chain(std::iter::from_fn(move || {
             let mut part = Vec::with_capacity(2 * PART_SIZE);
@@ -71,23 +68,14 @@ impl<B: Backend> Connector<B> {
         })
     }
 
-    /// Whether the TCP socket `id` has reported its reset, and stays only for the bytes before it.
-    pub(super) fn is_socket_reset(&self, id: SocketId) -> bool {
-        (self.sessions.get(&id.key))
-            .and_then(|session| session.channels.get(session.find_channel(id.channel?)?))
-            .is_some_and(Channel::is_reset)
-    }
-
     /// Reads the parts of [`save_sessions`](Self::save_sessions) into a new connector, and returns
     /// its links. [`insert_socket`](Self::insert_socket) must follow for each socket.
     pub fn restore_sessions(
         &mut self,
         mut read_part: impl FnMut() -> anyhow::Result<Vec<u8>>,
     ) -> anyhow::Result<Vec<LinkId>> {
-        let first_part = read_part()?;
-        let ((session_count, links, state), rest): ((usize, Vec<LinkId>, _), _) =
-            postcard::take_from_bytes(&first_part)?;
-        let lingering: Vec<SavedLingering> = decode_extension(rest)?;
+        let (session_count, links, state, lingering): (usize, Vec<LinkId>, _, Vec<SavedLingering>) =
+            postcard::from_bytes(&read_part()?)?;
         (self.barriers, self.scheduled_channels, self.is_cordoned) = state;
         self.sessions.reserve(session_count);
         while self.sessions.len() < session_count {
@@ -114,7 +102,7 @@ impl<B: Backend> Connector<B> {
             self.lingering.keys.insert(key);
         }
         links.iter().for_each(|link| self.add_link(*link));
-        self.announce_closing_support(true);
+        self.announce_closing_support();
         self.schedule_unsent_output();
         self.sweep_at = Default::default();
         Ok(links)
@@ -145,14 +133,6 @@ impl<B: Backend> Connector<B> {
             SessionSocket::Datagram(socket) => session.datagram_socket = Some(socket),
         }
         Ok(())
-    }
-}
-
-/// Decodes the `rest` of a message, which is empty if release f22cd66 wrote it.
-pub(super) fn decode_extension<T: DeserializeOwned + Default>(rest: &[u8]) -> postcard::Result<T> {
-    match rest {
-        [] => Ok(T::default()),
-        _ => postcard::from_bytes(rest),
     }
 }
 

@@ -1,9 +1,8 @@
 //! Establishes links. These functions block, so they run on threads of their own.
 //!
-//! After the TLS handshake the connector sends its worker count, one byte, and in version 1.1 its
-//! ID, 8 bytes. Version 1 then continues in TLS, and version 1.1 in its own records.
+//! After the TLS handshake the connector sends its worker count, one byte, and its ID, 8 bytes.
+//! The link then continues in its own records, whose state can move to another process.
 
-use std::hash::BuildHasher;
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -12,16 +11,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use quic_handoff_admin::DeadlineSocket;
 use quic_handoff_config::{Role, SiteCredentialFiles, SiteCredentials, SiteIdentity};
-use rustc_hash::FxBuildHasher;
 use rustls::{ClientConnection, ServerConnection, Side, StreamOwned};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::cipher::RecordCipher;
 use super::connect::connect_socket;
-use super::stream::Protection;
-use super::tls_records::{TlsRecordCipher, TrafficSecrets};
 use super::{LinkEnd, LinkStream, PacketCipher, bind_datagram_socket};
-use crate::protocol::{ConnectorId, LINK_PROTOCOL, MOVABLE_LINK_PROTOCOL};
+use crate::protocol::{ConnectorId, LINK_PROTOCOL};
 
 /// The ALPN protocol of a connector's admin API, which shares the port of its links.
 pub const ADMIN_PROTOCOL: &[u8] = b"quic-handoff-connector-admin/1";
@@ -121,70 +117,43 @@ pub fn connect_tls(
     Ok(StreamOwned::new(tls, socket))
 }
 
-/// Connects to the worker of a connector that listens on `address`. `base_address` is the first's.
-pub fn dial_link(
-    identity: &Identity,
-    base_address: SocketAddr,
-    address: SocketAddr,
-    mtu: usize,
-) -> Result<DialedLink> {
+/// Connects to the worker of a connector that listens on `address`.
+pub fn dial_link(identity: &Identity, address: SocketAddr, mtu: usize) -> Result<DialedLink> {
     let mut stream = connect_tls(
         &identity.site,
         || identity.load_credentials(),
         (address, mtu),
-        &[MOVABLE_LINK_PROTOCOL, LINK_PROTOCOL],
+        &[LINK_PROTOCOL],
     )?;
-    let is_movable = stream.conn.alpn_protocol() == Some(MOVABLE_LINK_PROTOCOL);
     let mut greeting = [0; 9];
-    (stream.read_exact(&mut greeting[..if is_movable { 9 } else { 1 }]))
-        .context("TLS handshake")?;
+    stream.read_exact(&mut greeting).context("TLS handshake")?;
     let [worker_count, id @ ..] = greeting;
     let (tls, socket) = stream.into_parts();
     let datagram_socket = bind_datagram_socket(match address {
         SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
         SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
     })?;
-    let mut end = create_link_end(tls.into(), Side::Client, &socket, None)?;
+    let mut end = create_link_end(tls.into(), Side::Client, &socket)?;
     end.datagram_address = Some(address);
-    if !is_movable {
-        announce_datagram_address(&mut end, &datagram_socket);
-    }
     Ok(DialedLink {
         end,
         socket,
         datagram_socket,
-        // A connector of version 1 is known only by its address.
-        connector_id: ConnectorId(match is_movable {
-            true => u64::from_be_bytes(id),
-            false => FxBuildHasher.hash_one(base_address.to_string()),
-        }),
+        connector_id: ConnectorId(u64::from_be_bytes(id)),
         worker_count,
     })
 }
 
-/// Repeats a probe until its echo waits in `socket`. A connector of version 1 drops the backend's
-/// datagrams until it has got one, and ignores those that arrive before its worker has the link.
-fn announce_datagram_address(end: &mut LinkEnd, socket: &UdpSocket) {
-    let mut delay = Duration::from_millis(1);
-    while delay < HANDSHAKE_TIMEOUT / 2 && socket.peek_from(&mut []).is_err() {
-        end.send_probe(socket, 0);
-        std::thread::sleep(delay);
-        delay *= 2;
-    }
-}
-
-/// Authenticates a member of the site, and returns its role. `secrets` gets those of the handshake.
+/// Authenticates a member of the site, and returns its role.
 pub fn accept_tls(
     identity: &Identity,
     socket: TcpStream,
-    secrets: Arc<TrafficSecrets>,
 ) -> Result<(StreamOwned<ServerConnection, DeadlineSocket>, Role)> {
     configure_socket(&socket)?;
     let mut config = identity.load_credentials().build_server_config();
-    let protocols = [MOVABLE_LINK_PROTOCOL, LINK_PROTOCOL, ADMIN_PROTOCOL];
+    let protocols = [LINK_PROTOCOL, ADMIN_PROTOCOL];
     config.alpn_protocols = protocols.map(<[u8]>::to_vec).into();
-    // A ticket would take a record number that `TlsRecordCipher` does not know of.
-    (config.key_log, config.send_tls13_tickets) = (secrets, 0);
+    config.send_tls13_tickets = 0;
     let mut tls = ServerConnection::new(Arc::new(config))?;
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     let mut socket = DeadlineSocket { socket, deadline };
@@ -197,49 +166,19 @@ pub fn accept_tls(
 /// Greets an authenticated node.
 pub fn accept_link(
     mut stream: StreamOwned<ServerConnection, DeadlineSocket>,
-    secrets: &TrafficSecrets,
     id: ConnectorId,
     worker_count: u8,
 ) -> Result<(LinkEnd, TcpStream)> {
-    let mut greeting = vec![worker_count];
-    let mut protection = None;
-    if stream.conn.alpn_protocol() == Some(MOVABLE_LINK_PROTOCOL) {
-        greeting.extend(id.0.to_be_bytes());
-    } else if let Some(cipher) = TlsRecordCipher::new(&stream.conn, secrets) {
-        protection = Some(Protection::TlsRecords(Box::new(cipher)));
-    }
-    if let Some(protection) = &mut protection {
-        let mut record = Vec::new();
-        protection.seal(&greeting, &mut record)?;
-        stream.sock.write_all(&record)?;
-    } else {
-        stream.write_all(&greeting)?;
-        stream.flush()?;
-    }
+    stream.write_all(&[&[worker_count], &id.0.to_be_bytes()[..]].concat())?;
+    stream.flush()?;
     let (tls, DeadlineSocket { socket, .. }) = stream.into_parts();
-    Ok((
-        create_link_end(tls.into(), Side::Server, &socket, protection)?,
-        socket,
-    ))
+    Ok((create_link_end(tls.into(), Side::Server, &socket)?, socket))
 }
 
-/// Without a `protection`, the link's version selects it.
-fn create_link_end(
-    tls: rustls::Connection,
-    side: Side,
-    socket: &TcpStream,
-    protection: Option<Protection>,
-) -> Result<LinkEnd> {
+fn create_link_end(tls: rustls::Connection, side: Side, socket: &TcpStream) -> Result<LinkEnd> {
     socket.set_nonblocking(true)?;
-    let cipher = PacketCipher::new(&tls, side)?;
-    let protection = if let Some(protection) = protection {
-        protection
-    } else if tls.alpn_protocol() == Some(MOVABLE_LINK_PROTOCOL) {
-        Protection::Records(Box::new(RecordCipher::new(&tls, side)?))
-    } else {
-        Protection::Tls(Box::new(tls))
-    };
-    Ok(LinkEnd::new(LinkStream::new(protection), cipher))
+    let stream = LinkStream::new(RecordCipher::new(&tls, side)?);
+    Ok(LinkEnd::new(stream, PacketCipher::new(&tls, side)?))
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {

@@ -13,7 +13,6 @@ mod path;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod tls_records;
 
 use std::io;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
@@ -34,7 +33,6 @@ pub use self::handshake::{
 };
 pub use self::path::{MIN_MTU, PathProber};
 use self::stream::LinkStream;
-pub use self::tls_records::TrafficSecrets;
 use crate::protocol::{DropCounts, DropReason, Frame, NO_SESSION, Output, read_frames};
 pub(crate) use handshake::{LINK_TIMEOUT, REDIAL_TIME};
 
@@ -103,13 +101,13 @@ impl LinkEnd {
             }
             if self.stream.count_unsent_bytes() < MAX_UNSENT_BYTES {
                 counters.diverted_count += count as u64;
-                self.stream.queue_datagrams(frames)?;
+                self.stream.queue_datagrams(frames);
             } else {
                 counters.drops.add(DropReason::LinkBacklog, count);
             }
         }
         if !output.reliable.is_empty() {
-            self.stream.queue_frames(&output.reliable)?;
+            self.stream.queue_frames(&output.reliable);
         }
         self.stream.send_queued(socket, epoll)
     }
@@ -142,10 +140,7 @@ impl LinkEnd {
         let count_overflows = || count_receive_drops(socket).unwrap_or_default();
         let report =
             (self.loss_meter).record_packet(read_clock(), size, counter_increase, count_overflows);
-        // In link version 1, a probe's counter would make all later packets look like replays.
-        if let Some(LossReport { rate, loss_percent }) = report
-            && !self.stream.is_version_1()
-        {
+        if let Some(LossReport { rate, loss_percent }) = report {
             let mut frames = Vec::new();
             Frame::Congestion(rate, loss_percent).encode(NO_SESSION, &mut frames);
             self.send_packet(socket, &frames, true);
@@ -176,16 +171,12 @@ impl LinkEnd {
         })
     }
 
-    /// Sends a UDP payload of `size` bytes for the other end to echo. In link version 1, only an
-    /// empty packet is echoed.
+    /// Sends a UDP payload of `size` bytes for the other end to echo.
     pub fn send_probe(&mut self, socket: &UdpSocket, size: usize) {
         let mut frames = Vec::new();
-        let is_padded = !self.stream.is_version_1();
-        if is_padded {
-            let padding = vec![0; size.saturating_sub(PACKET_OVERHEAD + Frame::HEADER_SIZE)];
-            Frame::Probe(&padding).encode(NO_SESSION, &mut frames);
-        }
-        self.send_packet(socket, &frames, is_padded);
+        let padding = vec![0; size.saturating_sub(PACKET_OVERHEAD + Frame::HEADER_SIZE)];
+        Frame::Probe(&padding).encode(NO_SESSION, &mut frames);
+        self.send_packet(socket, &frames, true);
     }
 }
 

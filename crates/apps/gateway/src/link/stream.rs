@@ -1,7 +1,7 @@
 //! The reliable half of an established link, on a non-blocking socket.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use quic_handoff_application::ConnectionKey;
@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::Epoll;
 use super::cipher::RecordCipher;
 use super::congestion::TcpProgress;
-use super::tls_records::TlsRecordCipher;
 use crate::protocol::{Frame, read_frames};
 
 /// The capacity that the output keeps after a burst.
@@ -20,52 +19,10 @@ const IDLE_CAPACITY: usize = 256 << 10;
 /// The most reads before the worker's other sockets get their turn. Only a backlog reaches it.
 const MAX_READS_PER_EVENT: usize = 16;
 
+/// The state of a handover has this variant's index before the cipher.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Protection {
+enum Protection {
     Records(Box<RecordCipher>),
-    /// Of link version 1, at a connector.
-    TlsRecords(Box<TlsRecordCipher>),
-    /// Of link version 1, at a node. Its state cannot leave the process.
-    #[serde(skip)]
-    Tls(Box<rustls::Connection>),
-}
-
-impl Protection {
-    pub(super) fn seal(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
-        match self {
-            Self::Records(cipher) => cipher.seal(plaintext, output),
-            Self::TlsRecords(cipher) => cipher.seal(plaintext, output),
-            Self::Tls(tls) => {
-                tls.set_buffer_limit(None);
-                tls.writer().write_all(plaintext)?;
-                while tls.wants_write() {
-                    tls.write_tls(output)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn open(&mut self, mut ciphertext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
-        let tls = match self {
-            Self::Records(cipher) => return cipher.open(ciphertext, output),
-            Self::TlsRecords(cipher) => return cipher.open(ciphertext, output),
-            Self::Tls(tls) => tls,
-        };
-        while !ciphertext.is_empty() {
-            if tls.read_tls(&mut ciphertext)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            tls.process_new_packets().map_err(io::Error::other)?;
-            let mut reader = tls.reader();
-            while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
-                output.extend_from_slice(plaintext);
-                let length = plaintext.len();
-                reader.consume(length);
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Everything but the socket, which each method is given.
@@ -90,9 +47,9 @@ pub struct LinkStream {
 }
 
 impl LinkStream {
-    pub(super) fn new(protection: Protection) -> Self {
+    pub(super) fn new(cipher: RecordCipher) -> Self {
         Self {
-            protection,
+            protection: Protection::Records(Box::new(cipher)),
             input: Vec::new(),
             output: Vec::new(),
             output_start: 0,
@@ -101,15 +58,6 @@ impl LinkStream {
             written_size: 0,
             datagram_runs: Default::default(),
         }
-    }
-
-    pub fn is_version_1(&self) -> bool {
-        !matches!(self.protection, Protection::Records(_))
-    }
-
-    /// Whether its state can be serialized.
-    pub fn is_movable(&self) -> bool {
-        !matches!(self.protection, Protection::Tls(_))
     }
 
     pub fn count_unsent_bytes(&self) -> usize {
@@ -160,7 +108,8 @@ impl LinkStream {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 result => result?,
             };
-            (self.protection).open(&buffer[..read_length], &mut self.input)?;
+            let Protection::Records(cipher) = &mut self.protection;
+            cipher.open(&buffer[..read_length], &mut self.input)?;
             let length = read_frames(&self.input, &mut handle)
                 .ok_or_else(|| io::Error::other("a frame is over the size limit"))?;
             self.input.drain(..length);
@@ -172,14 +121,15 @@ impl LinkStream {
     }
 
     /// Encrypts `frames`, which leave with the next [`send_queued`](Self::send_queued).
-    pub fn queue_frames(&mut self, frames: &[u8]) -> io::Result<()> {
-        self.protection.seal(frames, &mut self.output)
+    pub fn queue_frames(&mut self, frames: &[u8]) {
+        let Protection::Records(cipher) = &mut self.protection;
+        cipher.seal(frames, &mut self.output);
     }
 
     /// Like [`queue_frames`](Self::queue_frames), for datagrams that UDP cannot carry.
-    pub fn queue_datagrams(&mut self, frames: &[u8]) -> io::Result<()> {
+    pub fn queue_datagrams(&mut self, frames: &[u8]) {
         let previous_size = self.count_unsent_bytes();
-        self.queue_frames(frames)?;
+        self.queue_frames(frames);
         let unsent_size = self.count_unsent_bytes();
         let (runs, total_size) = &mut self.datagram_runs;
         runs.push_back((
@@ -187,7 +137,6 @@ impl LinkStream {
             unsent_size - previous_size,
         ));
         *total_size += unsent_size - previous_size;
-        Ok(())
     }
 
     pub fn send_queued(&mut self, socket: &TcpStream, epoll: &Epoll) -> io::Result<()> {

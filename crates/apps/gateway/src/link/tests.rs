@@ -4,7 +4,6 @@ use std::net::TcpListener;
 use quic_handoff_application::ConnectionKey;
 
 use super::cipher::tests::{create_cipher, create_packet_cipher};
-use super::stream::Protection;
 use super::*;
 use crate::protocol::read_frames;
 
@@ -12,10 +11,7 @@ fn create_link_end(datagram_address: Option<SocketAddr>) -> LinkEnd {
     LinkEnd {
         packet_size: 1200,
         datagram_address,
-        ..LinkEnd::new(
-            LinkStream::new(Protection::Records(Box::new(create_cipher()))),
-            create_packet_cipher(),
-        )
+        ..LinkEnd::new(LinkStream::new(create_cipher()), create_packet_cipher())
     }
 }
 
@@ -57,7 +53,7 @@ fn datagrams_lose_their_rate_while_the_path_drops_half_of_them() {
     SockRef::from(&socket)
         .set_send_buffer_size(1 << 16)
         .unwrap();
-    ends[0].stream.queue_frames(&vec![0; 3 << 20]).unwrap();
+    ends[0].stream.queue_frames(&vec![0; 3 << 20]);
     let (mut output, mut buffer) = (Output::default(), [0; 2000]);
     output.push(ConnectionKey::from_bits(1), Frame::Datagram(&[0; 1000]));
     let (mut offered_count, mut packet_count) = (0, 0);
@@ -85,24 +81,4 @@ fn datagrams_lose_their_rate_while_the_path_drops_half_of_them() {
         packet_count >= 96,
         "datagrams were dropped after only {packet_count} packets"
     );
-}
-
-#[test]
-fn link_of_version_1_gets_no_report_of_loss() {
-    let sockets = [(); 2].map(|()| bind_datagram_socket(([127, 0, 0, 1], 0).into()).unwrap());
-    let [mut old, mut new] = [0, 1].map(|index| create_link_end(sockets[index].local_addr().ok()));
-    let unused_cipher = postcard::from_bytes(&[0; 100]).unwrap();
-    old.stream = LinkStream::new(Protection::TlsRecords(unused_cipher));
-    let mut report_count = 0;
-    for _ in 0..1000 {
-        old.measure_loss(&sockets[0], 1000, 40);
-        new.measure_loss(&sockets[1], 1000, 40);
-        report_count += usize::from(sockets[1].recv(&mut [0; 100]).is_ok());
-        if report_count == 2 {
-            break;
-        }
-        std::thread::sleep(std::time::Duration::from_millis(20));
-    }
-    assert_eq!(report_count, 2);
-    assert!(sockets[0].recv(&mut [0; 100]).is_err());
 }

@@ -72,7 +72,7 @@ pub enum Frame<'a> {
     /// confirms them as soon as it has stored them. Each attachment repeats it, and the connector
     /// echoes it.
     Closing,
-    /// Connector: whether it handles [`Closing`](Self::Closing). A rollback in place ends that.
+    /// Connector: it handles [`Closing`](Self::Closing). The value is always true.
     SupportsClosing(bool),
     /// Node: the ID of the link's worker, and a number that is drawn when that worker starts. It
     /// answers each `SupportsClosing(true)`.

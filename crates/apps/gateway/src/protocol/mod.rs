@@ -24,10 +24,7 @@ pub use pipe::{Pipe, WINDOW_SIZE};
 
 /// The ALPN protocol of a link, which carries its version. A release that changes the frames adds
 /// a new name and keeps this one, because connectors and nodes are upgraded separately.
-pub const LINK_PROTOCOL: &[u8] = b"quic-handoff-gateway/1";
-/// The version that both ends prefer. The connector tells its [`ConnectorId`], datagram sizes are
-/// probed, and the link can move to another process.
-pub const MOVABLE_LINK_PROTOCOL: &[u8] = b"quic-handoff-gateway/1.1";
+pub const LINK_PROTOCOL: &[u8] = b"quic-handoff-gateway/1.1";
 
 /// How long the rest of a closed client's stream waits for a backend that takes none of it.
 pub const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);

@@ -80,13 +80,6 @@ impl Pipe {
         self.unconfirmed.len()
     }
 
-    /// Whether the other end may hold all unconfirmed output without ever confirming it.
-    pub(crate) fn is_below_confirmation_threshold(&self) -> bool {
-        !self.is_finished
-            && self.is_output_sent()
-            && (self.unconfirmed.len() as u64) < CONFIRMATION_THRESHOLD
-    }
-
     /// The input that has arrived and is not delivered.
     pub(crate) fn count_undelivered_bytes(&self) -> usize {
         self.transient.undelivered.len()

@@ -70,7 +70,6 @@ impl ControlThread {
                     let reason = "the node has not handed its connections over".into();
                     return drop(reply.send(Response::Error(reason)));
                 }
-                quic_handoff_io::record_successor(successor_pid);
                 self.notify_supervisor(&format!("MAINPID={successor_pid}"));
                 self.is_shutting_down = true;
                 return drop(reply.send(self.get_status(now)));

@@ -15,8 +15,7 @@
 //! | the old process | check the interim node as its target, hand over, and ask it to exit |
 //! | the old process, after a failure | empty the interim node, and fail |
 //! | a process that a supervisor has started since | treat it as the old process |
-//! | no process, which an operator may have drained and stopped unseen | empty the interim node, and fail |
-//! | no process otherwise | start the new node, and empty the interim node into it |
+//! | no process | start the new node, and empty the interim node into it |
 
 mod added_workers;
 mod first_drain;
@@ -230,7 +229,6 @@ impl Takeover<'_> {
             Ok(Presence::Running) if self.step != Step::Ended => self.advance_predecessor(),
             Ok(Presence::Running) => Err("a process that had ended has answered".into()),
             Ok(Presence::Replaced(status)) => self.adopt_predecessor(status),
-            Ok(Presence::Absent) if self.may_be_stopped_by_operator() => self.leave_node_stopped(),
             Ok(Presence::Absent) => self.start_successor(),
             // The old process is paused or exiting. It may still carry out a request to exit.
             Err(error) if self.step < Step::Exiting && self.has_failed_for(FALLBACK_TIMEOUT) => {
@@ -291,9 +289,7 @@ impl Takeover<'_> {
             // The node is cordoned even if a router does not acknowledge that.
             let _ = node.send_takeover_request(Request::Cordon);
         }
-        // Release `f22cd66` does not report its peers, which the seeds then stand for.
-        let has_had_peer = (self.predecessor.status.process.iter()).any(|it| it.has_had_peer)
-            || self.predecessor.lacks_reservations() && self.config.site.seeds.len() > 1;
+        let has_had_peer = (self.predecessor.status.process.iter()).any(|it| it.has_had_peer);
         node.finish_takeover(self.drains, self.losses, self.failure, has_had_peer);
         Ok(node)
     }

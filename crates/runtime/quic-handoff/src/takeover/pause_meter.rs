@@ -1,4 +1,4 @@
-//! Measures when and for how long the process has been paused.
+//! Measures for how long the process has been paused.
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -6,8 +6,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// The other members can miss a node that has been paused for this long.
-const MIN_VISIBLE_PAUSE: Duration = Duration::from_millis(500);
 
 /// Has a thread that only sleeps, so that a late wake-up shows a pause. The thread ends with it.
 pub(super) struct PauseMeter(Arc<Mutex<Samples>>);
@@ -15,8 +13,6 @@ pub(super) struct PauseMeter(Arc<Mutex<Samples>>);
 struct Samples {
     latest_time: Instant,
     longest_pause: Duration,
-    /// The end of the latest pause of at least [`MIN_VISIBLE_PAUSE`].
-    resume_time: Option<Instant>,
 }
 
 impl PauseMeter {
@@ -24,7 +20,6 @@ impl PauseMeter {
         let samples = Arc::new(Mutex::new(Samples {
             latest_time: Instant::now(),
             longest_pause: Duration::ZERO,
-            resume_time: None,
         }));
         let weak_samples = Arc::downgrade(&samples);
         let measure_pauses = move || {
@@ -42,11 +37,6 @@ impl PauseMeter {
     pub(super) fn get_longest_pause(&self) -> Duration {
         add_sample(&self.0).longest_pause
     }
-
-    /// Whether a pause of at least [`MIN_VISIBLE_PAUSE`] has ended after `time`.
-    pub(super) fn has_paused_since(&self, time: Instant) -> bool {
-        add_sample(&self.0).resume_time > Some(time)
-    }
 }
 
 /// Readers call it too, because they can wake from a pause before the thread does.
@@ -55,8 +45,5 @@ fn add_sample(samples: &Mutex<Samples>) -> MutexGuard<'_, Samples> {
     let now = Instant::now();
     let interval = now - std::mem::replace(&mut samples.latest_time, now);
     samples.longest_pause = samples.longest_pause.max(interval);
-    if interval >= MIN_VISIBLE_PAUSE {
-        samples.resume_time = Some(now);
-    }
     samples
 }

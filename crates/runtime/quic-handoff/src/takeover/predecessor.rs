@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quic_handoff_admin::{self as admin, Client, NodeState, Request, Response, SiteTls};
 use quic_handoff_admin::{DrainPhase, DrainProgress, MemberStatus, NodeStatus};
 use quic_handoff_config::NodeConfig;
-use quic_handoff_io::{XdpSender, check_listener_address, is_supervised, may_be_monitoring_server};
+use quic_handoff_io::{XdpSender, check_listener_address, is_supervised};
 
 use super::service_check::check_service;
 use super::{expect_members, expect_status, expect_success};
@@ -30,13 +30,11 @@ pub(super) struct Predecessor {
     /// It is closed after a failure, because a late response would answer the wrong request.
     client: Option<Client>,
     /// While this connection is open, no other can drain, cordon or undrain the node.
-    /// Release `f22cd66` has no reservations.
     reservation: Option<Client>,
     /// The longest time until a request was answered or failed, which shows a pause.
     pub(super) longest_response_time: Duration,
-    /// The latest status, and when it was requested.
+    /// The latest status.
     pub(super) status: Box<NodeStatus>,
-    pub(super) status_time: Instant,
 }
 
 impl Predecessor {
@@ -47,7 +45,6 @@ impl Predecessor {
         let describe_error = |error: admin::Error| Error::Takeover(error.to_string());
         let mut client = Client::connect(&tls, address).map_err(describe_error)?;
         Ok(Self {
-            status_time: Instant::now(),
             status: Box::new(client.get_status().map_err(describe_error)?),
             client: Some(client),
             reservation: None,
@@ -60,16 +57,15 @@ impl Predecessor {
     /// Reserves the node, and checks that the node of `config` can take its place.
     pub(super) fn reserve(&mut self, config: &NodeConfig) -> Result<(), String> {
         self.reservation = None;
-        let Some(process) = self.status.process.clone() else {
-            return Err("its release cannot hand over in place; drain and restart it".into());
+        let Some(process) = (self.status.process.clone()).filter(|it| it.accepts_reservations)
+        else {
+            return Err("its release is older than 0.1.1; upgrade it to 0.1.1 first".into());
         };
-        if process.accepts_reservations {
-            let mut client = Client::connect(&self.tls, self.address);
-            let response = (client.as_mut().map_err(|error| error.to_string())?)
-                .send_request(&Request::ReserveUpgrade);
-            self.status = expect_status(response.map_err(|error| error.to_string())?)?;
-            self.reservation = client.ok();
-        }
+        let mut client = Client::connect(&self.tls, self.address);
+        let response = (client.as_mut().map_err(|error| error.to_string())?)
+            .send_request(&Request::ReserveUpgrade);
+        self.status = expect_status(response.map_err(|error| error.to_string())?)?;
+        self.reservation = client.ok();
         let status = &self.status;
         if status.server_id != config.server_id {
             Err(format!(
@@ -95,11 +91,9 @@ impl Predecessor {
         if let Some(xdp) = &config.xdp {
             self.check_xdp_queues(&xdp.interface, config.workers as u32)?;
         }
-        let is_released = |listener: SocketAddr| match &self.status.process {
-            Some(process) if process.accepts_reservations => (process.metrics_address)
-                .is_some_and(|it| (it.ip(), it.port()) == (listener.ip(), listener.port())),
-            // Release `f22cd66` does not report its `metrics_address`.
-            _ => may_be_monitoring_server(listener),
+        let old_address = (self.status.process.as_ref()).and_then(|it| it.metrics_address);
+        let is_released = |listener: SocketAddr| {
+            old_address.is_some_and(|it| (it.ip(), it.port()) == (listener.ip(), listener.port()))
         };
         (config.metrics_address).map_or(Ok(()), |it| check_listener_address(it, is_released))
     }
@@ -107,10 +101,8 @@ impl Predecessor {
     /// Opens together the queues that this process does not have, because each locks memory.
     fn check_xdp_queues(&self, interface: &str, queue_count: u32) -> io::Result<()> {
         let common_count = queue_count.min(self.status.worker_count as u32);
-        // Release `f22cd66` does not report its interface.
-        let may_have_queues = self.lacks_reservations()
-            || (self.status.process.iter())
-                .any(|it| it.xdp_interface.as_deref() == Some(interface));
+        let may_have_queues =
+            (self.status.process.iter()).any(|it| it.xdp_interface.as_deref() == Some(interface));
         let is_released = |error: &io::Error| match error.kind() {
             io::ErrorKind::ResourceBusy => true,
             // The kernel locks the memory first, and this process's queues can use all of it.
@@ -130,11 +122,6 @@ impl Predecessor {
 
     pub(super) fn is_reserved(&self) -> bool {
         self.reservation.is_some()
-    }
-
-    /// Whether its release accepts `drain` during an upgrade, while the interim node is silent.
-    pub(super) fn lacks_reservations(&self) -> bool {
-        (self.status.process.as_ref()).is_none_or(|process| !process.accepts_reservations)
     }
 
     /// Whether the latest status has an unfinished drain.
@@ -163,7 +150,6 @@ impl Predecessor {
 
     /// Requests the status of whichever process has the site address.
     pub(super) fn poll_presence(&mut self) -> Result<Presence, String> {
-        let request_time = Instant::now();
         let status = match self.exchange_messages(&Request::GetStatus) {
             Err(admin::Error::Connection { cause, .. })
                 if cause.kind() == io::ErrorKind::ConnectionRefused =>
@@ -172,7 +158,6 @@ impl Predecessor {
             }
             response => expect_status(response.map_err(|error| error.to_string())?)?,
         };
-        self.status_time = request_time;
         if status.incarnation != self.status.incarnation {
             return Ok(Presence::Replaced(status));
         }

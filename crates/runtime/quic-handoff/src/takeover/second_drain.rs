@@ -39,27 +39,6 @@ impl Takeover<'_> {
         }
     }
 
-    /// Whether the absent predecessor may have reported the machine safe to stop, while this process
-    /// was paused. No member remembers the state in which a process has ended.
-    pub(super) fn may_be_stopped_by_operator(&self) -> bool {
-        self.step < Step::Exiting
-            && self.predecessor.lacks_reservations()
-            && (self.pause_meter).has_paused_since(self.predecessor.status_time)
-    }
-
-    /// Fails the upgrade, unless the interim node has connections that no other node takes.
-    pub(super) fn leave_node_stopped(&mut self) -> Progress {
-        self.failure = Some(
-            "the old process ended while this one was paused. The node may have been drained and stopped, so it stays down. If that process crashed, its connections are lost, and the node needs a restart"
-                .into(),
-        );
-        self.empty_interim()
-            .or_else(|error| match self.has_failed_for(RETRY_INTERVAL) {
-                true => self.start_successor(),
-                false => Err(error),
-            })
-    }
-
     pub(super) fn drain_to_successor(&mut self) -> Progress {
         if let Some(node) = self.successor.take_if(|node| node.has_stopped()) {
             let error = node.wait().err().unwrap_or(Error::Stopped);

@@ -74,7 +74,6 @@ impl Lifecycle {
     /// Names the successor, if there is one, to systemd as the main process.
     pub fn announce_successor(&self) {
         if let Some((pid, _)) = *self.lock_successor() {
-            quic_handoff_io::record_successor(pid);
             notify_supervisor(&format!("MAINPID={pid}"));
         }
     }
@@ -121,13 +120,12 @@ pub fn take_over_router(config: &RouterConfig) -> Result<()> {
 /// Checks what the interim router does not show, because it has other ports.
 fn check_predecessor(config: &RouterConfig, predecessor: RunningRouter) -> Result<()> {
     predecessor.check_keyring()?;
-    let details = predecessor.details.as_ref();
     ensure!(
-        is_supervised() || details.is_none_or(|it| !it.is_supervised),
+        is_supervised() || !predecessor.is_supervised,
         "systemd runs the router, and would not know the new process; use `systemctl reload`"
     );
     if let Some(address) = config.metrics_address {
-        check_listener_address(address, |listener| predecessor.may_have_listener(listener))?;
+        check_listener_address(address, |listener| predecessor.has_listener(listener))?;
     }
     Ok(())
 }

@@ -1,8 +1,7 @@
 //! The abstract Unix sockets through which an upgrade finds a router and asks it to leave.
 //!
 //! Any local user can bind any abstract name. So a router's name is its site address with a random
-//! suffix, and a client reads the names from the kernel and checks each owner's user ID. A router
-//! also binds the name without a suffix, which is the only one that release `f22cd66` knows.
+//! suffix, and a client reads the names from the kernel and checks each owner's user ID.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, BufReader, Read, Write};
@@ -16,15 +15,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_config::{RouterConfig, RoutingKeyrings};
-use quic_handoff_io::{is_supervised, may_be_monitoring_server, read_program_id};
+use quic_handoff_io::{is_supervised, read_program_id};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::takeover::Lifecycle;
 
-const NAME_PREFIX: &str = "quic-handoff-router-";
-const SUFFIX_SEPARATOR: char = '/';
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client retries a socket whose queue of connections is full.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,20 +35,11 @@ pub struct RunningRouter {
     pub pid: u32,
     /// Whether it runs the calling program, with the file as it is now.
     pub is_current: bool,
-    /// Release `f22cd66` does not report them.
-    pub(super) details: Option<Details>,
-    stream: UnixStream,
-}
-
-/// The four bytes that follow a router's fingerprint, and the rest of its greeting.
-pub(super) struct Details {
-    pub is_supervised: bool,
-    /// The port of its `metrics_address`, or 0.
-    pub metrics_port: u16,
-    /// The IP address of its `metrics_address`, as text after those bytes. Earlier releases omit it.
-    pub metrics_ip: Option<IpAddr>,
+    pub(super) is_supervised: bool,
+    metrics_address: Option<(IpAddr, u16)>,
     /// Whether it would refuse its keyring file as that is now.
-    pub refuses_keyring: bool,
+    refuses_keyring: bool,
+    stream: UnixStream,
 }
 
 impl RunningRouter {
@@ -67,18 +55,16 @@ impl RunningRouter {
 
     /// Like [`find`](Self::find), but returns `None` if nothing listens for the site address.
     pub fn find_optional(config: &RouterConfig) -> Result<Option<Self>> {
-        let plain_name = get_plain_name(config);
-        let mut names = list_names(&format!("{plain_name}{SUFFIX_SEPARATOR}"))?;
-        names.push(plain_name);
+        let names = list_names(&get_name_prefix(config))?;
         let mut other_user = None;
-        for (stream, has_suffix) in connect_to_names(names) {
+        for stream in connect_to_names(names) {
             let peer = socket_peercred(&stream)?;
             if peer.uid != geteuid() {
                 other_user = Some(peer.uid);
                 continue;
             }
             let pid = peer.pid.as_raw_pid() as u32;
-            let router = Self::read_greeting(config, pid, stream, has_suffix);
+            let router = Self::read_greeting(config, pid, stream);
             return router
                 .map(Some)
                 .context("the running router does not answer");
@@ -91,31 +77,18 @@ impl RunningRouter {
         }
     }
 
-    /// Whether process `pid` is a router that can hand over, with any site address.
-    pub fn is_listening(pid: u32) -> Result<bool> {
-        let mut streams = connect_to_names(list_names(NAME_PREFIX)?);
-        Ok(streams.any(|(stream, _)| {
-            socket_peercred(&stream).is_ok_and(|peer| peer.pid.as_raw_pid() as u32 == pid)
-        }))
-    }
-
     /// Fails if the router's keyring file lacks a key that it uses.
     pub fn check_keyring(&self) -> Result<()> {
         ensure!(
-            self.details.as_ref().is_none_or(|it| !it.refuses_keyring),
+            !self.refuses_keyring,
             "the keyring lacks the key that the router uses; install the site's current keyring, or restart the router to replace all keys at once"
         );
         Ok(())
     }
 
-    /// Whether the TCP listener with the address `listener` can be the router's.
-    pub(super) fn may_have_listener(&self, listener: std::net::SocketAddr) -> bool {
-        let details = self.details.as_ref();
-        details.is_none_or(|it| it.metrics_port == listener.port())
-            && (details.and_then(|it| it.metrics_ip)).map_or_else(
-                || may_be_monitoring_server(listener),
-                |ip| ip == listener.ip(),
-            )
+    /// Whether the TCP listener with the address `listener` is the router's.
+    pub(super) fn has_listener(&self, listener: std::net::SocketAddr) -> bool {
+        self.metrics_address == Some((listener.ip(), listener.port()))
     }
 
     /// Asks the router to leave. Any byte does that.
@@ -123,31 +96,23 @@ impl RunningRouter {
         self.stream.write_all(&[1])
     }
 
-    fn read_greeting(
-        config: &RouterConfig,
-        pid: u32,
-        stream: UnixStream,
-        has_details: bool,
-    ) -> io::Result<Self> {
+    /// A greeting is the fingerprint, `is_supervised`, the metrics port, `refuses_keyring`, and the
+    /// metrics IP address as text.
+    fn read_greeting(config: &RouterConfig, pid: u32, stream: UnixStream) -> io::Result<Self> {
         stream.set_nonblocking(false)?;
         stream.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
         let (mut fingerprint, mut details) = ([0; 8], [0; 4]);
         // The greeting is one write, so the first read gets all of it.
         let mut reader = BufReader::new(&stream);
         reader.read_exact(&mut fingerprint)?;
-        if has_details {
-            reader.read_exact(&mut details)?;
-        }
+        reader.read_exact(&mut details)?;
         let metrics_ip = String::from_utf8_lossy(reader.buffer()).parse().ok();
         Ok(Self {
             pid,
             is_current: fingerprint == compute_fingerprint(config),
-            details: has_details.then(|| Details {
-                is_supervised: details[0] != 0,
-                metrics_port: u16::from_be_bytes([details[1], details[2]]),
-                metrics_ip,
-                refuses_keyring: details[3] != 0,
-            }),
+            is_supervised: details[0] != 0,
+            metrics_address: metrics_ip.zip(Some(u16::from_be_bytes([details[1], details[2]]))),
+            refuses_keyring: details[3] != 0,
             stream,
         })
     }
@@ -166,16 +131,16 @@ fn list_names(prefix: &str) -> Result<Vec<String>> {
     Ok(names)
 }
 
-/// Yields a connection to each name that has a listener, and whether that name has a suffix.
+/// Yields a connection to each name that has a listener.
 /// A listener that accepts nothing delays no other.
-fn connect_to_names(names: Vec<String>) -> impl Iterator<Item = (UnixStream, bool)> {
+fn connect_to_names(names: Vec<String>) -> impl Iterator<Item = UnixStream> {
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     let mut names = std::collections::VecDeque::from(names);
     std::iter::from_fn(move || {
         loop {
             let name = names.pop_front()?;
             match connect_without_blocking(&name) {
-                Ok(stream) => return Some((stream, name.contains(SUFFIX_SEPARATOR))),
+                Ok(stream) => return Some(stream),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     if Instant::now() < deadline {
                         sleep(RETRY_INTERVAL);
@@ -197,13 +162,12 @@ fn connect_without_blocking(name: &str) -> io::Result<UnixStream> {
 
 /// Answers [`RunningRouter::find`] until the process ends. A router works without it.
 pub(super) fn start_listeners(config: &RouterConfig, lifecycle: &Arc<Lifecycle>) {
-    let plain_name = get_plain_name(config);
     let suffix = rand::random::<u64>();
     let fingerprint = compute_fingerprint(config).to_vec();
     let metrics_port = config.metrics_address.map_or(0, |address| address.port());
     let details = [&[is_supervised().into()], &metrics_port.to_be_bytes()[..]].concat();
-    let name = format!("{plain_name}{SUFFIX_SEPARATOR}{suffix:016x}");
-    let greeting = [fingerprint.clone(), details].concat();
+    let name = format!("{}{suffix:016x}", get_name_prefix(config));
+    let greeting = [fingerprint, details].concat();
     let path = config.keyring.clone();
     let metrics_ip = (config.metrics_address).map_or(String::new(), |it| it.ip().to_string());
     let create_greeting = move |lifecycle: &Lifecycle| {
@@ -216,10 +180,6 @@ pub(super) fn start_listeners(config: &RouterConfig, lifecycle: &Arc<Lifecycle>)
     };
     if let Err(error) = start_listener(&name, create_greeting, lifecycle.clone()) {
         tracing::warn!(%error, "this router cannot be upgraded in place");
-    }
-    if let Err(error) = start_listener(&plain_name, move |_| fingerprint.clone(), lifecycle.clone())
-    {
-        tracing::warn!(%error, "this router cannot be rolled back in place to release f22cd66");
     }
 }
 
@@ -268,8 +228,8 @@ fn receive_request(
     Ok(peer.pid.as_raw_pid() as u32)
 }
 
-fn get_plain_name(config: &RouterConfig) -> String {
-    format!("{NAME_PREFIX}{}", config.site.address)
+fn get_name_prefix(config: &RouterConfig) -> String {
+    format!("quic-handoff-router-{}/", config.site.address)
 }
 
 /// It is compared only between runs of one program, so the hash need not be stable.

@@ -18,8 +18,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-use crate::connector::state::decode_extension;
-
 /// The kernel's `SCM_MAX_FD`.
 const GROUP_SIZE: usize = 253;
 const CONTROL_SIZE: usize = rustix::cmsg_space!(ScmRights(GROUP_SIZE));
@@ -45,15 +43,7 @@ pub fn send_message(
     Ok(socket.write_all(&bytes)?)
 }
 
-pub fn receive_message<T: DeserializeOwned>(socket: &UnixStream) -> Result<(T, Vec<OwnedFd>)> {
-    let ((value, ()), descriptors) = receive_extended_message(socket)?;
-    Ok((value, descriptors))
-}
-
-/// Receives a pair, whose second value has its default if release f22cd66 sent only the first.
-pub fn receive_extended_message<T: DeserializeOwned, E: DeserializeOwned + Default>(
-    mut socket: &UnixStream,
-) -> Result<((T, E), Vec<OwnedFd>)> {
+pub fn receive_message<T: DeserializeOwned>(mut socket: &UnixStream) -> Result<(T, Vec<OwnedFd>)> {
     let mut header = [[0; 4]; 2];
     (socket.read_exact(header.as_flattened_mut()))
         .context("the other process has ended, has given up or does not answer")?;
@@ -84,6 +74,5 @@ pub fn receive_extended_message<T: DeserializeOwned, E: DeserializeOwned + Defau
     );
     let mut bytes = Zeroizing::new(vec![0; length]);
     socket.read_exact(&mut bytes)?;
-    let (value, rest) = postcard::take_from_bytes(&bytes)?;
-    Ok(((value, decode_extension(rest)?), descriptors))
+    Ok((postcard::from_bytes(&bytes)?, descriptors))
 }

@@ -29,12 +29,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use quic_handoff_io::is_supervised;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::message::{receive_extended_message, receive_message, send_message};
+pub(super) use self::message::{receive_message, send_message};
 use super::shared::{Ports, Shared, WorkerPorts};
 use super::worker::Message;
 use super::{ConnectorRequest, call_connector};
@@ -83,14 +84,14 @@ pub(super) fn reach_step(step: HandoverStep) {
     tracing::debug!(?step, "handover");
 }
 
-/// It is followed by whether the new process takes copies of the buffers, and the [`Offer`] by
-/// whether the old one sends them. Release f22cd66 sends neither, and ignores both.
 #[derive(Serialize, Deserialize)]
 struct Request {
     format: u32,
     address: SocketAddr,
     workers: u8,
     is_supervised: bool,
+    /// Always true. Without it, release 0.1.1 sends no copies of the buffers.
+    takes_copies: bool,
 }
 
 /// Its descriptors are the token and the log, then the listener, the UDP socket and the channel of each worker,
@@ -100,10 +101,8 @@ struct Offer {
     id: ConnectorId,
     is_cordoned: bool,
     metrics_address: Option<SocketAddr>,
-}
-
-fn is_supervised() -> bool {
-    std::env::var_os("NOTIFY_SOCKET").is_some()
+    /// Always true. Without it, release 0.1.1 expects no copies of the buffers.
+    sends_copies: bool,
 }
 
 fn take_token(token: &OwnedFd) -> bool {
@@ -114,22 +113,16 @@ fn take_token(token: &OwnedFd) -> bool {
 pub(super) fn hand_over(shared: &Shared, is_cordoned: bool, control: &UnixStream) -> Result<()> {
     control.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
     control.set_write_timeout(Some(MESSAGE_TIMEOUT))?;
-    let sends_copies = match check_request(&shared.config, control) {
-        Ok(takes_copies) => takes_copies,
-        Err(error) => {
-            send_message(control, &Err::<Offer, _>(format!("{error:#}")), &[])?;
-            return Err(error);
-        }
-    };
+    if let Err(error) = check_request(&shared.config, control) {
+        send_message(control, &Err::<Offer, _>(format!("{error:#}")), &[])?;
+        return Err(error);
+    }
     let token = eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-    let channels = send_offer(shared, is_cordoned, sends_copies, control, &token)?;
+    let channels = send_offer(shared, is_cordoned, control, &token)?;
     reach_step(HandoverStep::Offered);
     for (worker, channel) in shared.workers.iter().zip(&channels) {
         channel.set_write_timeout(Some(FREEZE_TIMEOUT))?;
-        worker.send(Message::SendSockets {
-            channel: channel.clone(),
-            sends_copies,
-        });
+        worker.send(Message::SendSockets(channel.clone()));
     }
     receive_message::<()>(control)?;
     control.set_read_timeout(Some(FREEZE_TIMEOUT))?;
@@ -137,13 +130,7 @@ pub(super) fn hand_over(shared: &Shared, is_cordoned: bool, control: &UnixStream
     let mut resume_senders = Vec::new();
     for (worker, channel) in shared.workers.iter().zip(&channels) {
         let ((sender, resume), channel) = (crossbeam_channel::bounded(1), channel.clone());
-        // Release f22cd66, which takes no copies, reads no other extension either.
-        let reads_extensions = sends_copies;
-        worker.send(Message::HandOver {
-            channel,
-            resume,
-            reads_extensions,
-        });
+        worker.send(Message::HandOver { channel, resume });
         resume_senders.push(sender);
     }
     let answer = receive_message::<()>(control);
@@ -160,15 +147,14 @@ pub(super) fn hand_over(shared: &Shared, is_cordoned: bool, control: &UnixStream
     bail!("the new process did not take the token")
 }
 
-/// Only the same user and root may take the sockets and their keys. Returns whether the new
-/// process takes copies.
-fn check_request(config: &ConnectorConfig, control: &UnixStream) -> Result<bool> {
+/// Only the same user and root may take the sockets and their keys.
+fn check_request(config: &ConnectorConfig, control: &UnixStream) -> Result<()> {
     let (user, own_user) = (socket_peercred(control)?.uid, geteuid());
     ensure!(
         user == own_user || user.is_root(),
         "the new process has user ID {user}, but must run as {own_user} or root"
     );
-    let ((request, takes_copies), _) = receive_extended_message::<Request, _>(control)?;
+    let (request, _) = receive_message::<Request>(control)?;
     ensure!(
         request.format == FORMAT,
         "the new process needs state format {}, but the running one writes {FORMAT}",
@@ -186,14 +172,13 @@ fn check_request(config: &ConnectorConfig, control: &UnixStream) -> Result<bool>
         request.is_supervised || !is_supervised(),
         "systemd runs the connector, and would not know the new process; use `systemctl reload`"
     );
-    Ok(takes_copies)
+    Ok(())
 }
 
 /// Returns this process's end of each worker's channel.
 fn send_offer(
     shared: &Shared,
     is_cordoned: bool,
-    sends_copies: bool,
     control: &UnixStream,
     token: &OwnedFd,
 ) -> Result<Vec<Arc<UnixStream>>> {
@@ -213,12 +198,9 @@ fn send_offer(
         id: shared.id,
         is_cordoned,
         metrics_address: shared.config.metrics_address,
+        sends_copies: true,
     };
-    send_message(
-        control,
-        &(Ok::<_, String>(offer), sends_copies),
-        &descriptors,
-    )?;
+    send_message(control, &Ok::<_, String>(offer), &descriptors)?;
     Ok(pairs.into_iter().map(|(own, _)| Arc::new(own)).collect())
 }
 
@@ -228,8 +210,6 @@ pub(super) struct Takeover {
     pub is_cordoned: bool,
     /// Each worker's state arrives on one of these.
     pub channels: Vec<UnixStream>,
-    /// Copies of the buffers follow the early sockets.
-    pub has_copies: bool,
     control: UnixStream,
     token: OwnedFd,
     /// The old process's standard error, if this one is to log there.
@@ -249,11 +229,11 @@ impl Takeover {
             address: config.address,
             workers: config.workers,
             is_supervised: is_supervised(),
+            takes_copies: true,
         };
         // A refusal can come first, and says more than the failed write.
-        let _ = send_message(&control, &(request, true), &[]);
-        let ((offer, has_copies), descriptors) =
-            receive_extended_message::<Result<Offer, String>, _>(&control)?;
+        let _ = send_message(&control, &request, &[]);
+        let (offer, descriptors) = receive_message::<Result<Offer, String>>(&control)?;
         let offer = offer.map_err(anyhow::Error::msg)?;
         let mut descriptors = descriptors.into_iter();
         let mut take_descriptor = || descriptors.next().context("a socket is missing");
@@ -278,7 +258,6 @@ impl Takeover {
             id: offer.id,
             is_cordoned: offer.is_cordoned,
             channels,
-            has_copies,
             control,
             token,
             log: inherits_log.then_some(log),

@@ -48,23 +48,16 @@ const MAX_BACKLOG_SIZE: usize = 2 * DATAGRAM_BUFFER_SIZE;
 /// A lower bound of what Linux charges to that buffer for a packet, besides its payload.
 const MIN_PACKET_OVERHEAD: usize = 512;
 
-/// A node of link version 1 tells no packet size. This one fits every IPv6 path.
-const FALLBACK_PACKET_SIZE: usize = 1232;
-
 pub(super) enum Message {
     Link(Box<Link>),
     SetCordoned(bool),
     ReportMetrics(Sender<Metrics>),
-    /// Send copies of the backend sockets and perhaps of their buffers, and go on serving.
-    SendSockets {
-        channel: Arc<UnixStream>,
-        sends_copies: bool,
-    },
+    /// Send copies of the backend sockets and of their buffers, and go on serving.
+    SendSockets(Arc<UnixStream>),
     /// Stop serving, and send the rest on `channel`. Go on only if `resume` gets a message.
     HandOver {
         channel: Arc<UnixStream>,
         resume: Receiver<()>,
-        reads_extensions: bool,
     },
     /// Only ends the wait for events.
     Wake,
@@ -219,24 +212,15 @@ impl Worker {
                     // It fails only if the caller has stopped waiting.
                     let _ = reply.send(metrics);
                 }
-                Message::SendSockets {
-                    channel,
-                    sends_copies,
-                } => self.send_sockets(channel, sends_copies),
-                Message::HandOver {
-                    channel,
-                    resume,
-                    reads_extensions,
-                } => {
-                    self.connector.announce_closing_support(reads_extensions);
+                Message::SendSockets(channel) => self.send_sockets(channel),
+                Message::HandOver { channel, resume } => {
                     self.flush();
                     self.registry.is_owner.set(false);
-                    self.send_state(&channel, reads_extensions);
+                    self.send_state(&channel);
                     if resume.recv().is_err() {
                         return false;
                     }
                     self.registry.is_owner.set(true);
-                    self.connector.announce_closing_support(true);
                 }
                 Message::Wake => {}
                 Message::Stop => return false,
@@ -333,10 +317,6 @@ impl Worker {
             return Some(length);
         };
         end.datagram_address = Some(address);
-        if frames.is_empty() {
-            end.packet_size = FALLBACK_PACKET_SIZE;
-            end.send_probe(&self.socket, length);
-        }
         read_frames(frames, |key, frame| match frame {
             Frame::Probe(_) => end.send_probe(&self.socket, length),
             frame => self.connector.handle_frame(now, id, key, frame),

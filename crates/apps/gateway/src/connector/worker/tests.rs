@@ -45,19 +45,17 @@ fn fill_channel(mut channel: &UnixStream) -> usize {
 
 #[test]
 fn socket_list_does_not_block_the_worker_while_the_new_process_reads_nothing() {
-    for sends_copies in [true, false] {
-        let mut worker = create_worker();
-        let (channel, mut peer) = UnixStream::pair().unwrap();
-        channel.set_write_timeout(IO_TIMEOUT).unwrap();
-        peer.set_read_timeout(IO_TIMEOUT).unwrap();
-        let filler_size = fill_channel(&channel);
+    let mut worker = create_worker();
+    let (channel, mut peer) = UnixStream::pair().unwrap();
+    channel.set_write_timeout(IO_TIMEOUT).unwrap();
+    peer.set_read_timeout(IO_TIMEOUT).unwrap();
+    let filler_size = fill_channel(&channel);
 
-        // This thread is also the only reader, so a write on it would time out and end the channel.
-        worker.send_sockets(Arc::new(channel), sends_copies);
-        peer.read_exact(&mut vec![0; filler_size]).unwrap();
-        let (ids, _) = receive_message::<Vec<SocketId>>(&peer).unwrap();
-        assert!(ids.is_empty());
-    }
+    // This thread is also the only reader, so a write on it would time out and end the channel.
+    worker.send_sockets(Arc::new(channel));
+    peer.read_exact(&mut vec![0; filler_size]).unwrap();
+    let (ids, _) = receive_message::<Vec<SocketId>>(&peer).unwrap();
+    assert!(ids.is_empty());
 }
 
 #[test]
@@ -67,7 +65,7 @@ fn copy_does_not_block_the_worker_while_the_new_process_reads_nothing() {
     channel.set_write_timeout(IO_TIMEOUT).unwrap();
     peer.set_read_timeout(IO_TIMEOUT).unwrap();
     let channel = Arc::new(channel);
-    worker.send_sockets(channel.clone(), true);
+    worker.send_sockets(channel.clone());
     receive_message::<Vec<SocketId>>(&peer).unwrap();
     let filler_size = fill_channel(&channel);
 

@@ -16,16 +16,14 @@ use serde_bytes::ByteBuf;
 use super::copy_sender::CopySender;
 use super::{Link, Worker};
 use crate::connector::backend::{BackendSocket, SocketBackend};
-use crate::connector::handover::{
-    HandoverStep, reach_step, receive_extended_message, receive_message, send_message,
-};
+use crate::connector::handover::{HandoverStep, reach_step, receive_message, send_message};
 use crate::connector::{BufferCopy, Connector, OmittedBytes, SessionSocket, SocketId};
 use crate::link::LinkEnd;
 
 /// What follows the sessions: the links with their peers, and each backend socket with whether it was
 /// sent before. The descriptors of the links and of the other sockets go with it, in that order.
-/// The quarantined ports and the [`OmittedBytes`] come after it.
-type SavedWorker<End, Peer> = (Vec<(End, Peer)>, Vec<(SocketId, bool)>);
+/// The quarantined ports come third.
+type SavedWorker<End, Peer, Ports> = (Vec<(End, Peer)>, Vec<(SocketId, bool)>, Ports, OmittedBytes);
 
 /// What arrived before the freeze. The sockets are registered, and belong to no session yet.
 pub(in crate::connector) struct EarlySockets(BTreeMap<SocketId, BackendSocket>, Vec<BufferCopy>);
@@ -49,7 +47,7 @@ fn list_sockets(
 }
 
 impl Worker {
-    pub(super) fn send_sockets(&mut self, channel: Arc<UnixStream>, sends_copies: bool) {
+    pub(super) fn send_sockets(&mut self, channel: Arc<UnixStream>) {
         let sockets = list_sockets(&self.connector)
             .inspect(|(_, socket)| socket.is_sent.set(true))
             .map(|(id, socket)| (id, socket.share_socket()))
@@ -57,7 +55,7 @@ impl Worker {
         self.copy_progress = self.connector.start_copy();
         self.copy_sender = None;
         let result = CopySender::start(channel.clone(), sockets, self.mailbox.create_sender())
-            .map(|sender| self.copy_sender = sends_copies.then_some(sender));
+            .map(|sender| self.copy_sender = Some(sender));
         close_on_error(&channel, result.context("start the thread for the copies"));
     }
 
@@ -72,28 +70,23 @@ impl Worker {
         }
     }
 
-    /// Unless the new process `reads_extensions`, a link of version 1 stays, and its node dials again.
-    /// A socket that was reset stays too, because that process would take its end for a FIN.
-    pub(super) fn send_state(&mut self, channel: &UnixStream, reads_extensions: bool) {
+    pub(super) fn send_state(&mut self, channel: &UnixStream) {
         reach_step(HandoverStep::Frozen);
         let progress = std::mem::take(&mut self.copy_progress);
         let result = (self.connector).omit_copied_bytes(&progress, |connector, omitted| {
             let (links, mut descriptors): (Vec<_>, Vec<_>) = (self.links.values())
-                .filter(|link| link.end.stream.is_movable())
-                .filter(|link| reads_extensions || !link.end.stream.is_version_1())
                 .map(|link| ((&link.end, &link.peer), link.socket.as_fd()))
                 .unzip();
             let mut sockets = Vec::new();
-            let is_movable = |id| reads_extensions || !connector.is_socket_reset(id);
-            for (id, socket) in list_sockets(connector).filter(|(id, _)| is_movable(*id)) {
+            for (id, socket) in list_sockets(connector) {
                 sockets.push((id, socket.is_sent.get()));
                 descriptors.extend((!socket.is_sent.get()).then(|| socket.as_fd()));
             }
-            let saved: SavedWorker<_, _> = (links, sockets);
-            let extension = (self.registry.quarantine.save(), omitted);
+            let ports = self.registry.quarantine.save();
+            let saved: SavedWorker<_, _, _> = (links, sockets, ports, omitted);
             (connector.save_sessions())
                 .try_for_each(|part| send_message(channel, &ByteBuf::from(part), &[]))?;
-            send_message(channel, &(saved, extension), &descriptors)
+            send_message(channel, &saved, &descriptors)
         });
         close_on_error(channel, result);
         reach_step(HandoverStep::Sent);
@@ -101,14 +94,13 @@ impl Worker {
 
     /// Neither this nor [`receive_state`](Self::receive_state) reads or writes any of the sockets,
     /// because the old process serves them or may resume.
-    pub fn receive_sockets(&self, channel: &UnixStream, has_copies: bool) -> Result<EarlySockets> {
+    pub fn receive_sockets(&self, channel: &UnixStream) -> Result<EarlySockets> {
         let (ids, descriptors): (Vec<SocketId>, _) = receive_message(channel)?;
         let backend = SocketBackend(self.registry.clone());
         let sockets = (ids.into_iter().zip(descriptors))
             .map(|(id, descriptor)| Ok((id, backend.adopt(id, descriptor.into())?)));
         let mut early = EarlySockets(sockets.collect::<Result<_>>()?, Vec::new());
-        while has_copies
-            && let (batch, _) = receive_message::<Vec<BufferCopy>>(channel)?
+        while let (batch, _) = receive_message::<Vec<BufferCopy>>(channel)?
             && !batch.is_empty()
         {
             early.1.extend(batch);
@@ -120,8 +112,8 @@ impl Worker {
     pub fn receive_state(&mut self, channel: &UnixStream, mut early: EarlySockets) -> Result<()> {
         let read_part = || Ok(receive_message::<ByteBuf>(channel)?.0.into_vec());
         let link_ids = self.connector.restore_sessions(read_part)?;
-        let (((links, sockets), (ports, omitted)), descriptors) =
-            receive_extended_message::<SavedWorker<LinkEnd, String>, (_, OmittedBytes)>(channel)?;
+        let ((links, sockets, ports, omitted), descriptors) =
+            receive_message::<SavedWorker<LinkEnd, String, _>>(channel)?;
         self.registry.quarantine.restore(ports);
         self.connector.insert_copies(early.1, omitted)?;
         reach_step(HandoverStep::Received);

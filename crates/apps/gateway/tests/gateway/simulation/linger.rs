@@ -143,26 +143,18 @@ fn input_beyond_the_connectors_store_is_backpressured_while_the_link_is_up() {
 }
 
 #[test]
-fn input_is_backpressured_while_the_link_is_down_or_the_connector_ignores_the_close() {
-    for is_link_down in [true, false] {
-        let mut simulation = Simulation::start_traffic(0);
-        simulation.send_on_stream(0, StreamId(4), &[1; 100_000], None);
-        match is_link_down {
-            true => simulation.toggle_link(0),
-            false => simulation.connector.announce_closing_support(false),
-        }
-        simulation.flush_connector();
-        (0..10).for_each(|_| simulation.deliver_to_node(0));
-        let (client, gateway) = (&mut simulation.clients[0], &mut simulation.nodes[0].gateway);
-        let state = client.state.as_mut().unwrap();
-        client.connection.is_closed = true;
-        gateway.handle_close(state, &mut client.connection);
-        assert!(gateway.is_input_backpressured(state));
-        assert_eq!(
-            client.connection.timer,
-            is_link_down.then_some(RESUME_TIMEOUT)
-        );
-    }
+fn input_is_backpressured_while_the_link_is_down() {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.send_on_stream(0, StreamId(4), &[1; 100_000], None);
+    simulation.toggle_link(0);
+    simulation.flush_connector();
+    (0..10).for_each(|_| simulation.deliver_to_node(0));
+    let (client, gateway) = (&mut simulation.clients[0], &mut simulation.nodes[0].gateway);
+    let state = client.state.as_mut().unwrap();
+    client.connection.is_closed = true;
+    gateway.handle_close(state, &mut client.connection);
+    assert!(gateway.is_input_backpressured(state));
+    assert_eq!(client.connection.timer, Some(RESUME_TIMEOUT));
 }
 
 /// Each of its reads follows a write, as that of a backend that greets first.
