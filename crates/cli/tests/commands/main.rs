@@ -28,6 +28,7 @@ mod rooms;
 mod scale;
 mod site_network;
 mod soak;
+mod stored_files;
 mod support;
 mod unfit_targets;
 mod unlisted_nodes;
