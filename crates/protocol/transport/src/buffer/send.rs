@@ -68,6 +68,12 @@ impl SendBuffer {
         lost.or_else(|| Some(self.sent_offset..self.end_offset()).filter(|new| !new.is_empty()))
     }
 
+    /// Whether the byte at `offset` was sent at least once.
+    #[inline]
+    pub fn was_sent(&self, offset: u64) -> bool {
+        offset < self.sent_offset
+    }
+
     /// Copies `range`, a prefix of [`Self::next_range`], to `output` and marks it as sent.
     #[inline]
     pub fn take(&mut self, range: Range<u64>, output: &mut [u8]) {

@@ -1,6 +1,6 @@
 //! Connection termination ([RFC 9000 §10](https://www.rfc-editor.org/rfc/rfc9000#section-10)).
 
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, Purpose};
 
 use super::transmit::Contents;
 use super::{Connection, DecryptedPacket, Phase, Transmit};
@@ -294,6 +294,6 @@ impl Connection {
                 self.finish_packet(context, space, &draft, datagram, Contents::default());
             }
         }
-        Some(self.prepare_transmit(length, false))
+        Some(self.prepare_transmit(length, Purpose::Close))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use quic_handoff_types::{Ecn, Instant};
+use quic_handoff_types::{Ecn, Instant, Purpose};
 
 use super::ack_frequency::AckFrequency;
 use super::send_limits::Permission;
@@ -22,6 +22,8 @@ pub struct Transmit {
     pub length: usize,
     /// The ECN codepoint for the IP header.
     pub ecn: Ecn,
+    /// Why it is sent.
+    pub purpose: Purpose,
 }
 
 /// What a packet holds, as far as loss recovery is concerned.
@@ -144,7 +146,16 @@ impl Connection {
                 0
             },
         );
-        let transmit = self.prepare_transmit(draft.end(), contents.is_ack_eliciting);
+        let has_retransmission =
+            std::mem::take(&mut self.recovery.frames(SPACE).has_retransmission);
+        let purpose = match permission {
+            _ if !contents.is_ack_eliciting => Purpose::Ack,
+            Permission::Probe => Purpose::Probe,
+            _ if has_retransmission => Purpose::Retransmission,
+            _ if self.idle.is_ping_due() => Purpose::Ping,
+            _ => Purpose::Data,
+        };
+        let transmit = self.prepare_transmit(draft.end(), purpose);
         self.finish_packet(context, SPACE, &draft, datagram, contents);
         Some(transmit)
     }
@@ -266,6 +277,7 @@ impl Connection {
             destination: path.address,
             length: draft.end(),
             ecn: Ecn::NotEct,
+            purpose: Purpose::PathProbe,
         };
         let contents = Contents {
             is_on_standby_path: true,
@@ -289,7 +301,7 @@ impl Connection {
         };
         draft.append(datagram, |writer| frame.write(writer));
         draft.pad(datagram, datagram.len());
-        let transmit = self.prepare_transmit(draft.end(), true);
+        let transmit = self.prepare_transmit(draft.end(), Purpose::PathProbe);
         let contents = Contents {
             has_ack: false,
             is_ack_eliciting: true,
@@ -324,12 +336,14 @@ impl Connection {
     /// Accounts for a datagram on the active path. It precedes [`Self::finish_packet`], which can
     /// change the ECN codepoint.
     #[inline]
-    pub(super) fn prepare_transmit(&mut self, length: usize, is_ack_eliciting: bool) -> Transmit {
+    pub(super) fn prepare_transmit(&mut self, length: usize, purpose: Purpose) -> Transmit {
+        let is_ack_eliciting = !matches!(purpose, Purpose::Ack | Purpose::Close);
         self.paths.active.record_sent(length);
         Transmit {
             destination: self.paths.active.address,
             length,
             ecn: self.recovery.ecn_codepoint(is_ack_eliciting),
+            purpose,
         }
     }
 

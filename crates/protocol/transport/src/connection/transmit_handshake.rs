@@ -1,5 +1,7 @@
 //! The send path of Initial and Handshake packets.
 
+use quic_handoff_types::Purpose;
+
 use super::transmit::Contents;
 use super::{Connection, Transmit};
 use crate::context::Context;
@@ -36,7 +38,7 @@ impl Connection {
             contents.is_ack_eliciting = Frame::Ping.write(writer)
         });
         draft.pad(datagram, 0);
-        let transmit = self.prepare_transmit(draft.end(), true);
+        let transmit = self.prepare_transmit(draft.end(), Purpose::Handshake);
         self.finish_packet(context, SPACE, &draft, datagram, contents);
         Some(transmit)
     }
@@ -73,7 +75,7 @@ impl Connection {
             last.pad(datagram, MIN_DATAGRAM_SIZE);
             contents.is_padded = true;
         }
-        let transmit = self.prepare_transmit(last.end(), true);
+        let transmit = self.prepare_transmit(last.end(), Purpose::Handshake);
         for (space, draft, contents) in packets.into_iter().flatten() {
             self.finish_packet(context, space, &draft, datagram, contents);
         }

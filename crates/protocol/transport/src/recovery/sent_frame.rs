@@ -156,6 +156,8 @@ impl SentFrame {
 pub struct FrameLog {
     frames: VecDeque<SentFrame>,
     start_position: u32,
+    /// Whether the packet that is being built repeats stream data.
+    pub has_retransmission: bool,
 }
 
 impl FrameLog {

@@ -106,6 +106,7 @@ impl SendHalf {
         else {
             return false;
         };
+        packet.log.has_retransmission |= self.buffer.was_sent(offset);
         self.buffer.take(
             offset..offset + length as u64,
             packet.writer.reserve_bytes(length),

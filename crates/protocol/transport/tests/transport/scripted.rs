@@ -341,7 +341,7 @@ impl ScriptedClient {
         let Transmit {
             destination,
             length: datagram_size,
-            ecn: _,
+            ..
         } = transmit;
         let mut reader = Reader::new(&bytes[1..]);
         let (space, destination_id, protected_length) = if bytes[0] & 0x80 == 0 {

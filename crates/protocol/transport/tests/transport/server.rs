@@ -231,6 +231,7 @@ impl Server {
                         destination: source,
                         length,
                         ecn: Ecn::NotEct,
+                        purpose: quic_handoff_types::Purpose::Close,
                     },
                     response,
                 ));
