@@ -96,6 +96,21 @@ impl Simulation<'_> {
             } => {
                 self.impair_link(members, direction, conditions, duration);
             }
+            Action::ImpairNetwork {
+                conditions,
+                duration,
+            } => {
+                (simulation.network).impair_all_links(conditions, now + duration);
+                let duration = self.compute_outage_duration(duration + conditions.delay);
+                for node in 1..=self.simulation.scenario.node_count {
+                    self.record_fault(FaultKind::Outage(node), duration);
+                }
+            }
+            Action::LimitCapacity {
+                bottleneck,
+                percent,
+                queue_time,
+            } => self.limit_capacity(bottleneck, percent, queue_time),
             Action::Partition {
                 members,
                 direction,

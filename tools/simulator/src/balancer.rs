@@ -8,11 +8,11 @@ use quic_handoff_history::Direction;
 use quic_handoff_routing::{IdFormat, read_destination_id};
 use rustc_hash::FxBuildHasher;
 
-use crate::Ingress;
 use crate::events::Event;
 use crate::node::WorkerInput;
 use crate::router::{Origin, RouterProcess};
 use crate::simulation::Simulation;
+use crate::{Ingress, Member};
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -36,6 +36,11 @@ impl Simulation<'_> {
                 .filter(|(_, it)| is_used(it));
             if let Some((index, router)) = live_routers.nth(hash % live_count.max(1)) {
                 (simulation.recorder).record_router_client(simulation.now, index, client_address);
+                (simulation.traffic)
+                    .record_packet_from_client(simulation.now, Member::Router(index));
+                if simulation.scenario.has_router_nat {
+                    (simulation.nat_routers).insert(client_address, Member::Router(index));
+                }
                 router.receive_datagram(simulation, Origin::Client(client_address), bytes);
             }
             return;
@@ -49,6 +54,7 @@ impl Simulation<'_> {
         }) else {
             return;
         };
+        (simulation.traffic).record_packet_from_client(simulation.now, Member::Node(server_id));
         if simulation.blocked_service_nodes.contains(&server_id) {
             return;
         }

@@ -84,7 +84,8 @@ impl Clients {
         let options = ClientOptions {
             client_id: index as u32,
             seed: simulation.scenario.seed,
-            records_history: true,
+            records_history: simulation.scenario.checks_histories,
+            records_samples: true,
             ..ClientOptions::default()
         };
         let mut client = Client::connect(&self.connector, profile, options, simulation.now);
@@ -141,6 +142,9 @@ impl Clients {
             return;
         };
         update(&mut entry.client);
+        for sample in entry.client.drain_samples() {
+            simulation.traffic.record_reply(sample);
+        }
         let mut buffer = Vec::new();
         while let Some(path) = entry.client.poll_transmit(simulation.now, &mut buffer) {
             if entry.is_cut(simulation.now, Direction::Outbound) {

@@ -96,6 +96,8 @@ fn classify_action(action: &Action) -> String {
             };
             (link, impairment)
         }
+        Action::ImpairNetwork { .. } => ("network", "impairment"),
+        Action::LimitCapacity { .. } => ("site", "capacity limit"),
         Action::Drain { .. } | Action::Terminate(_) => ("operator", "second drain"),
         Action::DeclareDead(_) => ("operator", "declaration of a death"),
         Action::Undrain(_) | Action::Cordon(_) => ("operator", "cancellation"),

@@ -31,6 +31,8 @@ pub(crate) enum Event {
     Wake(Thread),
     /// A datagram leaves its sender's network interface.
     Depart(Datagram),
+    /// A datagram reaches the network interface of a member, which may queue it.
+    ReachInterface(Member, Datagram),
     Arrive(Datagram),
     /// A client's datagram reaches the service address.
     Enter(SocketAddr, Vec<u8>),

@@ -7,6 +7,7 @@
 mod actions;
 mod availability;
 mod balancer;
+mod capacity;
 mod clients;
 mod command;
 mod coverage;
@@ -26,6 +27,7 @@ mod router;
 mod scenario;
 mod simulation;
 mod simulation_state;
+mod traffic;
 
 pub use command::{Arguments, run_simulate};
 pub use coverage::Coverage;
@@ -34,6 +36,7 @@ pub use matches::MatchSettings;
 pub use outcome::{DrainOutcome, Outcome, Totals};
 pub use rooms::create_rooms_workload;
 pub use scenario::{
-    Action, Direction, Ingress, LinkConditions, Member, Scenario, TargetDefect, Trigger,
+    Action, Bottleneck, Direction, Ingress, LinkConditions, Member, Scenario, TargetDefect, Trigger,
 };
 pub use simulation::run_scenario;
+pub use traffic::{SentDatagrams, Traffic, TrafficSample};

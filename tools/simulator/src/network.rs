@@ -99,6 +99,7 @@ pub(crate) fn draw_delays(
     delays.into_iter().take(copy_count)
 }
 
+#[derive(Default)]
 struct Impairment {
     conditions: LinkConditions,
     end_time: Instant,
@@ -110,6 +111,8 @@ struct Impairment {
 #[derive(Default)]
 pub(crate) struct Network {
     impairments: BTreeMap<(Member, Member), Impairment>,
+    /// Applies to the links without an impairment of their own, which share its rate.
+    site_impairment: Impairment,
 }
 
 impl Network {
@@ -130,10 +133,16 @@ impl Network {
         );
     }
 
+    pub(crate) fn impair_all_links(&mut self, conditions: LinkConditions, end_time: Instant) {
+        self.site_impairment.conditions = conditions;
+        self.site_impairment.end_time = end_time;
+    }
+
     pub(crate) fn is_cut(&self, now: Instant, link: (Member, Member)) -> bool {
-        (self.impairments.get(&link)).is_some_and(|impairment| {
-            now < impairment.end_time && impairment.conditions.loss_rate >= 1.0
-        })
+        (self.impairments.get(&link).into_iter())
+            .chain([&self.site_impairment])
+            .find(|impairment| now < impairment.end_time)
+            .is_some_and(|impairment| impairment.conditions.loss_rate >= 1.0)
     }
 
     /// When the copies of a datagram of `length` bytes arrive.
@@ -145,10 +154,9 @@ impl Network {
         random: &mut Random,
     ) -> impl Iterator<Item = Instant> + use<> {
         let (mut conditions, mut start) = (LinkConditions::default(), now);
-        if let Some(impairment) = self
-            .impairments
-            .get_mut(&link)
-            .filter(|impairment| now < impairment.end_time)
+        if let Some(impairment) = (self.impairments.get_mut(&link).into_iter())
+            .chain([&mut self.site_impairment])
+            .find(|impairment| now < impairment.end_time)
         {
             conditions = impairment.conditions;
             if impairment.idle_time - now > MAX_QUEUE_DELAY {

@@ -6,7 +6,7 @@ use quic_handoff_admin::DrainProgress;
 use quic_handoff_checker::Report;
 use quic_handoff_load::ClientSummary;
 
-use crate::{Action, Trigger};
+use crate::{Action, Traffic, Trigger};
 
 /// The result of one simulation.
 #[derive(Clone, Debug)]
@@ -21,6 +21,8 @@ pub struct Outcome {
     pub drains: Vec<DrainOutcome>,
     /// Totals over all nodes.
     pub totals: Totals,
+    /// What was sent in each second.
+    pub traffic: Traffic,
     /// The actions that a protocol step or a drain phase triggered.
     pub fired_actions: Vec<(Trigger, Action)>,
     /// The number of actions whose trigger never fired.

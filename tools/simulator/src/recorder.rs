@@ -56,13 +56,14 @@ pub(crate) struct Recorder {
     pub application_sender: Sender<ApplicationRecord>,
     application_receiver: Receiver<ApplicationRecord>,
     pub faults: Vec<Fault>,
+    records_packets: bool,
     wire: Vec<WireEntry>,
     wire_bytes: Vec<u8>,
     capture_reader: CaptureReader,
 }
 
-impl Default for Recorder {
-    fn default() -> Self {
+impl Recorder {
+    pub(crate) fn new(records_packets: bool) -> Self {
         let (application_sender, application_receiver) = mpsc::channel();
         Self {
             log: Vec::new(),
@@ -82,14 +83,13 @@ impl Default for Recorder {
             application_sender,
             application_receiver,
             faults: Vec::new(),
+            records_packets,
             wire: Vec::new(),
             wire_bytes: Vec::new(),
             capture_reader: CaptureReader::default(),
         }
     }
-}
 
-impl Recorder {
     pub(crate) fn log(&mut self, time: Instant, message: fmt::Arguments<'_>) {
         self.log.push((time, message.to_string()));
     }
@@ -216,6 +216,9 @@ impl Recorder {
         client_address: SocketAddr,
         datagram: &[u8],
     ) {
+        if !self.records_packets {
+            return;
+        }
         let start = self.wire_bytes.len();
         self.wire_bytes.extend_from_slice(datagram);
         let range = start..self.wire_bytes.len();
@@ -276,6 +279,9 @@ impl Recorder {
         key_log: &str,
         clients: Vec<ClientRecord<'_>>,
     ) -> Report {
+        if !scenario.checks_histories {
+            return check_histories(&Histories::default(), 1);
+        }
         let wire = self.wire.iter().map(|entry| WireRecord {
             time_us: entry.time.as_micros(),
             server_id: entry.server_id,

@@ -14,6 +14,9 @@ use crate::events::{Thread, Timer};
 use crate::network::SERVICE_ADDRESS;
 use crate::simulation_state::SimulationState;
 
+/// The most datagrams that a router with a CPU limit reads from one socket before it sends.
+const BATCH_SIZE: usize = 16;
+
 /// The socket that a datagram arrived on.
 pub(crate) enum Origin {
     Client(SocketAddr),
@@ -27,8 +30,9 @@ pub(crate) struct RouterProcess {
     membership: Membership,
     forwarder: Forwarder,
     inbox: Vec<(Origin, Vec<u8>)>,
-    /// Tunnel datagrams wait here until `idle_time`, when the earlier replies have been sent.
-    tunnel_queue: VecDeque<Vec<u8>>,
+    /// Datagrams that cost CPU time wait in these until `idle_time`, when the earlier ones are handled.
+    tunnel_queue: VecDeque<(Origin, Vec<u8>)>,
+    client_queue: VecDeque<(Origin, Vec<u8>)>,
     idle_time: Instant,
     pub reply_cost: Duration,
     /// When it lost its link to the clients, or [`Instant::NEVER`].
@@ -58,6 +62,7 @@ impl RouterProcess {
             membership: Membership::new(config, simulation.now, &mut simulation.random),
             inbox: Vec::new(),
             tunnel_queue: VecDeque::new(),
+            client_queue: VecDeque::new(),
             idle_time: simulation.now,
             reply_cost: Duration::ZERO,
             disconnection_time: Instant::NEVER,
@@ -83,12 +88,21 @@ impl RouterProcess {
         origin: Origin,
         bytes: Vec<u8>,
     ) {
-        match origin {
+        let cpu = simulation.capacity.router_cpu;
+        let queue = match origin {
             Origin::Client(_) if simulation.now >= self.disconnection_time => return,
-            Origin::Site(Channel::Tunnel) if !self.reply_cost.is_zero() => {
-                self.tunnel_queue.push_back(bytes)
+            Origin::Client(_) if !cpu.datagram_cost.is_zero() => Some(&mut self.client_queue),
+            Origin::Site(Channel::Tunnel) if !(cpu.datagram_cost + self.reply_cost).is_zero() => {
+                Some(&mut self.tunnel_queue)
             }
-            _ => self.inbox.push((origin, bytes)),
+            _ => None,
+        };
+        match queue {
+            Some(queue) if queue.len() >= cpu.max_queue_length => {
+                return simulation.traffic.record_overflow(simulation.now);
+            }
+            Some(queue) => queue.push_back((origin, bytes)),
+            None => self.inbox.push((origin, bytes)),
         }
         self.timer.wake_by(simulation.now, &mut simulation.queue);
     }
@@ -101,8 +115,20 @@ impl RouterProcess {
         {
             return;
         }
-        let next = self.tunnel_queue.pop_front_if(|_| now >= self.idle_time);
-        (self.inbox).extend(next.map(|bytes| (Origin::Site(Channel::Tunnel), bytes)));
+        let datagram_cost = simulation.capacity.router_cpu.datagram_cost;
+        let mut datagram_count = 0;
+        if now >= self.idle_time {
+            let max_count = if datagram_cost.is_zero() {
+                1
+            } else {
+                BATCH_SIZE
+            };
+            for queue in [&mut self.client_queue, &mut self.tunnel_queue] {
+                let count = queue.len().min(max_count);
+                self.inbox.extend(queue.drain(..count));
+                datagram_count += count as u32;
+            }
+        }
         self.forwarder.advance_time(now);
         for (origin, mut bytes) in self.inbox.drain(..) {
             match origin {
@@ -125,13 +151,17 @@ impl RouterProcess {
                             simulation.send_datagram(member, address, reply.to_vec());
                         }
                         self.idle_time = self.idle_time.max(now) + self.reply_cost;
+                        datagram_count += 1;
                         true
                     },
                 ),
             }
         }
-        self.forwarder
-            .flush(now, |gso_batch| simulation.send_batch(member, gso_batch));
+        self.forwarder.flush(now, |gso_batch| {
+            datagram_count += gso_batch.datagrams().count() as u32;
+            simulation.send_batch(member, gso_batch)
+        });
+        self.idle_time = self.idle_time.max(now) + datagram_cost * datagram_count;
         self.membership.handle_timeout(now);
         if let Some(table) = self.membership.poll_table(now) {
             self.forwarder.set_table(table);
@@ -141,7 +171,7 @@ impl RouterProcess {
             .flush(now, |gso_batch| simulation.send_batch(member, gso_batch));
         self.timer
             .wake_by(self.membership.next_timeout(), &mut simulation.queue);
-        if !self.tunnel_queue.is_empty() {
+        if !self.tunnel_queue.is_empty() || !self.client_queue.is_empty() {
             (self.timer).wake_by(self.idle_time.max(now), &mut simulation.queue);
         }
     }

@@ -20,6 +20,9 @@ pub struct Scenario {
     pub router_count: u8,
     /// How client packets enter and leave the site.
     pub ingress: Ingress,
+    /// Whether a client gets only the replies of the router that had its latest packet, as behind a NAT
+    /// on each router.
+    pub has_router_nat: bool,
     /// The layout of connection IDs.
     pub id_format: IdFormat,
     /// How late routers or the external balancer apply changes.
@@ -64,6 +67,11 @@ pub struct Scenario {
     pub may_lack_target: bool,
     /// Whether the log lists every packet between a client and a node.
     pub logs_packets: bool,
+    /// Whether packets and messages are recorded for the history checker, which a long or large run has
+    /// no memory for. Without them its report lacks evidence, and only the invariants are checked.
+    pub checks_histories: bool,
+    /// The least time for which the initial clients run once all have connected.
+    pub min_duration: Duration,
     /// Each action runs once, when its trigger first fires.
     pub actions: Vec<(Trigger, Action)>,
 }
@@ -77,6 +85,7 @@ impl Scenario {
             worker_count: 1,
             router_count: 1,
             ingress: Ingress::Relay,
+            has_router_nat: false,
             id_format: IdFormat::Encrypted,
             routing_lag: Duration::ZERO,
             drain_duration: Duration::ZERO,
@@ -98,6 +107,8 @@ impl Scenario {
             allows_refusal: false,
             may_lack_target: false,
             logs_packets: false,
+            checks_histories: true,
+            min_duration: Duration::ZERO,
             actions: Vec::new(),
         }
     }
@@ -161,7 +172,7 @@ impl TargetDefect {
 }
 
 /// A machine of the site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Member {
     /// The node with this server ID.
     Node(u16),
@@ -233,6 +244,29 @@ impl LinkConditions {
     };
 }
 
+/// A resource that limits the site's packet rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bottleneck {
+    /// One policer for all datagrams between members. It delays none, and its queue is a burst allowance.
+    Network,
+    /// Each member's interface to the site, with one queue for what it sends and receives.
+    Interfaces,
+    /// The CPU time of each node's workers, and their receive buffers.
+    WorkerCpu,
+    /// The CPU time of each router, and its receive buffers.
+    RouterCpu,
+}
+
+impl Bottleneck {
+    /// Every bottleneck.
+    pub const ALL: [Self; 4] = [
+        Self::Network,
+        Self::Interfaces,
+        Self::WorkerCpu,
+        Self::RouterCpu,
+    ];
+}
+
 /// An operator's request, a fault, or something that clients do. A request to a dead process is
 /// ignored. `clients` are indexes in the order of connection.
 #[derive(Clone, Debug, PartialEq)]
@@ -275,6 +309,18 @@ pub enum Action {
         direction: Direction,
         conditions: LinkConditions,
         duration: Duration,
+    },
+    /// Impairs each link between members that has no impairment of its own.
+    ImpairNetwork {
+        conditions: LinkConditions,
+        duration: Duration,
+    },
+    /// From now on, `bottleneck` carries `percent` of the datagrams that it has had in the last 3 s, and queues
+    /// `queue_time` of them. It is no fault. It ends when the clients finish, which all do at once.
+    LimitCapacity {
+        bottleneck: Bottleneck,
+        percent: u32,
+        queue_time: Duration,
     },
     /// Cuts the links between `members` and all other members.
     Partition {

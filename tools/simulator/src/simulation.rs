@@ -16,6 +16,7 @@ use crate::network::{Socket, draw_delays, resolve_address};
 use crate::node::{ControlInput, NodeProcess, WorkerInput};
 use crate::router::{Origin, RouterProcess};
 use crate::simulation_state::SimulationState;
+use crate::traffic::TrafficMeter;
 use crate::{Ingress, Member, Outcome, Scenario, Trigger};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -111,7 +112,8 @@ impl Simulation<'_> {
 
     fn run_actions(&mut self) {
         let simulation = &mut self.simulation;
-        simulation.extend_activity(simulation.now);
+        simulation.traffic = TrafficMeter::new(simulation.now);
+        simulation.extend_activity(simulation.now + simulation.scenario.min_duration);
         for (trigger, action) in simulation.scenario.actions.iter().cloned() {
             match trigger {
                 Trigger::Time(delay) => simulation.schedule_action(simulation.now + delay, action),
@@ -129,6 +131,7 @@ impl Simulation<'_> {
         let unfired_count = std::mem::take(&mut self.simulation.waiting_actions).len();
         let now = self.simulation.now;
         self.simulation.log(format_args!("clients finish"));
+        self.simulation.capacity = Default::default();
         for index in 0..self.clients.count() {
             self.clients
                 .update_client(&mut self.simulation, index, |client| client.finish(now));
@@ -161,6 +164,7 @@ impl Simulation<'_> {
             invariant_violations: recorder.invariant_violations,
             drains: recorder.drain_outcomes,
             totals: recorder.totals,
+            traffic: self.simulation.traffic.traffic,
             fired_actions: self.simulation.fired_actions,
             unfired_count,
         }
@@ -195,6 +199,13 @@ impl Simulation<'_> {
         match event {
             Event::Wake(thread) => self.wake_thread(thread),
             Event::Depart(datagram) => self.transmit_datagram(datagram),
+            Event::ReachInterface(member, datagram) => {
+                match simulation.capacity.cross_interface(simulation.now, member) {
+                    Some(time) if time == simulation.now => self.deliver_datagram(datagram),
+                    Some(time) => simulation.queue.schedule(time, Event::Arrive(datagram)),
+                    None => simulation.traffic.record_overflow(simulation.now),
+                }
+            }
             Event::Arrive(datagram) => self.deliver_datagram(datagram),
             Event::Enter(client_address, bytes) => self.balance_datagram(client_address, bytes),
             Event::Control(server_id, incarnation, input) => {
@@ -298,8 +309,13 @@ impl Simulation<'_> {
     ) {
         let simulation = &mut self.simulation;
         let now = simulation.now;
+        let mut receiver = None;
         let mut arrival_times: Vec<Instant> = match resolve_address(destination) {
             Socket::Client { index, .. } => {
+                simulation.traffic.record_packet_to_client(now, sender);
+                if (simulation.nat_routers.get(&destination)).is_some_and(|it| *it != sender) {
+                    return;
+                }
                 if let Member::Node(server_id) = sender {
                     simulation.recorder.record_packet(
                         now,
@@ -327,6 +343,13 @@ impl Simulation<'_> {
                 channel,
                 worker_index,
             } => {
+                receiver = Some(member);
+                (simulation.traffic).record_site_datagram(
+                    now,
+                    (sender, member),
+                    channel,
+                    bytes.len(),
+                );
                 let is_blocked = |&(from, to, first_worker): &(Member, Member, u8)| {
                     (from, to) == (sender, member) && worker_index >= first_worker
                 };
@@ -347,9 +370,14 @@ impl Simulation<'_> {
                     (simulation.recorder)
                         .record_tunnel_datagram(now, server_id, direction, &mut bytes);
                 }
+                let Some(time) = (simulation.capacity.cross_interface(now, sender))
+                    .filter(|_| simulation.capacity.pass_policer(now))
+                else {
+                    return simulation.traffic.record_overflow(now);
+                };
                 simulation
                     .network
-                    .draw_arrival_times(now, (sender, member), bytes.len(), &mut simulation.random)
+                    .draw_arrival_times(time, (sender, member), bytes.len(), &mut simulation.random)
                     .collect()
             }
         };
@@ -359,14 +387,16 @@ impl Simulation<'_> {
             } else {
                 bytes.clone()
             };
-            simulation.queue.schedule(
-                time,
-                Event::Arrive(Datagram {
-                    sender,
-                    destination,
-                    bytes,
-                }),
-            );
+            let datagram = Datagram {
+                sender,
+                destination,
+                bytes,
+            };
+            let event = match receiver {
+                Some(member) => Event::ReachInterface(member, datagram),
+                None => Event::Arrive(datagram),
+            };
+            simulation.queue.schedule(time, event);
         }
     }
 

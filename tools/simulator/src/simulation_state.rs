@@ -9,13 +9,16 @@ use std::time::Duration;
 use quic_handoff_routing::{Endpoint, GsoBatch, Incarnation, MemberInfo, MembershipConfig, Role};
 use quic_handoff_types::{Instant, Random, ServerId};
 use rand::SeedableRng;
+use rustc_hash::FxHashMap;
 
+use crate::capacity::Capacity;
 use crate::credentials::CREDENTIALS;
 use crate::events::{Datagram, Event, EventQueue};
 use crate::id_rotation::IdRotation;
 use crate::network::{Network, get_site_address};
 use crate::node::MemoryStore;
 use crate::recorder::Recorder;
+use crate::traffic::TrafficMeter;
 use crate::{Action, Member, Scenario, Trigger};
 
 pub(crate) const SEED_NODES: [u16; 2] = [1, 2];
@@ -26,6 +29,8 @@ pub(crate) struct SimulationState<'a> {
     pub random: Random,
     pub queue: EventQueue,
     pub network: Network,
+    pub capacity: Capacity,
+    pub traffic: TrafficMeter,
     pub recorder: Recorder,
     /// The actions whose triggers have not fired.
     pub waiting_actions: Vec<(Trigger, Action)>,
@@ -39,6 +44,8 @@ pub(crate) struct SimulationState<'a> {
     pub blocked_service_nodes: Vec<u16>,
     /// The nodes of [`Action::RemoveFromBalancer`].
     pub unused_nodes: Vec<u16>,
+    /// With [`Scenario::has_router_nat`], the router of each client address.
+    pub nat_routers: FxHashMap<SocketAddr, Member>,
     pub id_rotation: IdRotation,
     pub generation_stores: BTreeMap<u16, Arc<MemoryStore>>,
     /// When the last scheduled action runs, or the last fault ends.
@@ -53,7 +60,9 @@ impl<'a> SimulationState<'a> {
             random: Random::seed_from_u64(scenario.seed),
             queue: EventQueue::default(),
             network: Network::default(),
-            recorder: Recorder::default(),
+            capacity: Capacity::default(),
+            traffic: TrafficMeter::default(),
+            recorder: Recorder::new(scenario.checks_histories),
             waiting_actions: Vec::new(),
             fired_actions: Vec::new(),
             first_server_key_update_time: None,
@@ -61,6 +70,7 @@ impl<'a> SimulationState<'a> {
             blocked_tunnels: Vec::new(),
             blocked_service_nodes: Vec::new(),
             unused_nodes: Vec::new(),
+            nat_routers: FxHashMap::default(),
             id_rotation: IdRotation::default(),
             generation_stores: BTreeMap::new(),
             activity_end_time: Instant::default(),

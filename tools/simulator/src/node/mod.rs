@@ -450,8 +450,9 @@ fn start_worker(
         simulation.recorder.application_sender.clone(),
         is_killed.clone(),
     );
+    let checks_histories = simulation.scenario.checks_histories;
     let history = ApplicationHistory::from_sink(move |record| {
-        if !is_muted.load(Ordering::Relaxed) {
+        if checks_histories && !is_muted.load(Ordering::Relaxed) {
             sender
                 .send(record)
                 .expect("the recorder outlives the workers");

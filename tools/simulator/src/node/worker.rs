@@ -83,6 +83,9 @@ impl WorkerThread {
     pub(super) fn push_input(&mut self, simulation: &mut SimulationState, input: WorkerInput) {
         match input {
             WorkerInput::Site(Channel::Tunnel, _) | WorkerInput::Service(..) => {
+                if self.client_inputs.len() >= simulation.capacity.worker_cpu.max_queue_length {
+                    return simulation.traffic.record_overflow(simulation.now);
+                }
                 self.client_inputs.push_back(input)
             }
             _ => self.urgent_inputs.push(input),
@@ -277,7 +280,9 @@ impl ThreadOutput<'_, '_> {
     }
 
     fn spend_datagram_time(&mut self, datagram: &[u8]) {
-        self.spend_cpu_time(compute_datagram_cost(datagram) + self.machine.extra_datagram_cost);
+        let cost =
+            compute_datagram_cost(datagram).max(self.simulation.capacity.worker_cpu.datagram_cost);
+        self.spend_cpu_time(cost + self.machine.extra_datagram_cost);
     }
 
     fn spend_cpu_time(&mut self, cost: Duration) {

@@ -30,6 +30,7 @@ mod rooms;
 mod routers;
 mod seeds;
 mod sources;
+mod stability;
 mod targets;
 
 use std::time::Duration;
