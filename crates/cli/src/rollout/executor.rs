@@ -9,6 +9,7 @@ use quic_handoff_admin::MemberStatus;
 use quic_handoff_types::ServerId;
 
 use super::Arguments;
+use super::handshakes::Roots;
 use super::ledger::{Ledger, lock_mutex};
 use super::monitor::{MONITOR_INTERVAL, Monitor};
 use super::patch::{NodePatch, Outcome};
@@ -30,6 +31,7 @@ pub struct Executor<'a> {
     /// The release of the nodes that an earlier run has patched.
     pub earlier_release: Option<String>,
     pub silence_timeout: Duration,
+    pub roots: Roots,
     schedule: Mutex<Schedule>,
     /// Why each deferred node was not patched. It does not stop the others.
     omissions: Mutex<BTreeMap<ServerId, String>>,
@@ -42,6 +44,7 @@ impl<'a> Executor<'a> {
         state_path: &'a Path,
         state: RolloutState,
         members: Vec<MemberStatus>,
+        roots: Roots,
     ) -> Self {
         // Nodes that may be down come first, because they count as unavailable.
         let queue: Vec<_> = (state.list_nodes_at(Stage::Started))
@@ -59,6 +62,7 @@ impl<'a> Executor<'a> {
             ledger: Ledger::new(state_path, state, queue),
             monitor: Monitor::new(members),
             silence_timeout: SILENCE_TIMEOUT.min(arguments.restart_timeout),
+            roots,
             schedule: Mutex::new(schedule),
             omissions: Mutex::default(),
         }

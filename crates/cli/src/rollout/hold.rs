@@ -61,6 +61,18 @@ pub fn is_held(record: &NodeRecord, status: &NodeStatus) -> bool {
     status.state != NodeState::Serving && !is_own
 }
 
+/// Whether the rollout keeps a patched process out of service. An upgrade in place passes the cordon
+/// of a failed check on to the new process.
+pub fn is_withdrawn(record: &NodeRecord, status: &NodeStatus, is_in_place: bool) -> bool {
+    record.withdrawal.is_some_and(|withdrawal| {
+        let is_inherited = is_in_place
+            && status.state == NodeState::Cordoned
+            && status.incarnation != withdrawal.incarnation
+            && get_hold_count(status) == 0;
+        is_inherited || status.state != NodeState::Serving && withdrawal.matches(status)
+    })
+}
+
 pub fn get_hold_count(status: &NodeStatus) -> u64 {
     status.process.as_ref().map_or(0, |it| it.hold_count)
 }

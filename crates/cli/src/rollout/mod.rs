@@ -2,6 +2,7 @@
 
 mod drain_step;
 mod executor;
+mod handshakes;
 mod hold;
 mod in_place;
 mod ledger;
@@ -28,6 +29,7 @@ use crate::lock::lock_path;
 use crate::output::{format_list, print_json_outcome, print_outcome, print_progress};
 use crate::site::{NodeAddress, Site, parse_server_id, select_nodes};
 use executor::Executor;
+use handshakes::Roots;
 pub use in_place::is_taking_over;
 use report::Report;
 use session::has_stopped_gracefully;
@@ -57,6 +59,13 @@ pub struct Arguments {
     /// spare capacity, and works with a single node
     #[arg(long, conflicts_with_all = ["no_restart", "on_timeout"])]
     in_place: bool,
+    /// The CAs that clients trust, if a patch changes the CA of the certificates [default: this
+    /// machine's, or else the CA of the earlier certificates]
+    #[arg(long, value_name = "FILE")]
+    ca_certificate: Option<PathBuf>,
+    /// Accept a patch after which some clients cannot connect, as when it removes a name or a protocol
+    #[arg(long, conflicts_with = "ca_certificate")]
+    allow_handshake_changes: bool,
     /// Leave these nodes out
     #[arg(long, value_name = "ID", value_delimiter = ',', value_parser = parse_server_id)]
     skip: Vec<ServerId>,
@@ -77,6 +86,7 @@ pub struct Arguments {
 pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     let start_time = Instant::now();
     let site = Site::load(&arguments.config)?;
+    let roots = Roots::load(arguments.ca_certificate.as_deref())?;
     let default_path = || format!("rollout-{}.json", site.name).into();
     let state_path = arguments.state_file.clone().unwrap_or_else(default_path);
     // Two rollouts at once would exceed `--max-unavailable`, and one could stop a node that the
@@ -93,7 +103,7 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
 
     let mut report = match report_dead_patched_nodes(arguments, &site, &state)? {
         Some(report) => report,
-        None => Executor::new(arguments, &site, &state_path, state, members).patch_nodes(),
+        None => Executor::new(arguments, &site, &state_path, state, members, roots).patch_nodes(),
     };
     report.failures.extend(absent.iter().map(|address| {
         format!("no live node is at {address}; start it, or remove it from the configuration file")
@@ -133,6 +143,7 @@ fn prepare_state(
         command: arguments.command.clone(),
         nodes: Default::default(),
         release: None,
+        profiles: Vec::new(),
         unreported: Default::default(),
     });
     ensure!(

@@ -10,11 +10,18 @@ use quic_handoff_admin::{MemberStatus, NodeState};
 use quic_handoff_types::ServerId;
 
 use super::executor::Executor;
+use super::handshakes::check_counters;
 use super::ledger::lock_mutex;
 use super::session::{Probe, Session, has_stopped_gracefully};
 use crate::output::{format_list, print_progress};
 
 pub const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
+/// When a patched node's handshake counters are read. Some handshakes fail only at their timeout.
+const CHECK_DELAYS: [Duration; 3] = [
+    Duration::from_millis(500),
+    Duration::from_secs(4),
+    Duration::from_secs(30),
+];
 /// The site struggles if one in this many nodes has become overloaded since the start.
 const OVERLOAD_DIVISOR: usize = 20;
 /// A release that makes nodes drain and exit looks like a scale-in, until it has stopped this many
@@ -38,6 +45,8 @@ struct View {
 
 struct PatchedNode {
     incarnation: u64,
+    /// When it is asked although the member list shows it, from the latest.
+    check_times: Vec<Instant>,
     silent_since: Option<Instant>,
     has_pending_check: bool,
 }
@@ -55,6 +64,11 @@ impl Monitor {
     pub fn add_patched_node(&self, server_id: ServerId, incarnation: u64) {
         let node = PatchedNode {
             incarnation,
+            check_times: CHECK_DELAYS
+                .iter()
+                .rev()
+                .map(|&it| Instant::now() + it)
+                .collect(),
             silent_since: None,
             has_pending_check: false,
         };
@@ -131,7 +145,12 @@ impl Monitor {
                     "patched node {server_id} has restarted since it was patched"
                 ))
             }
-            Probe::Answering(..) => {}
+            Probe::Answering(mut session, status) => {
+                if let Err(error) = check_counters(executor, &mut session, &status) {
+                    (executor.ledger).record_failure(format!("node {server_id}: {error:#}"));
+                    self.lock_view().patched.remove(&server_id);
+                }
+            }
             _ if self.has_stopped(executor, server_id) => self.record_stop(executor, server_id),
             Probe::Down(error) => (executor.ledger)
                 .record_failure(format!("patched node {server_id} is down: {error:#}")),
@@ -207,7 +226,8 @@ impl View {
         for (&server_id, node) in &mut self.patched {
             let member = self.live_nodes.get(&server_id);
             let is_listed = member.is_some_and(|it| it.incarnation == node.incarnation);
-            if (!is_listed || node.silent_since.is_some()) && !node.has_pending_check {
+            let is_due = (node.check_times.pop_if(|time| *time <= Instant::now())).is_some();
+            if (is_due || !is_listed || node.silent_since.is_some()) && !node.has_pending_check {
                 node.has_pending_check = true;
                 server_ids.push(server_id);
             }

@@ -8,7 +8,8 @@ use quic_handoff_admin::{DrainOptions, NodeState, NodeStatus, TimeoutAction};
 
 use super::Arguments;
 use super::executor::Executor;
-use super::hold::{HoldWatcher, get_hold_count, is_held};
+use super::handshakes::{check_profile, record_baseline};
+use super::hold::{HoldWatcher, get_hold_count, is_held, is_withdrawn};
 use super::in_place::is_taking_over;
 use super::schedule::Assignment;
 use super::session::{Probe, Session};
@@ -69,10 +70,14 @@ impl<'a> NodePatch<'a> {
             Probe::Silent(error) | Probe::Down(error) => return Ok(Outcome::Unreachable(error)),
         };
         self.record_interrupted_drain(&status)?;
+        record_baseline(self.executor, &mut session, &status)?;
         if self.arguments.in_place {
             // An upgrade keeps a cordon, and refuses a drained node.
             if !is_resumed && matches!(status.state, NodeState::Draining | NodeState::Drained) {
                 return Ok(Outcome::Held(status.state));
+            }
+            if is_held(&self.get_record(), &status) {
+                self.update_record(|record| record.withdrawal = None)?;
             }
             self.record_undone_upgrade(&status)?;
             return self.replace_process(Some(&status), None, None);
@@ -246,9 +251,8 @@ impl<'a> NodePatch<'a> {
         old_incarnation: Option<u64>,
         watcher: Option<&HoldWatcher>,
     ) -> Result<NodeStatus> {
-        let start_time = Instant::now();
+        let (start_time, mut checked_incarnation) = (Instant::now(), None);
         loop {
-            // A process that is stopping, or starting, may fail any call.
             let reason = match self.probe_node(self.node) {
                 Probe::Answering(mut session, status) => {
                     let is_old_process = Some(status.incarnation) == old_incarnation;
@@ -261,8 +265,16 @@ impl<'a> NodePatch<'a> {
                         "it is still taking over".to_owned()
                     } else {
                         let held_state = watcher.and_then(HoldWatcher::get_held_state);
-                        let lost_hold = held_state.filter(|_| !is_old_process);
-                        match self.return_to_service(&mut session, *status, lost_hold)? {
+                        let status = match held_state.filter(|_| !is_old_process) {
+                            Some(state) => self.repeat_hold(&mut session, state)?,
+                            None => *status,
+                        };
+                        if checked_incarnation.replace(status.incarnation)
+                            != Some(status.incarnation)
+                        {
+                            check_profile(self.executor, &mut session, &status)?;
+                        }
+                        match self.return_to_service(&mut session, status)? {
                             status if status.is_ready || is_held_after_patch(&status) => {
                                 return Ok(status);
                             }
@@ -282,27 +294,15 @@ impl<'a> NodePatch<'a> {
         }
     }
 
-    /// Undoes the rollout's own drain of a patched process, or repeats the operator's request that
-    /// has ended with the old process. Returns the new status.
-    fn return_to_service(
-        &self,
-        session: &mut Session,
-        status: NodeStatus,
-        lost_hold: Option<NodeState>,
-    ) -> Result<NodeStatus> {
-        let record = self.get_record();
-        match lost_hold {
-            Some(state) => self.repeat_hold(session, state),
-            None if status.state == NodeState::Serving
-                || record.withdrawal.is_none()
-                || is_held(&record, &status) =>
-            {
-                Ok(status)
-            }
-            None => session.call(|client| client.undrain()),
+    /// Undoes the rollout's own drain or cordon of a patched process. Returns the new status.
+    fn return_to_service(&self, session: &mut Session, status: NodeStatus) -> Result<NodeStatus> {
+        match is_withdrawn(&self.get_record(), &status, self.arguments.in_place) {
+            true => session.call(|client| client.undrain()),
+            false => Ok(status),
         }
     }
 
+    /// Repeats an operator's request that has ended with the old process.
     /// The command itself may have made the request, and would then take every node out of service.
     /// So the rollout stops.
     fn repeat_hold(&self, session: &mut Session, state: NodeState) -> Result<NodeStatus> {

@@ -29,6 +29,12 @@ pub struct Report {
 }
 
 impl Report {
+    /// Counts the node as remaining again, if it has been counted as patched.
+    pub fn revoke_patch(&mut self, server_id: ServerId) {
+        let revoked = self.patched.extract_if(.., |it| *it == server_id);
+        self.remaining.extend(revoked);
+    }
+
     pub fn add_drain(&mut self, source: ServerId, drain: &DrainProgress) {
         self.moved += drain.moved;
         self.confirmed += drain.confirmed;

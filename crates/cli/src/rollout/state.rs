@@ -9,6 +9,7 @@ use quic_handoff_config::write_public_file;
 use quic_handoff_types::ServerId;
 use serde::{Deserialize, Serialize};
 
+use super::handshakes::Profile;
 use super::hold::Withdrawal;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -19,6 +20,9 @@ pub struct RolloutState {
     /// The release with which the latest patched node came back.
     #[serde(default)]
     pub release: Option<String>,
+    /// The distinct profiles that nodes had before their first patch.
+    #[serde(default)]
+    pub profiles: Vec<Profile>,
     #[serde(default)]
     pub unreported: UnreportedResults,
 }
@@ -51,6 +55,12 @@ pub struct NodeRecord {
     /// How this rollout has taken the node out of service.
     #[serde(default)]
     pub withdrawal: Option<Withdrawal>,
+    /// The index in [`RolloutState::profiles`] of what clients could rely on before the rollout.
+    #[serde(default)]
+    pub profile_index: Option<usize>,
+    /// Whether most handshakes with the node succeeded before the rollout.
+    #[serde(default)]
+    pub had_working_handshakes: Option<bool>,
 }
 
 impl NodeRecord {
@@ -63,6 +73,8 @@ impl NodeRecord {
             draining_incarnation: None,
             known_drain_us: None,
             withdrawal: None,
+            profile_index: None,
+            had_working_handshakes: None,
         }
     }
 }

@@ -1,3 +1,4 @@
+pub mod handshakes;
 mod holds;
 mod interruptions;
 mod slow_sites;

@@ -187,6 +187,24 @@ fn failed_start_leaves_the_old_process_serving() {
 }
 
 #[test]
+fn rollout_in_place_cordons_a_node_until_its_certificate_is_corrected() {
+    let mut site = UpgradableSite::start(2, |_| {});
+    for (server_name, exit_code, expected_state) in [
+        ("staging.example.com", 1, "cordoned"),
+        ("localhost", 0, "serving"),
+    ] {
+        crate::rollout::handshakes::install_certificate(&site.site, server_name);
+        let outcome = site.run_upgrade(site.create_rollout_command(&get_binary(), ""));
+        assert_eq!(outcome.exit_code, Some(exit_code), "{outcome:?}");
+        assert_eq!(
+            site.site.get_status(0).unwrap().state.to_string(),
+            expected_state
+        );
+    }
+    verify_clients(site.site.connect_clients(10));
+}
+
+#[test]
 fn rollout_upgrades_nodes_in_place_and_keeps_their_connections_and_states() {
     let mut site = UpgradableSite::start(2, |_| {});
     let clients = site.site.connect_clients_to_node(0, CLIENT_COUNT as usize);

@@ -1,6 +1,7 @@
 //! The requests and responses of a node's admin API, without I/O.
 
 mod drain;
+mod handshake;
 mod request;
 mod status;
 
@@ -8,6 +9,7 @@ pub use drain::{
     DrainOptions, DrainPhase, DrainPlan, DrainProgress, PlannedTarget, RejectedTarget,
     TimeoutAction,
 };
+pub use handshake::HandshakeSettings;
 pub use request::{Request, Response};
 pub use status::{
     IdRotationStatus, MemberRole, MemberStatus, NodeState, NodeStatus, ProcessStatus,

@@ -1,7 +1,10 @@
 use quic_handoff_types::{ConnectionKey, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{DrainOptions, DrainPlan, DrainProgress, IdRotationStatus, MemberStatus, NodeStatus};
+use crate::{
+    DrainOptions, DrainPlan, DrainProgress, HandshakeSettings, IdRotationStatus, MemberStatus,
+    NodeStatus,
+};
 
 /// A request to a node. The method of the admin crate's `Client` with the same name describes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +44,7 @@ pub enum Request {
         key: ConnectionKey,
     },
     GetIdRotation,
+    GetHandshakeSettings,
     ReloadConfig,
 }
 
@@ -64,6 +68,8 @@ pub enum Response {
     Qlog(Option<String>),
     /// The progress of the replacement of connection IDs.
     IdRotation(IdRotationStatus),
+    /// What new clients depend on.
+    HandshakeSettings(HandshakeSettings),
     /// The incarnations of processes that are dead.
     Dead(Vec<u64>),
     /// Why the request failed.

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use quic_handoff_types::{ConnectionKey, ServerId};
 
 use crate::{
-    Channel, DrainOptions, DrainPhase, DrainPlan, DrainProgress, IdRotationStatus, MemberStatus,
-    NodeState, NodeStatus, Protocol, Request, Response, SiteTls,
+    Channel, DrainOptions, DrainPhase, DrainPlan, DrainProgress, HandshakeSettings,
+    IdRotationStatus, MemberStatus, NodeState, NodeStatus, Protocol, Request, Response, SiteTls,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -184,6 +184,14 @@ impl Client {
     /// Counts the connections that the removal of an old connection ID key could end.
     pub fn get_id_rotation(&mut self) -> Result<IdRotationStatus, Error> {
         call!(self, Request::GetIdRotation, IdRotation)
+    }
+
+    /// What new clients depend on, or `None` if the node's release is 0.1.1.
+    pub fn get_handshake_settings(&mut self) -> Result<Option<HandshakeSettings>, Error> {
+        match call!(self, Request::GetHandshakeSettings, HandshakeSettings) {
+            Err(Error::Failed(message)) if message.contains("does not understand") => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Does what SIGHUP does, and reports the error if the node keeps its old values.

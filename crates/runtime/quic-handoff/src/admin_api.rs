@@ -6,8 +6,10 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use quic_handoff_admin::{Channel, DrainPhase, IdRotationStatus, Protocol, Request, Response};
-use quic_handoff_config::Role;
+use quic_handoff_admin::{
+    Channel, DrainPhase, HandshakeSettings, IdRotationStatus, Protocol, Request, Response,
+};
+use quic_handoff_config::{ReplyMode, Role};
 use quic_handoff_io::{ConnectionSlot, TcpServer};
 
 use crate::control::{Event, MAX_WAIT, Requester};
@@ -75,6 +77,9 @@ pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak
             });
             total.map(Response::IdRotation)
         }
+        Request::GetHandshakeSettings => {
+            Some(Response::HandshakeSettings(describe_handshakes(shared)))
+        }
         Request::ReloadConfig => Some(match shared.reload_config() {
             Ok(()) => handle_request(shared, Request::GetStatus, connection),
             Err(error) => Response::Error(error.to_string()),
@@ -86,6 +91,25 @@ pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak
     response.unwrap_or_else(|| {
         Response::Error("the node has stopped, or a thread does not answer".into())
     })
+}
+
+fn describe_handshakes(shared: &Shared) -> HandshakeSettings {
+    let settings = shared.get_settings();
+    let (config, credentials) = (&settings.config, &settings.public_credentials);
+    HandshakeSettings {
+        chains: (credentials.certificates.iter())
+            .map(|certificate| certificate.chain.iter().map(hex::encode).collect())
+            .collect(),
+        protocols: (shared.application.protocols.iter())
+            .map(|protocol| protocol.escape_ascii().to_string())
+            .collect(),
+        client_roots: (credentials.client_roots.as_ref())
+            .map(|roots| roots.iter().map(hex::encode).collect()),
+        requires_client_certificate: credentials.client_roots.is_some()
+            && config.tls.require_client_certificate != Some(false),
+        service_addresses: (config.service.mode == ReplyMode::Direct)
+            .then(|| config.service.addresses.clone()),
+    }
 }
 
 /// Asks each worker until one has an answer. Returns `None` if a worker does not reply.

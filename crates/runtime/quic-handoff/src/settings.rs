@@ -27,7 +27,7 @@ pub(crate) struct Settings {
     pub(crate) site_keyring: Arc<SiteKeyring>,
     pub(crate) keyring_fingerprints: KeyringFingerprints,
     pub(crate) site_certificate_expiry: SystemTime,
-    public_credentials: PublicCredentials,
+    pub(crate) public_credentials: PublicCredentials,
     pub(crate) id_keyring: Arc<IdKeyring>,
     keyrings: RoutingKeyrings,
     transport: ServerConfig,

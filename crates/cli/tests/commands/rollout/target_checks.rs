@@ -30,8 +30,8 @@ fn prepare_incompatible_patch() -> (TestSite, quic_handoff_load::Generator) {
 #[test]
 fn rollout_stops_if_a_patched_node_is_no_longer_a_target() {
     let (mut site, clients) = prepare_incompatible_patch();
-    let outcome =
-        (site.run_rollout("true", "")).expect_failure(1, &["no longer a target", "[::1]"]);
+    let outcome = (site.run_rollout("true", "--allow-handshake-changes"))
+        .expect_failure(1, &["no longer a target", "[::1]"]);
     assert_eq!(outcome.parse_json()["remaining"], json!([1, 2, 3]));
     verify_clients(clients);
 }
@@ -40,7 +40,10 @@ fn rollout_stops_if_a_patched_node_is_no_longer_a_target() {
 fn rollout_that_may_close_connections_accepts_an_incompatible_patch() {
     let (mut site, _clients) = prepare_incompatible_patch();
     site.undrain(2).unwrap();
-    let outcome = site.run_rollout("true", "--on-timeout close --skip 3");
+    let outcome = site.run_rollout(
+        "true",
+        "--on-timeout close --allow-handshake-changes --skip 3",
+    );
     assert_eq!(
         outcome.expect_success().parse_json()["patched"],
         json!([1, 2])

@@ -98,6 +98,7 @@ impl ControlThread {
             | Request::InspectConnection { .. }
             | Request::CollectQlog { .. }
             | Request::GetIdRotation
+            | Request::GetHandshakeSettings
             | Request::ReloadConfig => {
                 unreachable!("the caller's thread answers {request:?}")
             }
