@@ -28,6 +28,9 @@ pub struct TestSettings {
     /// The microseconds for which the probe application keeps its worker busy in each event.
     #[serde(default)]
     event_cost_us: u16,
+    /// The foreign web origins whose pages may open a WebTransport session.
+    #[serde(default)]
+    allowed_origins: Vec<String>,
 }
 
 impl BuiltinApplication {
@@ -76,16 +79,18 @@ impl BuiltinApplication {
             Self::Probe(settings) => start_process(config_path, takes_over, move |_| {
                 let event_cost = Duration::from_micros(settings.event_cost_us.into());
                 let probe = Probe::from(open_history(&settings)?);
-                Ok(WebTransport(probe.with_event_cost(event_cost)))
+                Ok(WebTransport(probe.with_event_cost(event_cost))
+                    .allow_origins(&settings.allowed_origins))
             })?,
             Self::Rooms(settings) => start_process(config_path, takes_over, move |_| {
                 let history = open_history(&settings)?;
-                Ok(WebTransport(Rooms { history }))
+                Ok(WebTransport(Rooms { history }).allow_origins(&settings.allowed_origins))
             })?,
             Self::Gateway => {
                 let factory = GatewayFactory::new(config, config_path)?;
                 start_process(config_path, takes_over, move |context| {
-                    Ok(WebTransport(factory.create_gateway(context)?))
+                    // The gateway checks the origin itself, against settings that a reload can change.
+                    Ok(WebTransport(factory.create_gateway(context)?).allow_any_origin())
                 })?;
             }
         }

@@ -133,14 +133,6 @@ fn run_actions(credit: u8, actions: &[(u8, Action)], has_handoffs: bool) -> Memo
 }
 
 libfuzzer_sys::fuzz_target!(
-    // The layer catches an overflow panic of its QPACK decoder. A panic that escapes still aborts.
-    init: {
-        std::panic::set_hook(Box::new(|panic| {
-            if panic.location().is_none_or(|location| !location.file().ends_with("qpack.rs")) {
-                eprintln!("{panic}");
-            }
-        }));
-    },
     |input: (bool, u8, Vec<(u8, Action)>)| {
         let (opens_session, credit, mut actions) = input;
         if opens_session {

@@ -3,32 +3,31 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use h3::proto::varint::VarInt;
 use quic_handoff_application::{
     Address, Connection, ConnectionKey, DatagramError, Direction, GroupError, Incoming, MessageId,
     ServerId, StreamError, StreamId,
 };
+use quic_handoff_http3::{Endpoint, encode_integers};
 use smallvec::SmallVec;
-use wtransport_proto::bytes::{BufferWriter, BytesWriter};
-use wtransport_proto::varint::VarInt;
 
 use crate::error_code::{decode_stream_error, encode_stream_error};
-use crate::http3::{Admission, Http3};
-use crate::input::{frame_type, stream_type};
-use crate::output::encode_integers;
+use crate::state::{Admission, SYNTAX, WebTransportSession};
 
 pub(crate) struct SessionHandle<'a, 'b> {
-    pub(crate) http3: &'a mut Http3,
+    pub(crate) session: &'a mut WebTransportSession,
+    pub(crate) endpoint: &'a mut Endpoint,
     pub(crate) connection: &'a mut (dyn Connection + 'b),
 }
 
 impl SessionHandle<'_, '_> {
     fn get_session_id(&self) -> u64 {
-        self.http3.session.as_ref().map_or(0, |session| session.id)
+        self.session.request.id
     }
 
     /// The prefix of each datagram ([RFC 9297 §2.1](https://www.rfc-editor.org/rfc/rfc9297#section-2.1)).
     fn get_quarter_stream_id(&self) -> VarInt {
-        VarInt::try_from_u64(self.get_session_id() / 4).expect("a quarter of 64 bits has 62")
+        VarInt::from_u64(self.get_session_id() / 4).expect("a quarter of 64 bits has 62")
     }
 }
 
@@ -62,16 +61,16 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn request_path(&self) -> Option<&str> {
-        Some(&self.http3.session.as_ref()?.path)
+        Some(&self.session.request.path)
     }
 
     fn origin(&self) -> Option<&str> {
-        self.http3.session.as_ref()?.origin.as_deref()
+        self.session.request.origin.as_deref()
     }
 
     fn defer_admission(&mut self) {
-        if self.http3.admission == Admission::Pending {
-            self.http3.admission = Admission::Deferred;
+        if self.session.admission == Admission::Pending {
+            self.session.admission = Admission::Deferred;
         }
     }
 
@@ -86,7 +85,7 @@ impl Connection for SessionHandle<'_, '_> {
 
     fn admit(&mut self) {
         self.connection.admit();
-        self.http3.admit_session(self.connection);
+        self.session.admit(self.endpoint, self.connection);
     }
 
     fn round_trip_time(&self) -> Duration {
@@ -98,7 +97,11 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn set_timer(&mut self, deadline: Option<Duration>) {
-        self.connection.set_timer(deadline);
+        self.endpoint.set_session_timer(self.connection, deadline);
+    }
+
+    fn timer(&self) -> Option<Duration> {
+        self.endpoint.get_session_timer(self.connection)
     }
 
     fn peek(&mut self, stream: StreamId) -> Incoming<'_> {
@@ -107,7 +110,7 @@ impl Connection for SessionHandle<'_, '_> {
             Incoming::Reset(error_code) => Incoming::Reset(decode_stream_error(error_code)),
             end => end,
         };
-        self.http3.data_streams.remove(&stream.0);
+        self.session.data_streams.remove(&stream.0);
         end
     }
 
@@ -116,25 +119,25 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn stop(&mut self, stream: StreamId, error_code: u64) {
-        self.http3.data_streams.remove(&stream.0);
+        self.session.data_streams.remove(&stream.0);
         self.connection
             .stop(stream, encode_stream_error(error_code));
     }
 
     fn open_stream(&mut self, direction: Direction) -> Option<StreamId> {
-        self.http3.admit_session(self.connection);
+        self.session.admit(self.endpoint, self.connection);
         let stream = self.connection.open_stream(direction)?;
         let signal = match direction {
-            Direction::Bidirectional => frame_type::WEBTRANSPORT,
-            Direction::Unidirectional => stream_type::WEBTRANSPORT,
+            Direction::Bidirectional => SYNTAX.stream_signal,
+            Direction::Unidirectional => SYNTAX.stream_type,
         };
         let header = encode_integers(&[signal, self.get_session_id()]);
-        self.http3.output.write(self.connection, stream, &header);
+        self.endpoint.output.write(self.connection, stream, &header);
         Some(stream)
     }
 
     fn reserve(&mut self, stream: StreamId, length: usize) -> Result<usize, StreamError> {
-        if self.http3.output.is_blocked(stream) {
+        if self.endpoint.output.is_blocked(stream) {
             return Ok(0);
         }
         self.connection
@@ -143,7 +146,7 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn write(&mut self, stream: StreamId, bytes: &[u8]) -> Result<usize, StreamError> {
-        if self.http3.output.is_blocked(stream) {
+        if self.endpoint.output.is_blocked(stream) {
             return Ok(0);
         }
         self.connection.write(stream, bytes).map_err(convert_error)
@@ -154,11 +157,11 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn finish(&mut self, stream: StreamId) {
-        self.http3.output.finish(self.connection, stream);
+        self.endpoint.output.finish(self.connection, stream);
     }
 
     fn reset(&mut self, stream: StreamId, error_code: u64) {
-        self.http3.output.discard(stream);
+        self.endpoint.output.discard(stream);
         self.connection
             .reset(stream, encode_stream_error(error_code));
     }
@@ -169,21 +172,21 @@ impl Connection for SessionHandle<'_, '_> {
 
     fn max_datagram_size(&self) -> Option<usize> {
         (self.connection.max_datagram_size())
-            .filter(|_| self.http3.client_accepts_datagrams == Some(true))?
+            .filter(|_| self.endpoint.client_accepts_datagrams())?
             .checked_sub(self.get_quarter_stream_id().size())
     }
 
     fn send_datagram(&mut self, parts: &[&[u8]]) -> Result<(), DatagramError> {
-        self.http3.admit_session(self.connection);
+        self.session.admit(self.endpoint, self.connection);
         let limit = self.max_datagram_size().ok_or(DatagramError::Unsupported)?;
         let length = parts.iter().map(|part| part.len()).sum();
         if length > limit {
             return Err(DatagramError::TooLong { length, limit });
         }
         let mut prefix = [0; VarInt::MAX_SIZE];
-        let mut writer = BufferWriter::new(&mut prefix);
-        (writer.put_varint(self.get_quarter_stream_id())).expect("the buffer fits any integer");
-        let mut all_parts = SmallVec::<[&[u8]; 8]>::from_elem(writer.buffer_written(), 1);
+        let quarter_id = self.get_quarter_stream_id();
+        quarter_id.encode(&mut &mut prefix[..]);
+        let mut all_parts = SmallVec::<[&[u8]; 8]>::from_elem(&prefix[..quarter_id.size()], 1);
         all_parts.extend_from_slice(parts);
         self.connection.send_datagram(&all_parts)
     }
@@ -194,7 +197,7 @@ impl Connection for SessionHandle<'_, '_> {
 
     fn join_group(&mut self, name: &str) -> Result<(), GroupError> {
         self.connection.join_group(name)?;
-        self.http3.has_requested_join = true;
+        self.session.has_requested_join = true;
         Ok(())
     }
 
@@ -215,8 +218,8 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn close(&mut self, error_code: u64, reason: &str) {
-        self.http3
-            .close_session(self.connection, error_code, reason);
+        self.session
+            .close(self.endpoint, self.connection, error_code, reason);
     }
 
     fn is_closed(&self) -> bool {

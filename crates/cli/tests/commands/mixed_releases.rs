@@ -17,6 +17,13 @@ fn connections_survive_an_upgrade_and_a_rollback() {
     upgrade_and_roll_back(&old_binary, downloads.scale_rates(3.0).unwrap());
 }
 
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn webtransport_sessions_survive_an_upgrade_and_a_rollback() {
+    let workload = Workload::load_by_name("webtransport").unwrap();
+    upgrade_and_roll_back(&build_previous_release(), workload);
+}
+
 fn upgrade_and_roll_back(old_binary: &Path, workload: Workload) {
     let edit_options = |options: &mut quic_handoff_cluster::ClusterOptions| {
         options.binary = old_binary.to_owned();

@@ -77,6 +77,11 @@ pub trait Connection {
     /// clears it. The timer moves with the connection.
     fn set_timer(&mut self, deadline: Option<Duration>);
 
+    /// The deadline of [`set_timer`](Self::set_timer), until it has fired.
+    fn timer(&self) -> Option<Duration> {
+        None
+    }
+
     /// The next bytes of `stream`, without consuming them, or its end.
     ///
     /// Unconsumed bytes stay in the connection, move with it, and hold back the client through

@@ -15,6 +15,7 @@ from urllib.parse import urlencode
 
 from messages import receive_commands, write_output
 from websockets.asyncio.server import ServerConnection, serve
+from websockets.http11 import Request, Response
 
 # No name resolves, so the browser reaches nothing but loopback addresses.
 FIREFOX_PREFERENCES = {
@@ -57,11 +58,21 @@ async def run_driver(name: str, port: str, ca_path: Path) -> None:
             assert isinstance(event, bytes)
             write_output(event)
 
+    def serve_page(connection: ServerConnection, request: Request) -> Response | None:
+        """Serve the page over HTTP, because Firefox gives a file the opaque origin `null`."""
+        if "Upgrade" in request.headers:
+            return None
+        response = connection.respond(200, Path(__file__).with_suffix(".html").read_text())
+        del response.headers["Content-Type"]
+        response.headers["Content-Type"] = "text/html; charset=utf-8"
+        return response
+
     certificate = ssl.PEM_cert_to_DER_cert(ca_path.with_name("server.pem").read_text())
     async with serve(
         relay_events,
         "127.0.0.1",
         0,
+        process_request=serve_page,
         compression=None,
         max_size=None,
         ping_interval=None,
@@ -71,7 +82,7 @@ async def run_driver(name: str, port: str, ca_path: Path) -> None:
             "relayPort": next(iter(server.sockets)).getsockname()[1],
             "certificateHash": hashlib.sha256(certificate).hexdigest(),
         }
-        url = Path(__file__).resolve().with_suffix(".html").as_uri()
+        url = f"http://127.0.0.1:{parameters['relayPort']}/"
         browser = await asyncio.create_subprocess_exec(
             *prepare_browser(name),
             f"{url}?{urlencode(parameters)}",

@@ -1,6 +1,7 @@
 //! A minimal HTTP/3 client against the probe application, with a handoff at every step.
 
 mod reader;
+mod requests;
 mod session_end;
 mod unread_input;
 
@@ -144,7 +145,10 @@ fn client_close_capsule_ends_the_session() {
 fn other_requests_are_refused_without_ending_the_session() {
     let (mut client, _) = open_session();
     let [get, second_session] = [client.open_stream(), client.open_stream()];
-    client.write(get, &encode_headers(&[(":method", "GET"), (":path", "/")]));
+    client.write(
+        get,
+        &encode_headers(&[&[(":method", "GET")], &CONNECT_FIELDS[2..]].concat()),
+    );
     client.write(second_session, &encode_headers(&CONNECT_FIELDS));
     assert_eq!(read_status(&client, get), "404");
     assert_eq!(
@@ -163,7 +167,7 @@ fn violations_close_the_connection_with_the_rfc_error_code() {
         (&[0x00, 0x04, 0x02, 0x02, 0x00], &[], 0x109),
         (&[0x00, 0x04, 0x02, 0x33, 0x02], &[], 0x109),
         (CONTROL_PREFACE, &[0x00, 0x00], 0x105),
-        (CONTROL_PREFACE, &[0x01, 0x80, 0x10, 0x00, 0x00], 0x107),
+        (&[0x00, 0x04, 0x80, 0x10, 0x00, 0x00], &[], 0x107),
         (CONTROL_PREFACE, &[0x01, 0x03, 0x00, 0x00, 0x80], 0x200),
         (CONTROL_PREFACE, &[0x40, 0x41, 0x01], 0x108),
     ] {

@@ -62,7 +62,7 @@ fn queued_event_of_a_stopped_stream_does_not_reset_its_response() {
     let (control, request) = (client.open_unidirectional_stream(), client.open_stream());
     client.write(
         request,
-        &encode_headers(&[(":method", "POST"), (":path", "/")]),
+        &encode_headers(&[&[(":method", "POST")], &crate::CONNECT_FIELDS[2..]].concat()),
     );
     client.run_in_one_step(|client| {
         client.write(control, CONTROL_PREFACE);

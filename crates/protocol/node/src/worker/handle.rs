@@ -75,6 +75,11 @@ impl application::Connection for ConnectionHandle<'_> {
         self.metadata.set_application_timer(self.now, deadline);
     }
 
+    fn timer(&self) -> Option<Duration> {
+        let timer = self.metadata.application_timer;
+        (timer != Instant::NEVER).then(|| self.age() + (timer - self.now))
+    }
+
     fn peek(&mut self, stream: StreamId) -> Incoming<'_> {
         self.transport.peek(stream)
     }

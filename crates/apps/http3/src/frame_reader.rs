@@ -2,8 +2,8 @@
 //!
 //! The reader can stop, and be saved, after any byte.
 
+use h3::proto::varint::VarInt;
 use serde::{Deserialize, Serialize};
-use wtransport_proto::bytes::BytesReader;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct FrameReader {
@@ -36,6 +36,30 @@ impl FrameReader {
     /// Whether the last part ended a frame.
     pub(crate) fn is_between_frames(&self) -> bool {
         matches!(self.position, Position::Type) && self.partial_integer.is_empty()
+    }
+
+    /// The unread length of the current frame's payload, if the frame is of `expected_type`.
+    pub(crate) fn get_remaining_length(&self, expected_type: u64) -> Option<u64> {
+        match self.position {
+            Position::Payload {
+                frame_type,
+                remaining_length,
+            } if frame_type == expected_type => Some(remaining_length),
+            _ => None,
+        }
+    }
+
+    /// Skips `length` bytes of the current payload, which the caller has read itself.
+    pub(crate) fn skip_payload(&mut self, length: u64) {
+        if let Position::Payload {
+            remaining_length, ..
+        } = &mut self.position
+        {
+            *remaining_length = remaining_length.saturating_sub(length);
+            if *remaining_length == 0 {
+                self.position = Position::Type;
+            }
+        }
     }
 
     /// Takes bytes from `input` up to the end of one part. Returns `None` if `input` ends first.
@@ -75,12 +99,24 @@ impl FrameReader {
     }
 
     fn read_integer(&mut self, input: &mut &[u8]) -> Option<u64> {
+        let mut rest = *input;
+        if self.partial_integer.is_empty()
+            && let Some(integer) = decode_integer(&mut rest)
+        {
+            *input = rest;
+            return Some(integer);
+        }
         loop {
             self.partial_integer.push(*input.split_off_first()?);
-            if let Some(integer) = self.partial_integer.as_slice().get_varint() {
+            if let Some(integer) = decode_integer(&mut self.partial_integer.as_slice()) {
                 self.partial_integer.clear();
-                return Some(integer.into_inner());
+                return Some(integer);
             }
         }
     }
+}
+
+/// Takes a variable-length integer from `input`.
+pub(crate) fn decode_integer(input: &mut &[u8]) -> Option<u64> {
+    VarInt::decode(input).ok().map(VarInt::into_inner)
 }

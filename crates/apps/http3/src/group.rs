@@ -7,33 +7,33 @@ use quic_handoff_application::{
     Unavailable,
 };
 
-use crate::LayerState;
+use crate::{LayerState, Session};
 
 pub(crate) struct LayerGroup<State>(pub(crate) Box<dyn Group<State>>);
 
-impl<State> Group<LayerState<State>> for LayerGroup<State> {
+impl<State, R, E: Session> Group<LayerState<State, R, E>> for LayerGroup<State> {
     fn join(
         &mut self,
-        members: &mut dyn Members<LayerState<State>>,
+        members: &mut dyn Members<LayerState<State, R, E>>,
         key: ConnectionKey,
     ) -> Result<(), String> {
         self.0.join(&mut MemberSessions(members), key)
     }
 
-    fn leave(&mut self, members: &mut dyn Members<LayerState<State>>, key: ConnectionKey) {
+    fn leave(&mut self, members: &mut dyn Members<LayerState<State, R, E>>, key: ConnectionKey) {
         self.0.leave(&mut MemberSessions(members), key);
     }
 
     fn handle_message(
         &mut self,
-        members: &mut dyn Members<LayerState<State>>,
+        members: &mut dyn Members<LayerState<State, R, E>>,
         sender: Option<ConnectionKey>,
         message: &[u8],
     ) {
         (self.0).handle_message(&mut MemberSessions(members), sender, message);
     }
 
-    fn handle_timer(&mut self, members: &mut dyn Members<LayerState<State>>) {
+    fn handle_timer(&mut self, members: &mut dyn Members<LayerState<State, R, E>>) {
         self.0.handle_timer(&mut MemberSessions(members));
     }
 
@@ -45,7 +45,7 @@ impl<State> Group<LayerState<State>> for LayerGroup<State> {
         self.0.save_pages()
     }
 
-    fn activate(&mut self, members: &mut dyn Members<LayerState<State>>) {
+    fn activate(&mut self, members: &mut dyn Members<LayerState<State, R, E>>) {
         self.0.activate(&mut MemberSessions(members));
     }
 
@@ -58,9 +58,9 @@ impl<State> Group<LayerState<State>> for LayerGroup<State> {
     }
 }
 
-struct MemberSessions<'a, State>(&'a mut dyn Members<LayerState<State>>);
+struct MemberSessions<'a, State, R, E>(&'a mut dyn Members<LayerState<State, R, E>>);
 
-impl<State> Members<State> for MemberSessions<'_, State> {
+impl<State, R, E: Session> Members<State> for MemberSessions<'_, State, R, E> {
     fn name(&self) -> &str {
         self.0.name()
     }
