@@ -8,7 +8,7 @@ use quic_handoff::{LOG_FILTER_VARIABLE, LOG_FORMAT_VARIABLE, install_log_subscri
 
 #[derive(clap::Args)]
 pub struct LogOptions {
-    /// A level such as `debug`, or directives such as `info,quic_handoff_node=debug`
+    /// A level such as `debug`, or directives such as `info,quic_handoff_controller=debug`
     #[arg(long, env = LOG_FILTER_VARIABLE, default_value = "info", value_name = "FILTER")]
     log: String,
     /// The format of the log on standard error

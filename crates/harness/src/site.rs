@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_directory::{Process, SiteNode};
-use quic_handoff_node::{
-    Command, JoinTarget, Output, ReplyMode, Worker, WorkerConfig, WorkerLimits,
-};
 use quic_handoff_ownership::Step;
 use quic_handoff_routing::{
     Channel, DEFAULT_SITE_MTU, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation, MemberState,
     MemberTable, NodeEntry, SiteKey, SiteKeyring,
 };
 use quic_handoff_transport::{Identity, ServerConfig, TlsSettings};
-use quic_handoff_types::{ConnectionKey, Ecn, Instant, Random, ServerId, WorkerId};
+use quic_handoff_types::{ConnectionKey, Ecn, Instant, Random, ReplyMode, ServerId, WorkerId};
+use quic_handoff_worker::{Output, Worker, WorkerConfig};
+use quic_handoff_worker_messages::{Command, JoinTarget, WorkerLimits};
 use rand::SeedableRng;
 use rustls::pki_types::CertificateDer;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quic_handoff_node::Status;
+use quic_handoff_worker_messages::Status;
 
 use crate::node::NodeProcess;
 use crate::simulation::Simulation;

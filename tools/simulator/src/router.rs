@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use quic_handoff_membership::Membership;
 use quic_handoff_router::Forwarder;
-use quic_handoff_routing::{Channel, IngressId, Membership};
+use quic_handoff_routing::{Channel, IngressId};
 use quic_handoff_types::{Ecn, Instant};
 
 use crate::Member;

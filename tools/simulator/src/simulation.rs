@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quic_handoff_controller::Link;
 use quic_handoff_history::Direction;
-use quic_handoff_node::controller::Link;
 use quic_handoff_routing::{Channel, Incarnation};
 use quic_handoff_types::{Instant, ServerId};
 use rand::RngExt;

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_routing::{Endpoint, GsoBatch, Incarnation, MemberInfo, MembershipConfig, Role};
+use quic_handoff_membership::{MemberInfo, MembershipConfig};
+use quic_handoff_routing::{Endpoint, GsoBatch, Incarnation, Role};
 use quic_handoff_types::{Instant, Random, ServerId};
 use rand::SeedableRng;
 use rustc_hash::FxHashMap;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use quic_handoff_types::Random;
 use rand::Rng;
@@ -96,4 +96,22 @@ impl Hash for Destination {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         hasher.write_u64(self.incarnation.0 ^ u64::from(self.address.port()));
     }
+}
+
+/// The IP address and the port of `address`, in network byte order.
+pub fn encode_address(address: SocketAddr) -> Vec<u8> {
+    let port = address.port().to_be_bytes();
+    match address.ip() {
+        IpAddr::V4(ip) => [&ip.octets()[..], &port].concat(),
+        IpAddr::V6(ip) => [&ip.octets()[..], &port].concat(),
+    }
+}
+
+/// The inverse of [`encode_address`]. Returns `None` if `bytes` has neither 6 nor 18 bytes.
+pub fn decode_address(bytes: &[u8]) -> Option<SocketAddr> {
+    let (ip, port) = bytes.split_last_chunk()?;
+    let ip = <[u8; 4]>::try_from(ip)
+        .map(IpAddr::from)
+        .or_else(|_| <[u8; 16]>::try_from(ip).map(IpAddr::from));
+    Some(SocketAddr::new(ip.ok()?, u16::from_be_bytes(*port)))
 }

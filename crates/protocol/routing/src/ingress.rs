@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
-use crate::membership::encode_address;
+use crate::endpoint::encode_address;
 use crate::table::hash_bytes;
 
 /// Names one service address of one router. It survives the router's restart, as the state of a NAT

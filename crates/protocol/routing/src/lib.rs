@@ -3,13 +3,13 @@
 //! - [`IdKeyring`] and [`IdIssuer`] decode and issue QUIC-LB connection IDs.
 //! - [`MemberTable::route`] is the routing function, which routers and nodes both run.
 //! - [`SiteSender`] and [`SiteReceiver`] pack and authenticate the datagrams between members.
-//! - [`Membership`] exchanges heartbeats and produces member tables.
+//! - [`DeathTable`] tells which connection IDs have ended with a dead process.
 
 mod connection_id;
+mod deaths;
 mod endpoint;
 mod ingress;
 mod keyring;
-mod membership;
 mod route_cache;
 mod serial;
 mod site;
@@ -19,16 +19,13 @@ pub use connection_id::{
     DecodedId, Generation, GenerationStore, IdConfig, IdFormat, IdIssuer, IdKeyring,
     read_destination_id,
 };
-pub use endpoint::{Channel, Destination, Endpoint, Incarnation};
+pub use deaths::{DeathTable, Findings, KeyFilter, MAX_COMMITTED_KEYS, QueryResult, Report};
+pub use endpoint::{Channel, Destination, Endpoint, Incarnation, decode_address, encode_address};
 pub use ingress::IngressId;
 pub use keyring::KeyringError;
-pub use membership::{
-    BlockedPort, Census, CensusProgress, DeathTable, Findings, HeartbeatCounters, JoinStatus,
-    KeyFilter, MAX_COMMITTED_KEYS, MemberInfo, Membership, MembershipConfig, PortCheck, Report,
-    Role,
-};
+pub use serial::compute_serial_index;
 pub use site::{
     CaptureReader, DEFAULT_SITE_MTU, ForwardTag, GsoBatch, OpenError, RecordHeader, RecordKind,
     Records, SITE_MTU_RANGE, SiteKey, SiteKeyring, SiteReceiver, SiteSender,
 };
-pub use table::{MemberState, MemberTable, NodeEntry, Relay, Route, RouterEntry};
+pub use table::{MemberState, MemberTable, NodeEntry, Relay, Role, Route, RouterEntry, mix_bits};

@@ -6,7 +6,7 @@ use crate::Incarnation;
 use crate::table::mix_bits;
 
 /// How many IDs `worker` had issued before the one with `serial`, in the process `issuer`.
-pub(crate) fn compute_serial_index(issuer: Incarnation, worker: WorkerId, serial: u32) -> u32 {
+pub fn compute_serial_index(issuer: Incarnation, worker: WorkerId, serial: u32) -> u32 {
     serial.wrapping_sub(compute_first_serial(issuer, worker.index))
 }
 

@@ -9,9 +9,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::route_cache::RouteCache;
 use crate::{
-    Channel, DeathTable, DecodedId, Destination, Endpoint, IdKeyring, Incarnation, IngressId, Role,
+    Channel, DeathTable, DecodedId, Destination, Endpoint, IdKeyring, Incarnation, IngressId,
     read_destination_id,
 };
+
+/// The kind of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Holds connections.
+    Node(ServerId),
+    /// Forwards packets. Its site address identifies it.
+    Router,
+}
+
+impl Role {
+    /// The server ID of a node.
+    pub fn server_id(self) -> Option<ServerId> {
+        match self {
+            Self::Node(server_id) => Some(server_id),
+            Self::Router => None,
+        }
+    }
+}
 
 /// What a member announces about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,18 +121,17 @@ pub struct MemberTable {
     /// Sorted by server ID.
     nodes: Vec<NodeEntry>,
     /// The processes that a router already hears, but that its routing lag keeps out of `nodes`.
-    pub(crate) unapplied_nodes: Vec<NodeEntry>,
+    pub unapplied_nodes: Vec<NodeEntry>,
     /// See [`Self::is_overdue`].
-    pub(crate) overdue_processes: Vec<Incarnation>,
+    pub overdue_processes: Vec<Incarnation>,
     routers: Vec<Endpoint>,
     router_entries: Vec<RouterEntry>,
     /// The relay for each unreachable node that has one.
-    pub(crate) relays: Vec<(ServerId, Relay)>,
+    pub relays: Vec<(ServerId, Relay)>,
     /// See [`Self::may_await_verdict`].
-    pub(crate) may_await_verdict: bool,
+    pub may_await_verdict: bool,
     has_drain: bool,
     mtu_limit: Option<usize>,
-    nodes_without_ingress: Vec<ServerId>,
     withheld_processes: Vec<Incarnation>,
     deaths: Arc<DeathTable>,
     /// Chooses the node for an ID whose issuer is gone, by connection limit.
@@ -157,7 +176,6 @@ impl MemberTable {
             relays: Vec::new(),
             may_await_verdict: false,
             mtu_limit: None,
-            nodes_without_ingress: Vec::new(),
             withheld_processes: Vec::new(),
             deaths: Arc::default(),
             handshake_hash: key_hash.clone(),
@@ -192,12 +210,11 @@ impl MemberTable {
     pub fn filter_nodes(&self, is_kept: impl FnMut(&NodeEntry) -> bool) -> Self {
         let nodes = self.nodes.iter().copied().filter(is_kept).collect();
         Self::new(nodes, self.routers.clone())
-            .with_nodes_without_ingress(self.nodes_without_ingress.clone())
     }
 
     /// Keeps [`Self::route_key`] from choosing `server_ids`, which might not decode the ID, unless
     /// no other node is serving.
-    pub(crate) fn without_key_routes_to(mut self, server_ids: &[ServerId]) -> Self {
+    pub fn without_key_routes_to(mut self, server_ids: &[ServerId]) -> Self {
         let mut nodes = self.nodes.clone();
         nodes.retain(|node| !server_ids.contains(&node.server_id));
         if !server_ids.is_empty() && nodes.iter().any(|node| node.state == MemberState::Serving) {
@@ -218,13 +235,9 @@ impl MemberTable {
         self
     }
 
-    pub(crate) fn with_mtu_limit(mut self, mtu_limit: Option<usize>) -> Self {
+    /// Sets [`Self::mtu_limit`].
+    pub fn with_mtu_limit(mut self, mtu_limit: Option<usize>) -> Self {
         self.mtu_limit = mtu_limit;
-        self
-    }
-
-    pub(crate) fn with_nodes_without_ingress(mut self, server_ids: Vec<ServerId>) -> Self {
-        self.nodes_without_ingress = server_ids;
         self
     }
 
@@ -240,7 +253,8 @@ impl MemberTable {
         self.withheld_processes.contains(&node.endpoint.incarnation)
     }
 
-    pub(crate) fn with_deaths(mut self, deaths: Arc<DeathTable>) -> Self {
+    /// Sets [`Self::deaths`].
+    pub fn with_deaths(mut self, deaths: Arc<DeathTable>) -> Self {
         self.deaths = deaths;
         self
     }
@@ -254,12 +268,6 @@ impl MemberTable {
     /// See [`DeathTable::is_proven_dead`].
     pub fn is_proven_dead(&self, incarnation: Incarnation) -> bool {
         self.deaths.is_proven_dead(incarnation)
-    }
-
-    /// Whether the release of node `server_id` reads the [`IngressId`] of a client record.
-    #[inline]
-    pub fn reads_ingress(&self, server_id: ServerId) -> bool {
-        !self.nodes_without_ingress.contains(&server_id)
     }
 
     /// The service addresses of all known routers.
@@ -482,7 +490,7 @@ pub(crate) fn hash_bytes(bytes: &[u8]) -> u64 {
 
 /// The SplitMix64 finalizer: a bijection in which every input bit affects every output bit.
 #[inline]
-pub(crate) fn mix_bits(mut bits: u64) -> u64 {
+pub fn mix_bits(mut bits: u64) -> u64 {
     bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ bits >> 31

@@ -9,7 +9,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_routing::{MemberInfo, MemberState, Membership};
+use quic_handoff_membership::{MemberInfo, Membership};
+use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId, timing};
 
 use crate::FastPath;

@@ -2,7 +2,8 @@
 
 use std::io;
 
-use quic_handoff_routing::{GsoBatch, Membership, PortCheck};
+use quic_handoff_membership::{Membership, PortCheck};
+use quic_handoff_routing::GsoBatch;
 use quic_handoff_types::Instant;
 
 use crate::{Poller, ReceiveBatch, UdpSocket, read_clock};

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use quic_handoff_config::NodeConfig;
 use quic_handoff_io::{SocketOptions, UdpSocket, read_clock};
-use quic_handoff_routing::{Membership, Role};
+use quic_handoff_membership::Membership;
+use quic_handoff_routing::Role;
 use quic_handoff_types::{Instant, timing};
 
 use crate::Error;

@@ -8,7 +8,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::Error;
 
-/// The environment variable with the log's filter, such as `info,quic_handoff_node=debug`.
+/// The environment variable with the log's filter, such as `info,quic_handoff_controller=debug`.
 pub const LOG_FILTER_VARIABLE: &str = "QUIC_HANDOFF_LOG";
 /// The environment variable with the log's format: `text` or `json`.
 pub const LOG_FORMAT_VARIABLE: &str = "QUIC_HANDOFF_LOG_FORMAT";

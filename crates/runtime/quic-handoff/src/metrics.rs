@@ -12,11 +12,11 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::{MetricType, info::Info};
 use prometheus_client::registry::Registry;
 use quic_handoff_admin::NodeState;
-use quic_handoff_node::Status;
-use quic_handoff_node::controller::{Controller, DrainTotals};
+use quic_handoff_controller::{Controller, DrainTotals};
 use quic_handoff_ownership::{Distribution, Refusal};
 use quic_handoff_routing::Role;
 use quic_handoff_types::Cost;
+use quic_handoff_worker_messages::Status;
 
 use crate::application_metrics::register_application_metrics;
 use crate::shared::Shared;

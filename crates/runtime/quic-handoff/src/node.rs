@@ -8,8 +8,8 @@ use std::time::Duration;
 use quic_handoff_admin::{DrainProgress, ProcessStatus, Request, Response};
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_config::NodeConfig;
+use quic_handoff_controller::Controller;
 use quic_handoff_io::{Poller, is_supervised, read_clock, start_monitoring_server};
-use quic_handoff_node::controller::Controller;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::Random;
 

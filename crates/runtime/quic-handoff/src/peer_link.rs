@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use quic_handoff_admin::{Channel, Protocol};
 use quic_handoff_config::Role;
-use quic_handoff_node::controller::{Hello, Link};
+use quic_handoff_controller::{Hello, Link};
 use quic_handoff_types::ServerId;
 use zeroize::Zeroizing;
 

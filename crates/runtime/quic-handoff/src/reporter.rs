@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use quic_handoff_config::{NodeConfig, RoutingKeyrings};
 use quic_handoff_io::{Reporter, UdpSocket, read_clock};
-use quic_handoff_routing::{Endpoint, Incarnation, MemberInfo, Membership, MembershipConfig, Role};
+use quic_handoff_membership::{MemberInfo, Membership, MembershipConfig};
+use quic_handoff_routing::{Endpoint, Incarnation, Role};
 use quic_handoff_types::Random;
 
 use crate::Error;

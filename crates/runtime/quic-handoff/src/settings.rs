@@ -8,14 +8,14 @@ use quic_handoff_application::Descriptor;
 use quic_handoff_config::{
     self as config, NodeConfig, NodeKeyring, PublicCredentials, RoutingKeyrings,
 };
+use quic_handoff_controller::{Capabilities, ControllerConfig, DrainPolicy, Environment};
 use quic_handoff_io::read_clock;
-use quic_handoff_node::controller::{Capabilities, ControllerConfig, DrainPolicy, Environment};
-use quic_handoff_node::{Command, WorkerConfig, WorkerLimits};
-use quic_handoff_routing::{
-    Endpoint, IdKeyring, Incarnation, MemberInfo, MembershipConfig, Role, SiteKeyring,
-};
+use quic_handoff_membership::{MemberInfo, MembershipConfig};
+use quic_handoff_routing::{Endpoint, IdKeyring, Incarnation, Role, SiteKeyring};
 use quic_handoff_transport::{ClientAuthentication, Identity, ServerConfig, TlsSettings};
 use quic_handoff_types::{KeyringFingerprints, WorkerId};
+use quic_handoff_worker::WorkerConfig;
+use quic_handoff_worker_messages::{Command, WorkerLimits};
 use zeroize::Zeroizing;
 
 use crate::Error;

@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 use quic_handoff_admin::{ProcessStatus, SiteTls};
 use quic_handoff_application::Descriptor;
 use quic_handoff_config::NodeConfig;
+use quic_handoff_controller::Hello;
 use quic_handoff_io::{Monitored, read_clock};
-use quic_handoff_node::controller::Hello;
 use quic_handoff_types::Instant;
 
 use crate::control::Event;

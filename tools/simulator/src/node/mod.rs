@@ -12,18 +12,17 @@ use std::time::Duration;
 
 use quic_handoff_admin::{DrainOptions, DrainPhase};
 use quic_handoff_checker::{Drain, FaultKind};
-use quic_handoff_history::ApplicationHistory;
-use quic_handoff_node::controller::{
+use quic_handoff_controller::{
     self, Capabilities, Controller, ControllerConfig, DrainPolicy, Environment, Link,
 };
-use quic_handoff_node::{
-    Command, NodeShared, ReplyMode, Status, Worker, WorkerConfig, WorkerLimits,
-};
+use quic_handoff_history::ApplicationHistory;
 use quic_handoff_probe::Probe;
 use quic_handoff_rooms::Rooms;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_transport::ServerConfig;
-use quic_handoff_types::{Instant, ServerId, WorkerId};
+use quic_handoff_types::{Instant, ReplyMode, ServerId, WorkerId};
+use quic_handoff_worker::{NodeShared, Worker, WorkerConfig};
+use quic_handoff_worker_messages::{Command, Status, WorkerLimits};
 use rand::RngExt;
 
 pub(crate) use self::generations::MemoryStore;
@@ -234,7 +233,7 @@ impl NodeProcess {
         self.controller.make_due_decisions(now);
         while let Some(action) = self.controller.poll_action() {
             match action {
-                controller::Action::SendCommand {
+                quic_handoff_controller::Action::SendCommand {
                     worker_index,
                     command,
                 } => {
@@ -253,10 +252,10 @@ impl NodeProcess {
                     self.workers[worker_index]
                         .push_input(simulation, WorkerInput::Command(command));
                 }
-                controller::Action::RequestStatus { worker_index } => {
+                quic_handoff_controller::Action::RequestStatus { worker_index } => {
                     self.workers[worker_index].push_input(simulation, WorkerInput::RequestStatus);
                 }
-                controller::Action::Dial { peer, .. } => {
+                quic_handoff_controller::Action::Dial { peer, .. } => {
                     let (dialer, incarnation, deadline) = (
                         self.server_id,
                         self.incarnation,

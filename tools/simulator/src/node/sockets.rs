@@ -2,8 +2,8 @@
 
 use std::net::IpAddr;
 
-use quic_handoff_node::{SendSockets, SocketPool};
 use quic_handoff_types::{ConnectionKey, Instant};
+use quic_handoff_worker::{SendSockets, SocketPool};
 
 use super::Machine;
 

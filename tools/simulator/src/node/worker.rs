@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use quic_handoff_checker::OwnerChange;
 use quic_handoff_gateway::connector::LinkId;
-use quic_handoff_node::{Command, Output, Worker};
 use quic_handoff_ownership::Step;
 use quic_handoff_routing::{Channel, Incarnation};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
+use quic_handoff_worker::{Output, Worker};
+use quic_handoff_worker_messages::Command;
 
 use super::sockets::Sockets;
 use super::{ControlInput, Machine};

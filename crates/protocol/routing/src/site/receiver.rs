@@ -63,7 +63,8 @@ impl SiteReceiver {
         )
     }
 
-    pub(crate) fn new_control(keyring: Arc<SiteKeyring>, incarnation: Incarnation) -> Self {
+    /// A receiver for the socket of [`Channel::Control`].
+    pub fn new_control(keyring: Arc<SiteKeyring>, incarnation: Incarnation) -> Self {
         Self::with_id(keyring, ReceiverId::new(incarnation, 0, Channel::Control))
     }
 
@@ -240,7 +241,7 @@ impl CaptureReader {
 /// The records of one datagram, and those that its fragments completed.
 pub struct Records<'a> {
     /// The site key that the sender has used.
-    pub(crate) key_id: u8,
+    pub key_id: u8,
     reassembled: Vec<u8>,
     reassembled_offset: usize,
     packed: &'a mut [u8],

@@ -50,9 +50,7 @@ pub enum RecordKind {
         is_routed: bool,
         /// If set, the receiver answers with a [`Self::ForwardAck`].
         tag: Option<ForwardTag>,
-        /// Where the datagram entered the site. It must be `None` unless the receiver
-        /// [reads it](crate::MemberTable::reads_ingress). A relayed record omits it, because the relay
-        /// may not.
+        /// Where the datagram entered the site. A relayed record omits it.
         ingress: Option<IngressId>,
     },
     /// A request for a [`Self::ForwardAck`], without a payload.

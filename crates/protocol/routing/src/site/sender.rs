@@ -119,11 +119,13 @@ impl SiteSender {
         }
     }
 
-    pub(crate) fn get_keyring(&self) -> &SiteKeyring {
+    /// The keys in use.
+    pub fn get_keyring(&self) -> &SiteKeyring {
         &self.keyring
     }
 
-    pub(crate) fn get_active_key_id(&self) -> u8 {
+    /// The ID of the key that protects new datagrams.
+    pub fn get_active_key_id(&self) -> u8 {
         self.keyring.active().id()
     }
 
@@ -145,7 +147,7 @@ impl SiteSender {
     }
 
     /// Pads the last queued datagram of each destination to the full length.
-    pub(crate) fn pad_datagrams(&mut self) {
+    pub fn pad_datagrams(&mut self) {
         for queue in &mut self.queues {
             queue.buffer.resize(queue.records_limit, 0);
         }
@@ -206,7 +208,7 @@ impl SiteSender {
         table: &MemberTable,
         worker: WorkerId,
         channel: Channel,
-        mut kind: RecordKind,
+        kind: RecordKind,
         payload: &[u8],
     ) -> bool {
         // Nodes use a new peer at once, so what they relay to it cannot wait for the routing lag.
@@ -216,11 +218,7 @@ impl SiteSender {
         let Some(node) = unapplied.or_else(|| table.get_node(worker.server_id)) else {
             return false;
         };
-        if let RecordKind::Client { ingress, .. } = &mut kind
-            && !table.reads_ingress(worker.server_id)
-        {
-            *ingress = None;
-        }
+
         if !node.is_reachable
             && let Some(relay) = table.select_router(worker.index.into(), channel)
         {

@@ -1,18 +1,8 @@
 //! Tests of the public API.
 
-mod altered_heartbeats;
-mod census_model;
 mod connection_ids;
-mod cut_links;
-mod deaths;
-mod large_sites;
-mod load;
-mod membership;
-mod restarts;
 mod site_datagrams;
 mod table;
-mod unfit_nodes;
-mod virtual_site;
 
 use std::sync::Arc;
 

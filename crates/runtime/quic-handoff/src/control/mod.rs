@@ -13,13 +13,15 @@ use std::thread;
 use std::time::Duration;
 
 use quic_handoff_admin::{DrainPhase, NodeState, Request, Response};
+use quic_handoff_controller::{Action, Controller, Hello, Link};
 use quic_handoff_io::{
     Poller, ReceiveBatch, SendQueue, SocketOptions, UdpSocket, notify_supervisor, read_clock,
 };
-use quic_handoff_node::controller::{Action, Controller, Hello, Link};
-use quic_handoff_node::{NodeShared, Status};
-use quic_handoff_routing::{Endpoint, JoinStatus};
+use quic_handoff_membership::JoinStatus;
+use quic_handoff_routing::Endpoint;
 use quic_handoff_types::{Ecn, Instant, ServerId};
+use quic_handoff_worker::NodeShared;
+use quic_handoff_worker_messages::Status;
 
 use crate::Error;
 use crate::exit_proof::InterimProver;

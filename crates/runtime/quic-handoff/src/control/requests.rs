@@ -6,7 +6,8 @@ use std::time::Duration;
 use quic_handoff_admin::{
     DrainOptions, DrainPhase, MemberRole, MemberStatus, NodeState, NodeStatus, Request, Response,
 };
-use quic_handoff_routing::{MemberInfo, MemberState, Role};
+use quic_handoff_membership::MemberInfo;
+use quic_handoff_routing::{MemberState, Role};
 use quic_handoff_types::Instant;
 
 use super::ControlThread;

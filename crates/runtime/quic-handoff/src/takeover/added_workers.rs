@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use quic_handoff_config::{NodeConfig, RoutingKeyrings};
 use quic_handoff_io::{SocketOptions, UdpSocket};
-use quic_handoff_routing::{Channel, PortCheck, Role};
+use quic_handoff_membership::PortCheck;
+use quic_handoff_routing::{Channel, Role};
 use quic_handoff_types::Random;
 
 use super::create_interim_config;

@@ -10,9 +10,9 @@ use std::time::Duration;
 use quic_handoff_application::Application;
 use quic_handoff_fast_path::FastReceiver;
 use quic_handoff_io::{Datagram, Moderator, Poller, ReceiveBatch, Timer, read_clock};
-use quic_handoff_node::{NodeShared, Output, Worker, WorkerConfig};
 use quic_handoff_routing::Channel;
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
+use quic_handoff_worker::{NodeShared, Output, Worker, WorkerConfig};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 

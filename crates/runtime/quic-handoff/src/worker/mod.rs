@@ -18,9 +18,10 @@ use quic_handoff_application::{Application, Descriptor, WorkerContext};
 use quic_handoff_config::{NodeConfig, RoutingKeyrings};
 use quic_handoff_fast_path::{FastPath, FastPathOptions, Steering, WorkerPath};
 use quic_handoff_io::{Poller, Waker};
-use quic_handoff_node::{Command, ConnectionSummary, NodeShared, WorkerConfig};
 use quic_handoff_snapshot::Snapshot;
 use quic_handoff_types::{ConnectionKey, WorkerId};
+use quic_handoff_worker::{ConnectionSummary, NodeShared, WorkerConfig};
+use quic_handoff_worker_messages::Command;
 
 use crate::control::Event;
 use crate::mailbox::{Mailbox, create_mailbox};

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_io::{RouteTable, SendCounters, SendQueue, SocketOptions, UdpSocket};
-use quic_handoff_node::{SendSockets, SocketPool};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
+use quic_handoff_worker::{SendSockets, SocketPool};
 
 /// The most bytes that wait in user space for one socket.
 pub(super) const QUEUE_CAPACITY: usize = 16 << 20;

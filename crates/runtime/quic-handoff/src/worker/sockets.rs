@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use quic_handoff_config::{NodeConfig, ReplyMode};
 use quic_handoff_fast_path::{FastReceiver, FastSender, WorkerPath};
 use quic_handoff_io::{SendQueue, SocketOptions, UdpSocket, XdpSender, read_clock};
-use quic_handoff_node::Output;
 use quic_handoff_routing::Channel;
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
+use quic_handoff_worker::Output;
 
 use super::local_tunnel::LocalTunnel;
 use super::machine::RunQueueMeter;

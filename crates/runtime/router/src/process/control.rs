@@ -10,9 +10,8 @@ use quic_handoff_fast_path::ForwardingTable;
 use quic_handoff_io::{
     Poller, ReceiveBatch, UdpSocket, Waker, notify_supervisor, read_clock, send_heartbeats,
 };
-use quic_handoff_routing::{
-    Endpoint, JoinStatus, MemberInfo, MemberState, MemberTable, Membership, MembershipConfig, Role,
-};
+use quic_handoff_membership::{JoinStatus, MemberInfo, Membership, MembershipConfig};
+use quic_handoff_routing::{Endpoint, MemberState, MemberTable, Role};
 use quic_handoff_types::{Instant, Random, timing};
 use signal_hook::consts::SIGHUP;
 

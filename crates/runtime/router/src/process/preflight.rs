@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings};
 use quic_handoff_io::{Reporter, SocketOptions, UdpSocket, read_clock};
-use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberInfo, PortCheck};
+use quic_handoff_membership::{MemberInfo, PortCheck};
+use quic_handoff_routing::{Channel, Endpoint, Incarnation};
 use quic_handoff_types::{Instant, Random};
 
 use super::control::create_membership;

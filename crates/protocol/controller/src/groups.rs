@@ -1,0 +1,280 @@
+//! What a node needs for groups besides its workers: a peer link to every node, on which a
+//! connection can move to its group at once, and a view of the nodes that use groups.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use quic_handoff_directory::{Process, Site, SiteNode};
+use quic_handoff_membership::JoinStatus;
+use quic_handoff_routing::{Incarnation, MemberState};
+use quic_handoff_types::{Instant, ReplyMode, ServerId, timing};
+use quic_handoff_worker_messages::{Command, JoinTarget};
+
+use super::known_nodes::KnownNodes;
+use super::links::DialState;
+use super::site_view::SiteView;
+use super::workers::Workers;
+use super::{ControllerConfig, Hello, Link};
+
+/// Of two nodes, the one with the higher server ID dials only after this time without a link.
+const SECOND_DIAL_DELAY: Duration = Duration::from_millis(300);
+/// The time between checks for missing links, while membership does not change.
+const CHECK_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL;
+/// The time between requests for the silent nodes that only a router remembers.
+const ROSTER_CHECK_INTERVAL: Duration = CHECK_INTERVAL.saturating_mul(3);
+
+/// Two nodes that dial each other at once can each end up with the key that the other replaces. After
+/// two keys within this time, one node dials again when twice as much has passed, well before the
+/// replaced keys expire.
+const CROSSING_PERIOD: Duration = Duration::from_secs(5);
+
+/// The least time between two dials to a node that workers ask for.
+const MIN_REQUESTED_DIAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A request from within this time of a new link may precede its key's arrival at the worker.
+const KEY_DELIVERY_TIME: Duration = Duration::from_millis(100);
+
+/// The latest link to a node.
+struct Peer {
+    incarnation: Incarnation,
+    uses_groups: bool,
+    linked_at: Instant,
+    redial_at: Instant,
+    seed_aliases: Vec<SocketAddr>,
+    /// What the workers know about it.
+    join_target: JoinTarget,
+}
+
+impl Peer {
+    fn set_join_target(&mut self, peer: ServerId, target: JoinTarget, workers: &mut Workers) {
+        if self.join_target != target {
+            self.join_target = target.clone();
+            workers.broadcast(&Command::SetJoinTarget(peer, target));
+        }
+    }
+}
+
+pub(super) struct GroupSite {
+    seeds: Vec<SocketAddr>,
+    pub(super) seed_aliases: Vec<SocketAddr>,
+    pub(super) known_nodes: KnownNodes,
+    peers: BTreeMap<ServerId, Peer>,
+    /// When each node was last dialled on request, and the dependencies of that dial until it ends.
+    requested_dials: BTreeMap<ServerId, (Instant, Option<Vec<String>>)>,
+    /// Since when each live node has had no link.
+    unlinked_times: BTreeMap<ServerId, Instant>,
+    check_at: Instant,
+    roster_check_at: Instant,
+    published: Option<Site>,
+    /// [`SiteView::keeps_enrollment`] at the latest check.
+    keeps_enrollment: bool,
+}
+
+impl GroupSite {
+    /// Returns `None` if the application uses no groups.
+    pub(super) fn new(config: &ControllerConfig) -> Option<Self> {
+        config.capabilities.uses_groups.then(|| Self {
+            seeds: config.membership.seeds.clone(),
+            seed_aliases: Vec::new(),
+            known_nodes: KnownNodes::default(),
+            peers: BTreeMap::new(),
+            requested_dials: BTreeMap::new(),
+            unlinked_times: BTreeMap::new(),
+            check_at: Instant::default(),
+            roster_check_at: Instant::default(),
+            published: None,
+            keeps_enrollment: false,
+        })
+    }
+
+    /// Records a link, whichever end has dialled. `local` is this node's hello.
+    pub(super) fn record_link(
+        &mut self,
+        now: Instant,
+        link: &Link,
+        local: &Hello,
+        workers: &mut Workers,
+    ) {
+        let incarnation = link.hello.endpoint.incarnation;
+        let may_have_crossed = (self.peers.get(&link.peer)).is_some_and(|peer| {
+            peer.incarnation == incarnation && now < peer.linked_at + CROSSING_PERIOD
+        });
+        let previous = self.peers.remove(&link.peer);
+        let is_same_process = (previous.as_ref()).is_some_and(|it| it.incarnation == incarnation);
+        let join_target = previous.map(|it| it.join_target).unwrap_or_default();
+        let mut target = match is_same_process {
+            true => join_target.clone(),
+            false => JoinTarget::default(),
+        };
+        target.excluded_families =
+            [false, true].map(|is_ipv6| !local.can_move_to(&link.hello, is_ipv6));
+        let mut peer = Peer {
+            seed_aliases: link.hello.seed_aliases.clone(),
+            join_target,
+            incarnation,
+            uses_groups: link.hello.capabilities.uses_groups,
+            linked_at: now,
+            redial_at: match may_have_crossed {
+                true => now + 2 * CROSSING_PERIOD,
+                false => Instant::NEVER,
+            },
+        };
+        peer.set_join_target(link.peer, target, workers);
+        self.peers.insert(link.peer, peer);
+        self.check_at = Instant::default();
+    }
+
+    /// Records whether `peer` has met the dependencies of a dial, which it has answered with `hello`.
+    pub(super) fn finish_dial(
+        &mut self,
+        now: Instant,
+        peer: ServerId,
+        hello: Option<&Hello>,
+        workers: &mut Workers,
+    ) -> Option<()> {
+        let dependencies = (self.requested_dials.get_mut(&peer)).and_then(|dial| dial.1.take());
+        let met_dependencies = match hello?.dependency_errors.is_empty() {
+            true => dependencies?,
+            false => Vec::new(),
+        };
+        let known = self.peers.get_mut(&peer)?;
+        let target = JoinTarget {
+            met_dependencies,
+            checked_at: now,
+            ..known.join_target
+        };
+        known.set_join_target(peer, target, workers);
+        Some(())
+    }
+
+    /// Dials the nodes for which a worker has lacked the link's key, or a recent check for a join.
+    fn dial_requested_peers(&mut self, now: Instant, view: &mut SiteView, workers: &Workers) {
+        for &(peer, requested_at) in workers.statuses().flat_map(|it| &it.dial_requests) {
+            let dialled_at = self.requested_dials.get(&peer).map(|dial| dial.0);
+            if (self.peers.get(&peer))
+                .is_some_and(|it| requested_at > it.linked_at + KEY_DELIVERY_TIME)
+                && dialled_at.is_none_or(|it| requested_at >= it + MIN_REQUESTED_DIAL_INTERVAL)
+                && let Some(&node) = view.membership.table().get_node(peer)
+                && node.is_reachable
+                && view.links.get_dial_state(now, peer, &node.endpoint) != Some(&DialState::Pending)
+            {
+                let dial = (now, Some(workers.list_dependencies()));
+                self.requested_dials.insert(peer, dial);
+                view.links.dial(peer, node.endpoint);
+            }
+        }
+    }
+
+    /// Dials the nodes without a link, and returns the commands for every worker.
+    pub(super) fn poll(
+        &mut self,
+        now: Instant,
+        view: &mut SiteView,
+        workers: &Workers,
+        has_new_table: bool,
+    ) -> Vec<Command> {
+        if now < self.check_at && !has_new_table && self.keeps_enrollment == view.keeps_enrollment
+            || view.membership.join_status() != JoinStatus::Joined
+        {
+            return Vec::new();
+        }
+        (self.check_at, self.keeps_enrollment) = (now + CHECK_INTERVAL, view.keeps_enrollment);
+        self.dial_peers(now, view);
+        self.dial_requested_peers(now, view, workers);
+        if now >= self.roster_check_at {
+            self.roster_check_at = now + ROSTER_CHECK_INTERVAL;
+            view.membership.request_silent_nodes();
+        }
+        let mut commands = Vec::new();
+        let mut site = self.describe_site(view);
+        let is_enrolled = workers.statuses().any(|status| status.can_hold_groups);
+        self.known_nodes.update(&mut site, is_enrolled);
+        // A table can also differ by a proof of death.
+        if has_new_table || self.published.as_ref() != Some(&site) {
+            commands.push(Command::SetGroupSite(self.published.insert(site).clone()));
+        }
+        commands
+    }
+
+    fn dial_peers(&mut self, now: Instant, view: &mut SiteView) {
+        let local_id = view.membership.local().role.server_id();
+        let mut unlinked_times = BTreeMap::new();
+        for node in view.membership.table().nodes() {
+            let (peer, endpoint) = (node.server_id, node.endpoint);
+            if let Some(known) = self.peers.get_mut(&peer)
+                && now >= known.redial_at
+                && Some(peer) > local_id
+            {
+                // The dial's link ends the repetition.
+                known.redial_at = now + CROSSING_PERIOD;
+                view.links.dial(peer, endpoint);
+                continue;
+            }
+            if Some(peer) == local_id || view.links.has_key(peer, endpoint.incarnation) {
+                continue;
+            }
+            let unlinked_time = self.unlinked_times.get(&peer).copied().unwrap_or(now);
+            unlinked_times.insert(peer, unlinked_time);
+            if (Some(peer) > local_id || now >= unlinked_time + SECOND_DIAL_DELAY)
+                && node.is_reachable
+                && view.links.get_dial_state(now, peer, &endpoint).is_none()
+            {
+                view.links.dial(peer, endpoint);
+            }
+        }
+        self.unlinked_times = unlinked_times;
+    }
+
+    fn describe_site(&self, view: &SiteView) -> Site {
+        let local = view.membership.local();
+        let members = || view.membership.members().chain([local]);
+        // A router has no roster of the directory, so as a seed it only passes on its memory.
+        let (mut nodes, mut has_all_nodes) = (Vec::new(), view.membership.are_known_nodes_live());
+        // Without a router no client arrives in `relay` mode, so waiting for its memory costs nothing.
+        has_all_nodes &= view.reply_mode == ReplyMode::Direct || view.has_router();
+        let mut seed_aliases = self.seed_aliases.clone();
+        for member in members() {
+            let Some(server_id) = member.role.server_id() else {
+                continue;
+            };
+            let incarnation = member.endpoint.incarnation;
+            let peer = self
+                .peers
+                .get(&server_id)
+                .filter(|peer| peer.incarnation == incarnation);
+            let is_local = incarnation == local.endpoint.incarnation;
+            has_all_nodes &= is_local || peer.is_some();
+            seed_aliases.extend(peer.iter().flat_map(|peer| &peer.seed_aliases));
+            if is_local || peer.is_some_and(|peer| peer.uses_groups) {
+                nodes.push(SiteNode {
+                    process: Process {
+                        server_id,
+                        incarnation: incarnation.0,
+                    },
+                    is_leaving: matches!(
+                        member.state,
+                        MemberState::Draining | MemberState::Drained
+                    ),
+                    is_drained: member.state == MemberState::Drained
+                        && !(is_local && view.keeps_enrollment),
+                });
+            }
+        }
+        let is_live = |seed: &SocketAddr| {
+            seed_aliases.contains(seed) || members().any(|it| it.endpoint.site_address == *seed)
+        };
+        Site {
+            local_address: local.endpoint.site_address,
+            nodes,
+            has_all_nodes,
+            silent_nodes: view.membership.list_silent_nodes(),
+            absent_nodes: Vec::new(),
+            absent_seeds: self
+                .seeds
+                .iter()
+                .copied()
+                .filter(|seed| !is_live(seed))
+                .collect(),
+        }
+    }
+}

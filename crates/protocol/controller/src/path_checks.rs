@@ -1,0 +1,307 @@
+//! Which nodes get client packets without this one, as the first worker's probes show.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quic_handoff_admin_messages::RejectedTarget;
+use quic_handoff_membership::Membership;
+use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberState, MemberTable, NodeEntry};
+use quic_handoff_types::{Instant, ReplyMode, ServerId};
+use quic_handoff_worker_messages::{Command, LossCheck, PathCheck, PathResult};
+
+use super::loss_record::LossRecord;
+use super::workers::Workers;
+
+/// A node in use is checked again at this interval.
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A result is forgotten once no check has been asked for during this time.
+const RESULT_LIFETIME: Duration = Duration::from_secs(1);
+/// Behind a balancer every node passes client packets on. This many of them are relays of a check.
+const MAX_RELAY_NODE_COUNT: usize = 8;
+/// The most nodes that [`PathChecks::poll_hash_targets`] checks at once.
+const MAX_HASH_TARGET_CHECK_COUNT: usize = 16;
+
+#[derive(Default)]
+pub(super) struct PathChecks {
+    records: BTreeMap<ServerId, Record>,
+    /// The processes that have had a verdict during this drain.
+    checked_processes: BTreeSet<Incarnation>,
+    check_count: u32,
+    /// Whether a node counts as reached if only some of its workers are, or through some relays.
+    pub(super) allows_partial: bool,
+    /// Whether a target must also pass a [`LossCheck`].
+    avoids_loss: bool,
+}
+
+struct Record {
+    endpoint: Endpoint,
+    requested_at: Instant,
+    is_check_due: bool,
+    /// The ID and the start of the check in progress, and whether it is late.
+    pending: Option<(u32, Instant, bool)>,
+    /// The start and the verdict of the latest check that has ended.
+    verdict: Option<(Instant, PathResult)>,
+    loss: LossRecord,
+}
+
+impl PathChecks {
+    /// Starts a check of `node`, unless one is in progress, or is recent and started at or after
+    /// `min_start_time`.
+    pub(super) fn request_check(
+        &mut self,
+        now: Instant,
+        node: &NodeEntry,
+        min_start_time: Instant,
+    ) {
+        let record = self.records.entry(node.server_id).or_insert(Record {
+            endpoint: node.endpoint,
+            requested_at: now,
+            is_check_due: false,
+            pending: None,
+            verdict: None,
+            loss: LossRecord::default(),
+        });
+        record.requested_at = now;
+        record.is_check_due = record.pending.is_none()
+            && (record.verdict)
+                .is_none_or(|(start, _)| start < min_start_time || now >= start + CHECK_INTERVAL);
+    }
+
+    /// Whether a check that started at or after `min_start_time` has passed, and no later one is late.
+    pub(super) fn is_reached(&self, server_id: ServerId, min_start_time: Instant) -> bool {
+        self.records
+            .get(&server_id)
+            .is_some_and(|record| match record.verdict {
+                Some((_, PathResult::Failed { is_partial, .. })) => {
+                    is_partial && self.allows_partial
+                }
+                Some((start, _)) => {
+                    start >= min_start_time && record.pending.is_none_or(|it| !it.2)
+                }
+                None => false,
+            })
+    }
+
+    /// Whether the loss on a node's links allows more connections. They wait for its first measurement,
+    /// which starts once a path check has lost a probe.
+    pub(super) fn is_loss_acceptable(&self, server_id: ServerId) -> bool {
+        !self.avoids_loss || (self.records.get(&server_id)).is_none_or(|it| it.loss.is_acceptable())
+    }
+
+    /// Has the loss on a node's links measured, unless it has been. Returns whether the latest
+    /// measurement has ended and passed.
+    pub(super) fn poll_loss_check(&mut self, server_id: ServerId) -> bool {
+        !self.avoids_loss
+            || (self.records.get_mut(&server_id)).is_some_and(|it| it.loss.poll_pass())
+    }
+
+    /// Accepts lossy links until [`Self::forget_results`], because the connections have no better node.
+    pub(super) fn allow_loss(&mut self) {
+        self.avoids_loss = false;
+    }
+
+    pub(super) fn has_lossy_node(&self) -> bool {
+        (self.records.values()).any(|record| self.describe_loss(record).is_some())
+    }
+
+    fn describe_loss(&self, record: &Record) -> Option<String> {
+        record.loss.describe_failure().filter(|_| self.avoids_loss)
+    }
+
+    /// The nodes that have passed a check more recently than any client can have become overdue.
+    pub(super) fn list_reached(&self, now: Instant) -> Vec<ServerId> {
+        let is_recent =
+            |(start, result)| result == PathResult::Passed && now < start + 2 * CHECK_INTERVAL;
+        let records = self
+            .records
+            .iter()
+            .filter(|(_, it)| it.verdict.is_some_and(is_recent));
+        records.map(|(&server_id, _)| server_id).collect()
+    }
+
+    /// The nodes whose first check is in progress, whose check is late, or whose latest has failed.
+    pub(super) fn list_in_doubt(&self) -> Vec<ServerId> {
+        let records = self.records.iter().filter(|(_, record)| {
+            record.pending.is_some_and(|(_, _, is_late)| is_late)
+                || record
+                    .verdict
+                    .is_none_or(|(_, result)| result != PathResult::Passed)
+        });
+        records.map(|(&server_id, _)| server_id).collect()
+    }
+
+    /// Checks each serving node once, since the IDs of the node `local_id` are hashed to all of them
+    /// after its drain. Returns whether each has had a verdict.
+    pub(super) fn poll_hash_targets(
+        &mut self,
+        now: Instant,
+        local_id: ServerId,
+        table: &MemberTable,
+    ) -> bool {
+        let unchecked: Vec<_> = (table.nodes().iter())
+            .filter(|node| node.server_id != local_id && node.state == MemberState::Serving)
+            .filter(|node| !self.checked_processes.contains(&node.endpoint.incarnation))
+            .take(MAX_HASH_TARGET_CHECK_COUNT)
+            .collect();
+        for node in &unchecked {
+            self.request_check(now, node, Instant::default());
+        }
+        unchecked.is_empty()
+    }
+
+    /// A serving node to which a relay hashes old connection IDs, although its packets do not arrive.
+    /// A relay that misses the node's heartbeats too does not use it.
+    pub(super) fn find_unreached_hash_target(&self, membership: &Membership) -> Option<ServerId> {
+        let is_unreached = |server_id, record: &Record| {
+            let Some((
+                _,
+                PathResult::Failed {
+                    relay: Some(relay), ..
+                },
+            )) = record.verdict
+            else {
+                return false;
+            };
+            (membership.table().get_node(server_id))
+                .is_some_and(|it| it.state == MemberState::Serving)
+                && !membership.is_link_cut(relay, record.endpoint.site_address)
+        };
+        let mut records = self.records.iter();
+        records
+            .find_map(|(&server_id, record)| is_unreached(server_id, record).then_some(server_id))
+    }
+
+    /// Why the latest check of a node has failed, if it has.
+    pub(super) fn describe_failure(&self, server_id: ServerId) -> Option<String> {
+        let record = self.records.get(&server_id)?;
+        let (
+            _,
+            PathResult::Failed {
+                worker_index,
+                relay,
+                is_partial,
+            },
+        ) = record.verdict?
+        else {
+            return self.describe_loss(record);
+        };
+        let address = Channel::Tunnel.get_address(record.endpoint.site_address, worker_index);
+        let sender = relay.map_or("this node".to_owned(), |relay| {
+            format!("the member at {relay}")
+        });
+        (!(is_partial && self.allows_partial)).then(|| {
+            format!(
+                "client packets from {sender} do not reach its worker {worker_index} at {address}; \
+                 check the routes and the firewall between them"
+            )
+        })
+    }
+
+    pub(super) fn list_failures(&self) -> impl Iterator<Item = RejectedTarget> {
+        self.records.keys().filter_map(|&server_id| {
+            let reason = self.describe_failure(server_id)?;
+            Some(RejectedTarget { server_id, reason })
+        })
+    }
+
+    /// Makes the next drain check its targets again.
+    pub(super) fn forget_results(&mut self) {
+        self.records.clear();
+        self.checked_processes.clear();
+        (self.allows_partial, self.avoids_loss) = (false, true);
+    }
+
+    /// Reads the worker's results, and forgets those of processes that have left `table`.
+    pub(super) fn read_results(&mut self, now: Instant, table: &MemberTable, workers: &Workers) {
+        self.records.retain(|&server_id, record| {
+            now < record.requested_at + RESULT_LIFETIME
+                && (table.get_node(server_id)).is_some_and(|node| node.endpoint == record.endpoint)
+        });
+        for status in workers.statuses().take(1) {
+            for (server_id, record) in &mut self.records {
+                if let Some(&(id, result)) = status.loss_checks.get(server_id) {
+                    record.loss.record_result(id, result);
+                }
+                if (record.pending).is_some_and(|it| status.path_checks_with_loss.contains(&it.0)) {
+                    record.loss.record_lost_probe();
+                }
+            }
+        }
+        let results = workers
+            .statuses()
+            .take(1)
+            .flat_map(|status| &status.path_checks);
+        for (server_id, &(result_id, result)) in results {
+            if let Some(record) = self.records.get_mut(server_id)
+                && let Some((id, start, _)) = record.pending.take_if(|it| it.0 == result_id)
+            {
+                match result.is_pending() {
+                    true => record.pending = Some((id, start, result == PathResult::Late)),
+                    false => {
+                        record.verdict = Some((start, result));
+                        self.checked_processes.insert(record.endpoint.incarnation);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Starts the checks that are due. The workers must have got the table of `membership`.
+    pub(super) fn start_checks(
+        &mut self,
+        now: Instant,
+        (local_id, reply_mode): (ServerId, ReplyMode),
+        membership: &Membership,
+        workers: &mut Workers,
+    ) {
+        let table = membership.table();
+        for (&target, record) in &mut self.records {
+            let is_loss_check_due = self.avoids_loss && record.loss.is_check_due(now);
+            if !record.is_check_due && !is_loss_check_due {
+                continue;
+            }
+            let routers = table.router_entries().iter().filter(|it| it.is_preferred);
+            let mut relays: Vec<_> = routers.map(|router| Some(router.endpoint)).collect();
+            relays.dedup();
+            let has_balancer = reply_mode == ReplyMode::Direct
+                && (relays.is_empty() || workers.get_last_service_packet().is_some());
+            if has_balancer {
+                relays.push(None);
+                relays.extend(list_relay_nodes(table, local_id, target).map(Some));
+            }
+            self.check_count = self.check_count.wrapping_add(1);
+            if is_loss_check_due {
+                let (id, relays) = (self.check_count, relays.iter().flatten().copied().collect());
+                record.loss.record_start(now, id);
+                workers.send(0, Command::CheckLoss(LossCheck { id, target, relays }));
+            }
+            if !std::mem::take(&mut record.is_check_due) {
+                continue;
+            }
+            record.pending = Some((self.check_count, now, false));
+            let check = PathCheck {
+                id: self.check_count,
+                target,
+                worker_count: record.endpoint.worker_count,
+                relays,
+                unheard_routers: membership.list_unused_routers().collect(),
+            };
+            workers.send(0, Command::CheckPaths(check));
+        }
+    }
+}
+
+/// The serving nodes that follow `target` by server ID.
+fn list_relay_nodes(
+    table: &MemberTable,
+    local_id: ServerId,
+    target: ServerId,
+) -> impl Iterator<Item = Endpoint> {
+    let (earlier, later) =
+        (table.nodes()).split_at(table.nodes().partition_point(|it| it.server_id < target));
+    (later.iter().chain(earlier))
+        .filter(move |node| ![local_id, target].contains(&node.server_id))
+        .filter(|node| node.state == MemberState::Serving && node.is_reachable)
+        .take(MAX_RELAY_NODE_COUNT)
+        .map(|node| node.endpoint)
+}

@@ -1,0 +1,83 @@
+//! Finds another node for the connections that have moved here, and whose clients receive nothing.
+
+use std::time::Duration;
+
+use quic_handoff_admin_messages::DrainOptions;
+use quic_handoff_routing::MemberState;
+use quic_handoff_types::{Instant, ServerId};
+use quic_handoff_worker_messages::Command;
+
+use super::site_view::SiteView;
+use super::workers::Workers;
+
+/// The time for the workers to move the connections, and to notice that in their next check.
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Uses the next serving node by server ID, so that a connection visits each in turn and one link
+/// serves all moves. It tries the following ones while no connection leaves.
+#[derive(Default)]
+pub(super) struct StrandedMover {
+    /// The target of the previous attempt, and how many connections had left the workers by then.
+    previous_attempt: Option<(ServerId, u64)>,
+    retry_at: Instant,
+    next_log_time: Instant,
+}
+
+impl StrandedMover {
+    pub(super) fn move_connections(
+        &mut self,
+        now: Instant,
+        is_drain_active: bool,
+        site: &mut SiteView,
+        workers: &mut Workers,
+    ) {
+        let counts = workers.statuses().map(|it| it.confirmations.stranded_count);
+        let connection_count = counts.sum::<usize>() as u64;
+        if connection_count == 0 {
+            self.previous_attempt = None;
+        }
+        if connection_count == 0 || now < self.retry_at {
+            return;
+        }
+        if workers.oldest_sample_time() < self.retry_at {
+            return workers.require_statuses(now);
+        }
+        let serving = (site.iter_peers()).filter(|(_, node)| node.state == MemberState::Serving);
+        let ids = serving.map(|(server_id, _)| server_id);
+        let moved_count = workers.statuses().map(|it| it.statistics.moved_count).sum();
+        let was_tried = |id: ServerId| match self.previous_attempt {
+            Some((previous, count)) => id < previous || id == previous && count == moved_count,
+            None => Some(id) <= site.membership.local().role.server_id(),
+        };
+        let Some(target) = ids.min_by_key(|&id| (was_tried(id), id)) else {
+            return;
+        };
+        let options = DrainOptions {
+            targets: vec![target],
+            ..DrainOptions::default()
+        };
+        // These clients would time out here.
+        if !is_drain_active {
+            site.paths.allow_loss();
+        }
+        let selection = site.select_targets(now, (1, None), &options, &[], &Default::default());
+        if !selection.is_complete() {
+            return;
+        }
+        (self.previous_attempt, self.retry_at) =
+            (Some((target, moved_count)), now + RETRY_INTERVAL);
+        if selection.ready_targets.is_empty() {
+            return;
+        }
+        workers.broadcast(&Command::MoveStranded(target));
+        if now >= self.next_log_time {
+            self.next_log_time = now + LOG_INTERVAL;
+            tracing::warn!(
+                connection_count,
+                %target,
+                "moving connections on, because their clients acknowledge no packet of this node"
+            );
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Drains that end by closing connections, and shutdowns that must avoid that.
+
+use super::*;
+
+#[test]
+fn one_node_serves_for_the_shutdowns_of_a_cordoned_site() {
+    for delay in [0, 300].map(Duration::from_millis) {
+        let mut site = Site::start(&[100; 3], |_, _| {});
+        for node in &mut site.nodes {
+            node.controller.cordon(site.now).unwrap();
+        }
+        site.run_for(Duration::from_secs(1));
+        for index in 0..3 {
+            (site.nodes[index].controller).start_shutdown(site.now, Duration::from_secs(5));
+            site.run_for(delay);
+        }
+        site.run_for(Duration::from_secs(3));
+        let mut results: Vec<_> = (site.nodes.iter())
+            .map(|node| node.controller.get_drain_progress(site.now).unwrap())
+            .map(|progress| (progress.moved, progress.closed))
+            .collect();
+        results.sort_unstable();
+        assert_eq!(results, [(0, 0), (100, 0), (100, 0)], "{delay:?}");
+        assert!((0..3).any(|index| site.get_state(index) == NodeState::Serving));
+    }
+}
+
+#[test]
+fn pause_does_not_end_the_wait_for_input() {
+    let mut site = Site::start(&[1, 0], |_, _| {});
+    let end_time = site.now + Duration::from_secs(20);
+    site.nodes[0].is_stalled = true;
+    site.nodes[0].input_end_time = Some(end_time);
+    site.start_drain(0, create_timeout_options(TimeoutAction::Close));
+    site.run_for(Duration::from_secs(3));
+    site.now += Duration::from_secs(8);
+    assert_eq!(site.wait_for_drain(0).phase, DrainPhase::SafeToStop);
+    assert!(site.now >= end_time);
+}
+
+#[test]
+fn connections_that_move_after_the_deadline_do_not_count_as_closed() {
+    let mut site = Site::start(&[100, 0], |_, _| {});
+    site.nodes[0].is_stalled = true;
+    site.start_drain(0, create_timeout_options(TimeoutAction::Close));
+    site.run_for(Duration::from_millis(999));
+    // The controller learns of this batch only after the deadline.
+    let status = &mut site.nodes[0].status;
+    (status.statistics.moved_count, status.connection_count) = (30, 70);
+    let progress = site.wait_for_drain(0);
+    assert_eq!((progress.moved, progress.closed), (30, 70));
+}
+
+#[test]
+fn drain_that_closes_uses_no_node_that_fails_check_dependency() {
+    assert_eq!(
+        count_moves_to_an_unfit_node("no database", false),
+        0,
+        "connections have moved to a node that lacks their dependency"
+    );
+}
+
+#[test]
+fn drain_that_closes_uses_a_node_that_itself_refuses_what_it_cannot_serve() {
+    assert_eq!(count_moves_to_an_unfit_node("no database", true), 10);
+    assert_eq!(
+        count_moves_to_an_unfit_node(quic_handoff_worker_messages::ENROLLMENT_ERROR, false),
+        10
+    );
+}
+
+fn count_moves_to_an_unfit_node(dependency_error: &str, checks_in_restore: bool) -> u64 {
+    let mut site = Site::create(&[10, 0], |_, _| {});
+    site.nodes[0].status.dependencies = vec!["database".into()];
+    site.nodes[0].status.usage.checks_dependencies_in_restore = checks_in_restore;
+    site.nodes[1].dependency_errors = vec![dependency_error.into()];
+    site.run_for(Duration::from_secs(2));
+    site.run_drain(create_timeout_options(TimeoutAction::Close))
+        .moved
+}

@@ -1,0 +1,344 @@
+//! The controller's record of its workers.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use quic_handoff_types::{Instant, NodeLoad, ServerId, timing};
+use quic_handoff_worker_messages::{Command, Status, Usage};
+
+use super::{Action, DrainTotals};
+
+/// The interval between statuses during a drain. Each of its phases can end this much late.
+pub(super) const DRAIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
+/// The interval at other times, which keeps the load in heartbeats current.
+const IDLE_STATUS_INTERVAL: Duration = timing::LOAD_WINDOW;
+
+pub(super) struct Workers {
+    records: Vec<Record>,
+    /// Statuses that were sampled before this time are requested again at once.
+    required_sample_time: Instant,
+    /// The drains before the one in each worker's status.
+    earlier_drains: DrainTotals,
+    /// Commands that make connections come back, and wait until the site knows that they may.
+    recalls: Vec<Command>,
+    /// Each worker's command count just after a [`Command::Survey`] whose result is awaited.
+    survey_command_counts: Option<Vec<u64>>,
+    actions: VecDeque<Action>,
+}
+
+#[derive(Default)]
+struct Record {
+    status: Status,
+    sample_time: Instant,
+    command_count: u64,
+    /// The command count just after the latest [`Command::StartDrain`].
+    drain_command_count: u64,
+    /// The same for the latest command that makes connections come back.
+    return_command_count: u64,
+    /// The same for the latest [`Command::SetCensusSubjects`].
+    census_command_count: u64,
+    /// The same for the latest [`Command::SetGroupSite`].
+    group_site_command_count: u64,
+    is_status_requested: bool,
+}
+
+impl Workers {
+    pub(super) fn new(worker_count: usize) -> Self {
+        Self {
+            records: (0..worker_count).map(|_| Record::default()).collect(),
+            required_sample_time: Instant::default(),
+            earlier_drains: DrainTotals::default(),
+            recalls: Vec::new(),
+            survey_command_counts: None,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn send(&mut self, worker_index: usize, command: Command) {
+        let record = &mut self.records[worker_index];
+        record.command_count += 1;
+        match command {
+            Command::StartDrain { .. } => record.drain_command_count = record.command_count,
+            Command::SetGroupSite(_) => record.group_site_command_count = record.command_count,
+            Command::SetCensusSubjects(_) => record.census_command_count = record.command_count,
+            _ => {}
+        }
+        self.actions.push_back(Action::SendCommand {
+            worker_index,
+            command,
+        });
+    }
+
+    pub(super) fn broadcast(&mut self, command: &Command) {
+        for worker_index in 0..self.records.len() {
+            self.send(worker_index, command.clone());
+        }
+    }
+
+    pub(super) fn record_status(
+        &mut self,
+        worker_index: usize,
+        sample_time: Instant,
+        status: Status,
+    ) {
+        let record = &mut self.records[worker_index];
+        if (record.status.command_count + 1..=status.command_count)
+            .contains(&record.drain_command_count)
+        {
+            self.earlier_drains.add_drain(&record.status.drain);
+        }
+        record.status = status;
+        record.sample_time = sample_time;
+        record.is_status_requested = false;
+    }
+
+    pub(super) fn require_statuses(&mut self, now: Instant) {
+        self.required_sample_time = now;
+    }
+
+    /// Requests the statuses that are due. A worker has at most one request outstanding.
+    pub(super) fn request_statuses(&mut self, now: Instant, is_draining: bool) {
+        for (worker_index, record) in self.records.iter_mut().enumerate() {
+            if record.get_request_time(self.required_sample_time, is_draining) <= now {
+                record.is_status_requested = true;
+                self.actions
+                    .push_back(Action::RequestStatus { worker_index });
+            }
+        }
+    }
+
+    pub(super) fn next_request_time(&self, is_draining: bool) -> Instant {
+        let times = self
+            .records
+            .iter()
+            .map(|record| record.get_request_time(self.required_sample_time, is_draining));
+        times.min().unwrap_or(Instant::NEVER)
+    }
+
+    pub(super) fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub(super) fn statuses(&self) -> impl Iterator<Item = &Status> {
+        self.records.iter().map(|record| &record.status)
+    }
+
+    /// The node's load in the latest status.
+    pub(super) fn get_node_load(&self) -> Option<NodeLoad> {
+        let latest = self
+            .records
+            .iter()
+            .max_by_key(|record| record.sample_time)?;
+        latest.status.node_load
+    }
+
+    /// When a client packet last arrived at one of the node's own sockets on the service address.
+    pub(super) fn get_last_service_packet(&self) -> Option<Instant> {
+        self.statuses()
+            .filter_map(|status| status.last_service_packet)
+            .max()
+    }
+
+    /// The time since that packet. It stops growing while a worker's status is overdue, because that
+    /// worker may have unread packets.
+    pub(super) fn measure_service_idle_duration(&self, now: Instant) -> Duration {
+        let end_time = now.min(self.oldest_sample_time() + IDLE_STATUS_INTERVAL);
+        (self.get_last_service_packet()).map_or(Duration::MAX, |time| end_time - time)
+    }
+
+    /// See [`Status::last_input_progress`].
+    pub(super) fn get_last_input_progress(&self) -> Option<Instant> {
+        self.statuses()
+            .filter_map(|status| status.last_input_progress)
+            .max()
+    }
+
+    /// When a worker last committed a batch.
+    pub(super) fn get_last_commit(&self) -> Option<Instant> {
+        self.statuses()
+            .filter_map(|status| status.last_commit)
+            .max()
+    }
+
+    pub(super) fn oldest_sample_time(&self) -> Instant {
+        self.records
+            .iter()
+            .map(|record| record.sample_time)
+            .min()
+            .unwrap_or_default()
+    }
+
+    /// Whether the statuses reflect the latest [`Command::StartDrain`].
+    pub(super) fn have_started_drain(&self) -> bool {
+        self.records
+            .iter()
+            .all(|record| record.status.command_count >= record.drain_command_count)
+    }
+
+    /// Whether the statuses reflect the latest [`Command::SetCensusSubjects`]. During a rollout, a
+    /// slow worker's may never reflect every command.
+    pub(super) fn have_census_subjects(&self) -> bool {
+        (self.records.iter()).all(|it| it.status.command_count >= it.census_command_count)
+    }
+
+    /// Whether the status of worker 0, which runs the roster, reflects the latest
+    /// [`Command::SetGroupSite`].
+    pub(super) fn has_applied_group_site(&self) -> bool {
+        (self.records.first())
+            .is_none_or(|it| it.status.command_count >= it.group_site_command_count)
+    }
+
+    pub(super) fn sum_drains(&self) -> DrainTotals {
+        let mut totals = self.earlier_drains.clone();
+        for status in self.statuses() {
+            totals.add_drain(&status.drain);
+            totals.moved_count += status.statistics.moved_count - status.statistics.directed_count;
+            totals.returned_count += status.statistics.returned_count;
+            totals.lost_count += status.statistics.lost_count;
+            totals.lost_group_count += status.statistics.lost_group_count;
+            totals.lost_group_count += status.discarded_group_count;
+            totals.lost_count += status.counters.inputs_abandoned_by_drain;
+            totals.closed_count += status.drain_close_count;
+            totals.aborted_count += status.statistics.aborted_count;
+        }
+        totals
+    }
+
+    /// The connections that drains have moved since the process started, lost ones included.
+    pub(super) fn count_departures(&self) -> u64 {
+        self.statuses()
+            .map(|status| &status.statistics)
+            .map(|it| it.moved_count - it.directed_count + it.lost_count)
+            .sum()
+    }
+
+    /// What the applications' connections need, without duplicates.
+    pub(super) fn list_dependencies(&self) -> Vec<String> {
+        let all = self.statuses().flat_map(|status| &status.dependencies);
+        BTreeSet::from_iter(all).into_iter().cloned().collect()
+    }
+
+    pub(super) fn start_survey(&mut self) {
+        if self.survey_command_counts.is_none() {
+            self.broadcast(&Command::Survey);
+            let counts = self.records.iter().map(|record| record.command_count);
+            self.survey_command_counts = Some(counts.collect());
+        }
+    }
+
+    /// The result of [`Self::start_survey`], once.
+    pub(super) fn poll_survey(&mut self) -> Option<Usage> {
+        let statuses = self.records.iter().map(|record| &record.status);
+        self.survey_command_counts.take_if(|counts| {
+            (statuses.zip(counts)).all(|(status, count)| status.command_count >= *count)
+        })?;
+        let mut usage = Usage::default();
+        self.statuses()
+            .for_each(|status| usage.merge(&status.usage));
+        Some(usage)
+    }
+
+    /// The connections that targets have handed back since the process started.
+    pub(super) fn count_returns(&self) -> u64 {
+        (self
+            .statuses()
+            .map(|status| status.statistics.returned_count))
+        .sum()
+    }
+
+    /// Queues [`Command::RejectTarget`] or [`Command::Recall`] for every worker.
+    pub(super) fn queue_recall(&mut self, command: Command) {
+        self.recalls.push(command);
+    }
+
+    /// Lets the workers take back their overdue connections, and sends the queued recalls.
+    pub(super) fn request_returns(&mut self, reached_targets: Vec<ServerId>) {
+        let recalls = std::mem::take(&mut self.recalls);
+        for index in 0..self.records.len() {
+            let record = &self.records[index];
+            let has_overdue = record.status.confirmations.overdue_count > 0
+                && record.status.command_count >= record.return_command_count;
+            let permission = has_overdue.then_some(Command::AllowReturns);
+            if has_overdue || !recalls.is_empty() {
+                self.send(index, Command::SetReachedTargets(reached_targets.clone()));
+            }
+            for command in recalls.iter().cloned().chain(permission) {
+                self.send(index, command);
+                self.records[index].return_command_count = self.records[index].command_count;
+            }
+        }
+    }
+
+    /// Whether a connection that has moved may be about to come back.
+    pub(super) fn expect_returns(&self) -> bool {
+        !self.recalls.is_empty()
+            || self.records.iter().any(|record| {
+                let confirmations = &record.status.confirmations;
+                confirmations.overdue_count + confirmations.recalled_count > 0
+                    || record.status.command_count < record.return_command_count
+            })
+    }
+
+    /// Whether no connection is in a handoff, or waits for its confirmation.
+    pub(super) fn are_settled(&self) -> bool {
+        let is_settled =
+            |status: &Status| status.confirmations.unsettled_count + status.suspended_count == 0;
+        !self.expect_returns() && self.statuses().all(is_settled)
+    }
+
+    /// Whether the statuses reflect every command.
+    pub(super) fn have_applied_commands(&self) -> bool {
+        self.records
+            .iter()
+            .all(|record| record.status.command_count >= record.command_count)
+    }
+
+    /// Connections and handshakes.
+    pub(super) fn count_connections(&self) -> u64 {
+        self.statuses().map(count_connections).sum()
+    }
+
+    /// The most members of a running group, if any runs.
+    pub(super) fn find_max_group_size(&self) -> Option<usize> {
+        self.statuses().filter_map(|it| it.max_group_size).max()
+    }
+
+    /// Whether a connection, handshake or group is running, frozen, in doubt or prepared.
+    pub(super) fn have_connections(&self) -> bool {
+        self.count_connections() > 0
+            || self
+                .statuses()
+                .any(|status| status.suspended_count + status.group_count > 0)
+    }
+
+    /// Whether no connection, handshake, batch or held packet is left.
+    pub(super) fn are_empty(&self) -> bool {
+        !self.have_connections()
+            && (self.statuses()).all(|status| status.held_bytes == 0 && status.is_handoff_idle)
+    }
+}
+
+impl Record {
+    fn get_request_time(&self, required_sample_time: Instant, is_draining: bool) -> Instant {
+        if self.is_status_requested {
+            Instant::NEVER
+        } else if self.sample_time < required_sample_time {
+            required_sample_time
+        } else if is_draining
+            || self.status.command_count < self.command_count
+            || self.status.confirmations.unsettled_count > 0
+            || (self.status.path_checks.values()).any(|(_, result)| result.is_pending())
+            || (self.status.loss_checks.values())
+                .any(|it| it.1 == quic_handoff_worker_messages::LossResult::Pending)
+        {
+            self.sample_time + DRAIN_STATUS_INTERVAL
+        } else {
+            self.sample_time + IDLE_STATUS_INTERVAL
+        }
+    }
+}
+
+/// One worker's connections and handshakes.
+pub(super) fn count_connections(status: &Status) -> u64 {
+    (status.connection_count + status.handshake_count) as u64
+}

@@ -1,0 +1,44 @@
+//! Sends the messages about deaths, through a relay too if the direct link is cut.
+
+use prost::Message as _;
+use quic_handoff_routing::{Channel, Endpoint, RecordKind};
+use quic_handoff_types::Instant;
+
+use super::message::Message;
+use crate::Membership;
+
+impl Membership {
+    pub(crate) fn handle_census_record(&mut self, now: Instant, payload: &[u8]) -> Option<()> {
+        let message = Message::decode(payload).ok()?;
+        if let Some(relayed) = &message.relayed {
+            self.push_census_record(&relayed.decode_recipient()?, &relayed.payload);
+            return Some(());
+        }
+        self.handle_death_message(now, message)
+    }
+
+    pub(super) fn send_death_messages(&mut self, now: Instant) {
+        while let Some((recipients, mut message)) = self.deaths.outbox.pop() {
+            message.set_sender(&self.local.endpoint);
+            let payload = message.encode_to_vec();
+            for recipient in recipients {
+                if recipient.incarnation == self.local.endpoint.incarnation {
+                    self.handle_death_message(now, message.clone());
+                    continue;
+                }
+                self.push_census_record(&recipient, &payload);
+                let peer = self.peers.get(&recipient.site_address);
+                if let Some(relay) = peer.and_then(|it| Some(self.find_relay(it)?.endpoint)) {
+                    let mut envelope = Message::new_relayed(&recipient, payload.clone());
+                    envelope.set_sender(&self.local.endpoint);
+                    self.push_census_record(&relay, &envelope.encode_to_vec());
+                }
+            }
+        }
+    }
+
+    fn push_census_record(&mut self, recipient: &Endpoint, payload: &[u8]) {
+        let destination = recipient.get_destination(0, Channel::Control);
+        self.sender.push(&destination, RecordKind::Census, payload);
+    }
+}

@@ -1,0 +1,542 @@
+//! Proofs of death, and the census that finds which connections have ended with a crashed node.
+//!
+//! A process is dead when a later one holds its site address, or when an operator declares it dead.
+//! The later process draws that conclusion itself: it cannot have heard of its own successor, so a
+//! delayed message proves nothing false. One node then coordinates a [`Census`], and sends every
+//! member the verdict. Its cost is a few messages for each member, whatever the number of connections.
+
+mod agreement;
+mod census;
+mod coordinator;
+mod declaration;
+mod delivery;
+mod drained;
+mod message;
+mod newcomers;
+mod roster;
+mod silent_routers;
+mod subject;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use quic_handoff_routing::{
+    DeathTable, Endpoint, Incarnation, MemberState, QueryResult, Report, Role,
+};
+use quic_handoff_types::mutation::Mutation;
+use quic_handoff_types::{Instant, ServerId};
+
+pub use census::{Census, CensusProgress};
+use coordinator::Coordinator;
+use message::{Kind, Message};
+use newcomers::iter_listed_processes;
+use roster::{Process, Roster};
+use subject::{CensusRecord, Subject, Survey, select_coordinator};
+
+use super::peer::Peer;
+use super::{MemberInfo, Membership, TICK};
+
+/// How long a crash's connections are reset: ten minutes, which exceeds common idle timeouts.
+const CRASH_LIFETIME_TICKS: u32 = 6_000;
+/// An unanswered message is repeated at each of this many ticks, and then at one of this many.
+const FAST_REPEAT_TICKS: u32 = 10;
+
+type Peers = BTreeMap<SocketAddr, Peer>;
+/// Messages, each with its recipients.
+type Outbox = Vec<(Vec<Endpoint>, Message)>;
+
+#[derive(Default)]
+pub(super) struct Deaths {
+    /// Whether the local process never joins, and only proves its predecessors dead.
+    pub is_reporter: bool,
+    roster: Roster,
+    reported_routers: silent_routers::ReportedRouters,
+    censuses: BTreeMap<Incarnation, CensusRecord>,
+    /// The processes whose successors were told of them since the latest tick.
+    notified_predecessors: Vec<Incarnation>,
+    /// The site addresses at which a peer may be the successor of an active process.
+    pub contested_addresses: BTreeSet<SocketAddr>,
+    /// The silent processes whose declaration waits for those of other silent nodes.
+    pending_declarations: BTreeSet<Incarnation>,
+    has_silent_interim_node: bool,
+    /// Whether unresolved IDs were reported since the latest tick.
+    has_reported_ids: bool,
+    /// The local state version at which the drained processes were last passed on.
+    passed_version: u32,
+    outbox: Outbox,
+    has_work: bool,
+    has_survey_change: bool,
+    last_tick: u64,
+    is_table_stale: bool,
+    table: Arc<DeathTable>,
+}
+
+impl Membership {
+    /// The processes that are proven dead, as of the latest [`poll_table`](Self::poll_table).
+    pub fn deaths(&self) -> &Arc<DeathTable> {
+        &self.deaths.table
+    }
+
+    /// Whether an operator has declared the local process dead. It must then stop.
+    pub fn is_declared_dead(&self) -> bool {
+        (self.deaths.roster.get(self.local.endpoint.incarnation)).is_some_and(|local| local.is_dead)
+    }
+
+    /// Keeps the local member from joining. By holding the site address, it still proves the earlier
+    /// processes of that address dead.
+    pub fn become_reporter(&mut self) {
+        self.deaths.is_reporter = true;
+    }
+
+    /// The earlier processes of the local site address that are proven dead.
+    pub fn list_predecessors(&self) -> Vec<Incarnation> {
+        let address = self.local.endpoint.site_address;
+        let dead = self.deaths.roster.iter().filter(|process| process.is_dead);
+        let predecessors = dead.filter(|process| process.endpoint.site_address == address);
+        predecessors.map(Process::incarnation).collect()
+    }
+
+    /// How many nodes are silent, and neither drained nor proven dead. Each would delay a census.
+    pub fn count_silent_nodes(&self) -> usize {
+        let processes = self.deaths.roster.iter();
+        processes.filter(|process| self.is_silent(process)).count()
+    }
+
+    fn is_silent(&self, process: &Process) -> bool {
+        process.is_active()
+            && process.incarnation() != self.local.endpoint.incarnation
+            && !is_answering(&self.peers, &process.endpoint)
+    }
+
+    /// Whether a node is silent, or a census is unfinished.
+    pub(super) fn may_await_verdict(&self) -> bool {
+        let mut censuses = self.deaths.censuses.values();
+        censuses.any(|record| record.verdict.is_none()) || self.count_silent_nodes() > 0
+    }
+
+    /// Whether the local node's interim node was silent at the latest tick, and neither drained nor
+    /// proven dead.
+    pub fn has_silent_interim_node(&self) -> bool {
+        self.deaths.has_silent_interim_node
+    }
+
+    /// Tells each node about its silent interim node, which only its machine can prove dead. After
+    /// a restart it may never have heard of that process.
+    fn report_silent_interim_nodes(&mut self, now: Instant) {
+        let processes: Vec<_> = (self.deaths.roster.iter().copied())
+            .filter(|process| process.server_id.is_interim() && self.is_silent(process))
+            .collect();
+        self.deaths.has_silent_interim_node = false;
+        for process in processes {
+            self.deaths.has_silent_interim_node |= is_interim_of(&process, self.local.role);
+            let mut peers = self.peers.values();
+            if let Some(peer) =
+                peers.find(|it| is_interim_of(&process, it.info.role) && it.is_heard())
+            {
+                let message =
+                    Message::new(Kind::Predecessors, Incarnation::UNKNOWN, &[process], now);
+                self.deaths.outbox.push((vec![peer.info.endpoint], message));
+            }
+        }
+    }
+
+    /// A node that is leaving tells its peers about the silent processes. A peer that started later
+    /// has never heard them, and so could not prove them dead.
+    fn report_silent_nodes(&mut self, now: Instant) {
+        if !matches!(
+            self.local.state,
+            MemberState::Draining | MemberState::Drained
+        ) {
+            return;
+        }
+        let processes = self.deaths.roster.iter().copied();
+        let processes: Vec<_> = processes.filter(|it| self.is_silent(it)).collect();
+        if !processes.is_empty() {
+            let peers = self.peers.values().filter(|peer| peer.is_heard());
+            let message = Message::new(Kind::Notice, Incarnation::UNKNOWN, &processes, now);
+            (self.deaths.outbox).push((peers.map(|peer| peer.info.endpoint).collect(), message));
+        }
+    }
+
+    /// The dead processes that the workers must report on, whenever a new report is needed or the
+    /// list shrinks. Pass reports that are made after this call to
+    /// [`answer_survey`](Self::answer_survey).
+    pub fn poll_surveys(&mut self) -> Option<Vec<(ServerId, Incarnation)>> {
+        std::mem::take(&mut self.deaths.has_survey_change).then(|| {
+            let censuses = self.deaths.censuses.values_mut();
+            let subjects = censuses.filter(|it| !it.surveys.is_empty()).map(|record| {
+                (record.surveys.values_mut()).for_each(|survey| survey.is_dispatched = true);
+                let process = record.subject.process;
+                (process.server_id, process.incarnation())
+            });
+            subjects.collect()
+        })
+    }
+
+    /// The dead processes for which [`answer_survey`](Self::answer_survey) is due.
+    pub fn list_open_surveys(&self) -> Vec<Incarnation> {
+        let censuses = self.deaths.censuses.iter();
+        let open =
+            censuses.filter(|(_, record)| record.surveys.values().any(|it| it.is_dispatched));
+        open.map(|(_, record)| record.subject.process.incarnation())
+            .collect()
+    }
+
+    /// Sends the local node's report about `subject` to the coordinators that have asked for it.
+    pub fn answer_survey(&mut self, now: Instant, subject: Incarnation, report: &Report) {
+        self.observe_members(now);
+        let mut due = Vec::new();
+        for record in self.deaths.censuses.values_mut() {
+            if record.subject.process.incarnation() == subject {
+                let surveys = record.surveys.extract_if(.., |_, it| it.is_dispatched);
+                due.extend(surveys.map(|(_, survey)| (record.subject.id, survey)));
+            }
+        }
+        for (id, survey) in due {
+            self.deaths
+                .send_report(now, id, &survey, report, &self.peers);
+        }
+        (self.deaths.has_work, self.deaths.has_survey_change) = (true, true);
+    }
+
+    /// Whether `info` is from a dead process, which is then told so.
+    pub(super) fn reject_dead_sender(&mut self, now: Instant, info: &MemberInfo) -> bool {
+        let sender = self.deaths.roster.get(info.endpoint.incarnation);
+        let Some(&sender) = sender.filter(|sender| sender.is_dead) else {
+            return false;
+        };
+        let notice = Message::new(Kind::Notice, Incarnation::UNKNOWN, &[sender], now);
+        self.deaths.outbox.push((vec![sender.endpoint], notice));
+        self.deaths.has_work = true;
+        true
+    }
+
+    /// Does the work that is due. It runs before each table is built.
+    pub(super) fn advance_deaths(&mut self, now: Instant) {
+        let mut is_tick =
+            std::mem::replace(&mut self.deaths.last_tick, self.tick_count) != self.tick_count;
+        if is_tick {
+            self.deaths.advance_tick(now);
+            self.cancel_disproven_declarations();
+            self.record_unanswering_processes(now);
+            self.report_silent_interim_nodes(now);
+            self.spread_silent_processes(now);
+            self.spread_silent_routers();
+        }
+        if self.is_table_stale {
+            self.observe_members(now);
+        }
+        if is_tick || self.is_table_stale {
+            self.notify_successors(now);
+            self.report_silent_nodes(now);
+            self.spread_dead_processes(now, is_tick);
+            self.pass_on_drained_processes(now);
+            self.deaths.has_work = true;
+        }
+        while std::mem::take(&mut self.deaths.has_work) {
+            self.advance_censuses(now, std::mem::take(&mut is_tick));
+            self.send_death_messages(now);
+        }
+        if std::mem::take(&mut self.deaths.is_table_stale) || self.deaths.has_unlisted_issuer() {
+            self.deaths.table = Arc::new(self.deaths.build_table(now, &self.local.endpoint));
+            self.is_table_stale = true;
+        }
+    }
+
+    fn handle_death_message(&mut self, now: Instant, message: Message) -> Option<()> {
+        let (sender, subject) = (message.decode_sender()?, Incarnation(message.subject));
+        let (mut processes, findings) =
+            (message.decode_processes(now)?, message.decode_findings()?);
+        let kind = Kind::try_from(message.kind).ok()?;
+        if kind == Kind::Report && Mutation::IgnoreUnknownProcesses.is_active() {
+            processes.clear();
+        }
+        for process in &mut processes {
+            *process = self.merge_process(now, *process);
+        }
+        self.record_silent_routers(&message.silent_routers);
+        let deaths = &mut self.deaths;
+        deaths.has_work = true;
+        if kind == Kind::Predecessors {
+            let notice = Message::new(Kind::Notice, subject, &processes, now);
+            deaths.outbox.push((vec![sender], notice));
+        }
+        for (worker, serial) in message.decode_unresolved_ids() {
+            deaths.start_census_of_issuer(worker, serial);
+        }
+        if let (Kind::Notice | Kind::Survey | Kind::Verdict, &[process]) = (kind, &processes[..])
+            && subject != Incarnation::UNKNOWN
+        {
+            let (id, id_limit) = (subject, message.id_limit);
+            let create_record = || {
+                CensusRecord::new(Subject {
+                    id,
+                    process,
+                    id_limit,
+                })
+            };
+            deaths.censuses.entry(id).or_insert_with(create_record);
+        }
+        let Some(record) = deaths.censuses.get_mut(&subject) else {
+            return Some(());
+        };
+        match (kind, &mut record.coordinator) {
+            (Kind::Survey, _) => {
+                let survey = Survey {
+                    coordinator: sender,
+                    round: message.round,
+                    active: message.active,
+                    is_dispatched: false,
+                };
+                if self.local.role == Role::Router {
+                    self.observe_members(now);
+                    (self.deaths).send_report(
+                        now,
+                        subject,
+                        &survey,
+                        &Report::default(),
+                        &self.peers,
+                    );
+                } else {
+                    deaths.has_survey_change |= record.record_survey(survey);
+                }
+            }
+            (Kind::Report, Some(coordinator)) => {
+                let version = message.version;
+                let report = Report { version, findings };
+                (coordinator.census).record_report(message.round, sender.incarnation, &report);
+            }
+            (Kind::Verdict, _) => {
+                if record.verdict.is_none() {
+                    (record.verdict, deaths.is_table_stale) = (Some(Arc::new(findings)), true);
+                }
+                record.age_ticks = record
+                    .age_ticks
+                    .max(message.age_ticks.min(CRASH_LIFETIME_TICKS));
+                record.record_verdict_ack(sender.incarnation);
+                let ack = Message::new(Kind::VerdictAck, subject, &[], now);
+                deaths.outbox.push((vec![sender], ack));
+            }
+            (Kind::Notice, _) => {
+                if let Some(verdict) = record.build_verdict(now) {
+                    deaths.outbox.push((vec![sender], verdict));
+                }
+            }
+            (Kind::VerdictAck, _) => record.record_verdict_ack(sender.incarnation),
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// Adds `process` to the roster, and returns what is now known about it.
+    fn merge_process(&mut self, now: Instant, mut process: Process) -> Process {
+        let (local, endpoint) = (&self.local.endpoint, process.endpoint);
+        process.is_dead |= endpoint.site_address == local.site_address
+            && endpoint.incarnation != local.incarnation;
+        let deaths = &mut self.deaths;
+        deaths.contested_addresses.insert(endpoint.site_address);
+        if let Some(dead) = deaths.roster.merge(now, process) {
+            tracing::info!(node = %dead.server_id, incarnation = %dead.incarnation(), "a process is proven dead");
+            (deaths.has_work, deaths.is_table_stale) = (true, true);
+            if !dead.is_drained && dead.compute_proof_age(now) < TICK * CRASH_LIFETIME_TICKS {
+                deaths.censuses.insert(
+                    dead.incarnation(),
+                    CensusRecord::new(Subject::new_crashed(dead)),
+                );
+            }
+            (self.peers).retain(|_, peer| peer.info.endpoint.incarnation != endpoint.incarnation);
+        }
+        *deaths.roster.get(endpoint.incarnation).unwrap_or(&process)
+    }
+
+    fn observe_members(&mut self, now: Instant) {
+        let roster = &self.deaths.roster;
+        let recorded_peers = self.peers.values_mut().filter(|peer| {
+            !peer.awaits_listing() || roster.get(peer.info.endpoint.incarnation).is_some()
+        });
+        let changed_peers = recorded_peers.filter_map(|peer| {
+            let version = peer.state_version;
+            (std::mem::replace(&mut peer.roster_version, version) != version)
+                .then_some((&peer.info, version))
+        });
+        let members = changed_peers.chain([(&self.local, self.state_version)]);
+        let processes: Vec<_> = members
+            .filter_map(|(info, state_version)| Process::from_member(now, info, state_version))
+            .collect();
+        for process in processes {
+            self.deaths.roster.merge(now, process);
+        }
+    }
+
+    /// Tells each process that has another's address about that one.
+    fn notify_successors(&mut self, now: Instant) {
+        let deaths = &mut self.deaths;
+        let addresses = std::mem::take(&mut deaths.contested_addresses);
+        if addresses.is_empty() {
+            return;
+        }
+        for &process in deaths.roster.iter().filter(|process| process.is_active()) {
+            let address = process.endpoint.site_address;
+            let peer = addresses.get(&address).and_then(|it| self.peers.get(it));
+            let Some(peer) =
+                peer.filter(|it| it.info.endpoint.incarnation != process.incarnation())
+            else {
+                continue;
+            };
+            deaths.contested_addresses.insert(address);
+            if peer.is_heard()
+                && !deaths
+                    .notified_predecessors
+                    .contains(&process.incarnation())
+            {
+                deaths.notified_predecessors.push(process.incarnation());
+                let message =
+                    Message::new(Kind::Predecessors, Incarnation::UNKNOWN, &[process], now);
+                deaths.outbox.push((vec![peer.info.endpoint], message));
+            }
+        }
+    }
+
+    fn advance_censuses(&mut self, now: Instant, is_tick: bool) {
+        let Deaths {
+            roster,
+            censuses,
+            outbox,
+            is_table_stale,
+            ..
+        } = &mut self.deaths;
+        let (local, peers) = (self.local.endpoint, &self.peers);
+        for record in censuses.values_mut() {
+            let subject = record.subject;
+            // A member that has missed a drain takes the restart for a crash.
+            if record.verdict.is_none() && roster.get(subject.id).is_some_and(|it| it.is_drained) {
+                continue;
+            }
+            if record.verdict.is_none()
+                && record.coordinator.is_none()
+                && let Some(node) = select_coordinator(record, &local, roster, peers)
+            {
+                if node.incarnation == local.incarnation {
+                    record.coordinator = Some(Coordinator::new(subject));
+                } else if record.needs_to_inform(node.incarnation, is_tick) {
+                    let notice = subject.build_message(Kind::Notice, now);
+                    outbox.push((vec![node], notice));
+                }
+            }
+            if record.verdict.is_none()
+                && let Some(coordinator) = &mut record.coordinator
+            {
+                record.verdict = coordinator.advance_census((now, is_tick), roster, peers, outbox);
+                if record.verdict.is_some() {
+                    tracing::info!(node = %subject.process.server_id, "every node has reported; the node's ended connections are reset");
+                    *is_table_stale = true;
+                }
+            }
+            outbox.extend(record.distribute_verdict((now, is_tick), peers));
+        }
+    }
+}
+
+impl Deaths {
+    /// The crashed processes that have a verdict.
+    fn iter_crashes(&self) -> impl Iterator<Item = &CensusRecord> {
+        (self.censuses.values()).filter(|it| it.verdict.is_some() && it.subject.id_limit.is_none())
+    }
+
+    /// Whether the table lacks a process whose IDs could be taken for those of a verdict's subject.
+    fn has_unlisted_issuer(&self) -> bool {
+        (self.table.count_issuers()).is_some_and(|count| count != self.roster.count_processes())
+    }
+
+    fn advance_tick(&mut self, now: Instant) {
+        self.notified_predecessors.clear();
+        self.has_reported_ids = false;
+        if self.last_tick.is_multiple_of(CRASH_LIFETIME_TICKS.into()) {
+            self.roster.remove_expired(now);
+            self.is_table_stale |= !self.table.list_dead().is_empty();
+        }
+        self.censuses.retain(|_, record| {
+            record.age_ticks += 1;
+            let is_expired = record.age_ticks >= CRASH_LIFETIME_TICKS;
+            self.has_survey_change |= is_expired;
+            self.is_table_stale |= is_expired;
+            !is_expired
+        });
+    }
+
+    fn send_report(
+        &mut self,
+        now: Instant,
+        subject: Incarnation,
+        survey: &Survey,
+        report: &Report,
+        peers: &Peers,
+    ) {
+        let is_listed = |it: &Process| survey.active.binary_search(&it.incarnation().0).is_ok();
+        let disputed = self.roster.iter().filter(|it| {
+            it.is_active() != is_listed(it) || it.is_drained && it.incarnation() == subject
+        });
+        let unlisted = (peers.values().filter(|peer| peer.awaits_listing()))
+            .filter_map(|peer| Process::from_member(now, &peer.info, peer.state_version));
+        let unrecorded = (iter_listed_processes(peers).map(|(_, process)| process))
+            .chain(unlisted)
+            .filter(|it| !is_listed(it) && self.roster.get(it.incarnation()).is_none());
+        let disputed: Vec<_> = disputed.copied().chain(unrecorded).collect();
+        let message = Message {
+            round: survey.round,
+            version: report.version,
+            ..Message::new(Kind::Report, subject, &disputed, now).with_findings(&report.findings)
+        };
+        self.outbox.push((vec![survey.coordinator], message));
+    }
+
+    fn build_table(&self, now: Instant, local: &Endpoint) -> DeathTable {
+        let verdicts: Vec<_> = (self.censuses.values())
+            .filter_map(|record| {
+                Some(QueryResult {
+                    query_id: record.subject.id,
+                    process: record.subject.process.incarnation(),
+                    id_limit: record.subject.id_limit,
+                    findings: record.verdict.clone()?,
+                })
+            })
+            .collect();
+        let issuers: Vec<_> = (self.roster.iter().filter(|_| !verdicts.is_empty()))
+            .map(|it| (it.server_id, it.incarnation(), it.compute_age(now)))
+            .collect();
+
+        let dead = self.roster.iter().filter(|process| process.is_dead);
+        let predecessor = (self.iter_crashes().map(|record| record.subject.process))
+            .filter(|process| process.endpoint.site_address == local.site_address)
+            .min_by_key(|process| process.compute_age(now));
+        DeathTable::new(
+            dead.map(Process::incarnation).collect(),
+            verdicts,
+            predecessor.map(|process| process.incarnation()),
+            issuers,
+        )
+    }
+}
+
+fn is_interim_of(process: &Process, role: Role) -> bool {
+    matches!(role, Role::Node(id) if id.to_interim() == Some(process.server_id))
+}
+
+fn is_heard(peers: &Peers, endpoint: &Endpoint) -> bool {
+    (peers.get(&endpoint.site_address)).is_some_and(|peer| {
+        peer.info.endpoint.incarnation == endpoint.incarnation && peer.is_heard()
+    })
+}
+
+/// Whether the process is heard, or another member confirms it and relays its messages.
+fn is_answering(peers: &Peers, endpoint: &Endpoint) -> bool {
+    (peers.get(&endpoint.site_address)).is_some_and(|peer| {
+        peer.info.endpoint.incarnation == endpoint.incarnation
+            && (peer.is_heard() || peer.is_confirmed())
+    })
+}
+
+fn is_repeat_due(elapsed_ticks: u32) -> bool {
+    elapsed_ticks < FAST_REPEAT_TICKS || elapsed_ticks.is_multiple_of(FAST_REPEAT_TICKS)
+}

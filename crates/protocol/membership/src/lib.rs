@@ -1,0 +1,597 @@
+//! Discovery, failure detection and state propagation by authenticated heartbeats.
+//!
+//! Every member sends every other a heartbeat. Neighbours on a ring of the nodes do so at every
+//! tick, as do pairs that include a router while the site has few routers. The other pairs share a
+//! fixed budget, so a node's cost does not grow with the site. A state change and a suspicion go
+//! to all members at once, except that the nodes of a large site get both from a feed.
+
+mod confirmer;
+mod death;
+mod feed;
+mod fitness;
+mod foreign_keys;
+mod heartbeat;
+mod link_check;
+mod load;
+mod member;
+mod message;
+mod peer;
+mod port_probe;
+mod publication;
+mod relays;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quic_handoff_routing::{
+    GsoBatch, Incarnation, MemberState, MemberTable, Role, SiteKeyring, SiteReceiver, SiteSender,
+};
+use quic_handoff_types::{Instant, KeyringFingerprints, Random, timing};
+
+use death::Deaths;
+pub use death::{Census, CensusProgress};
+use feed::{ChangeLog, MAX_NOTIFIED_PEERS, Subscription};
+use heartbeat::{Request, SuspectSelection};
+pub use member::{JoinStatus, MemberInfo};
+
+use peer::Peer;
+pub use port_probe::{BlockedPort, PortCheck};
+use publication::PendingTable;
+
+const TICK: Duration = timing::HEARTBEAT_INTERVAL;
+/// A tick that is this late shows a local pause, in which other members may have stopped hearing
+/// the local one.
+const MIN_PAUSE: Duration = TICK.saturating_mul(3);
+/// How many ticks a joining member waits for a seed before it forms a site of its own.
+const JOIN_TIMEOUT_TICKS: u64 = 5;
+/// The tick at which a member that has heard nobody logs a warning.
+const SEED_WARNING_TICKS: u64 = 25;
+/// Up to this many other nodes are all monitored.
+const MAX_FULLY_MONITORED_NODES: usize = 8;
+/// In a larger site, a node monitors this many neighbours on each side.
+const RING_NEIGHBOUR_COUNT: usize = 2;
+/// The heartbeats for each tick that the unmonitored peers share.
+const UNMONITORED_HEARTBEATS_PER_TICK: usize = 4;
+/// The heartbeats for each tick that a node's routers share. Up to this many are all monitored.
+const ROUTER_HEARTBEATS_PER_TICK: usize = 8;
+/// How many ticks repeat a state change before a node stops waiting for unmonitored nodes.
+const ANNOUNCEMENT_REPEAT_TICKS: u64 = 2;
+/// The shortest heartbeat interval for a peer that has long been silent.
+const SILENT_PEER_INTERVAL_TICKS: u32 = 10;
+
+/// The parameters of [`Membership`].
+#[derive(Clone, Debug)]
+pub struct MembershipConfig {
+    /// What the local member announces.
+    pub local: MemberInfo,
+    /// Site addresses of some other members. The local address may be among them.
+    pub seeds: Vec<SocketAddr>,
+    /// The keys that authenticate heartbeats.
+    pub keyring: Arc<SiteKeyring>,
+    /// The MTU of the links between members.
+    pub site_mtu: usize,
+    /// How long [`Membership::poll_table`] withholds each change. It imitates a slow balancer.
+    pub routing_lag: Duration,
+}
+
+/// The traffic of [`Channel::Control`](quic_handoff_routing::Channel::Control) so far. Bytes are UDP payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeartbeatCounters {
+    /// Datagrams sent.
+    pub sent_datagrams: u64,
+    /// Bytes sent.
+    pub sent_bytes: u64,
+    /// Datagrams received, rejected ones included.
+    pub received_datagrams: u64,
+    /// Bytes received.
+    pub received_bytes: u64,
+}
+
+/// One member's view of its site.
+///
+/// After any input, call [`poll_table`](Self::poll_table), publish the result to the workers, and
+/// then call [`flush`](Self::flush), which acknowledges that table to the other members.
+pub struct Membership {
+    local: MemberInfo,
+    /// 0 until the join is complete. Rises with each change of state or capacity.
+    state_version: u32,
+    /// The tick of the latest rise of `state_version`.
+    announcement_tick: u64,
+    /// The latest tick at which a publisher had not applied it, so that its feed may have lacked it.
+    unapplied_tick: u64,
+    /// Whether `state_version` is also sent to the nodes that get it from a feed.
+    notifies_followers: bool,
+    /// The `state_version` of the latest change of state, and of the request to be bypassed.
+    state_change_version: u32,
+    bypass_version: u32,
+    join_status: JoinStatus,
+    unfitness: Option<fitness::Unfitness>,
+    /// Whether every node had answered while the local connection ID keys matched another member's.
+    has_accepted_keys: bool,
+    rejections: foreign_keys::Rejections,
+    has_member_list: bool,
+    /// The latest tick at which the local member had no member list.
+    last_isolated_tick: u64,
+    seeds: Vec<SocketAddr>,
+    peers: BTreeMap<SocketAddr, Peer>,
+    sender: SiteSender,
+    receiver: SiteReceiver,
+    discovery_receiver: SiteReceiver,
+    requests: BTreeMap<SocketAddr, Request>,
+    start_time: Instant,
+    next_tick: Instant,
+    /// Whether the latest tick was late by [`MIN_PAUSE`].
+    was_tick_late: bool,
+    tick_count: u64,
+    next_member_request_tick: u64,
+    member_digest: u64,
+    /// The digest of the roster at the latest tick.
+    roster_digest: u64,
+    /// The suspects at the latest tick or table change. A flush must not visit every peer.
+    suspects: Vec<SocketAddr>,
+    /// The monitored peers that became suspect at the latest tick.
+    new_suspects: Vec<SocketAddr>,
+    /// The site addresses of the live routers at the latest table change.
+    routers: Vec<SocketAddr>,
+    /// The ticks between the heartbeats of a router and a node that is not its ring neighbour.
+    router_interval: u32,
+    routing_lag: Duration,
+    is_table_stale: bool,
+    /// The tick at which a router last looked for overdue nodes.
+    overdue_check_tick: u64,
+    pending_tables: VecDeque<PendingTable>,
+    table: Arc<MemberTable>,
+    counters: HeartbeatCounters,
+    deaths: Deaths,
+    change_log: ChangeLog,
+    subscription: Option<Subscription>,
+    site_mtu: usize,
+    /// The peers and MTUs that the next flush probes.
+    due_probes: Vec<(SocketAddr, usize)>,
+    unanswered_discoveries: BTreeMap<SocketAddr, u32>,
+}
+
+impl Membership {
+    /// Starts to join the site. The first timeout is due at once.
+    pub fn new(config: MembershipConfig, now: Instant, random: &mut Random) -> Self {
+        let MembershipConfig {
+            local,
+            mut seeds,
+            keyring,
+            site_mtu,
+            routing_lag,
+        } = config;
+        seeds.retain(|&seed| seed != local.endpoint.site_address);
+        Self {
+            state_version: 0,
+            state_change_version: 0,
+            bypass_version: 0,
+            join_status: JoinStatus::Joining,
+            unfitness: None,
+            has_accepted_keys: false,
+            rejections: Default::default(),
+            has_member_list: false,
+            last_isolated_tick: 0,
+            seeds,
+            peers: BTreeMap::new(),
+            sender: SiteSender::new(keyring.clone(), site_mtu, random),
+            receiver: SiteReceiver::new_control(keyring.clone(), local.endpoint.incarnation),
+            discovery_receiver: SiteReceiver::new_control(keyring, Incarnation::UNKNOWN),
+            requests: BTreeMap::new(),
+            start_time: now,
+            next_tick: now,
+            was_tick_late: false,
+            tick_count: 0,
+            next_member_request_tick: 0,
+            member_digest: 0,
+            roster_digest: 0,
+            suspects: Vec::new(),
+            new_suspects: Vec::new(),
+            routers: Vec::new(),
+            router_interval: 1,
+            announcement_tick: 0,
+            unapplied_tick: 0,
+            notifies_followers: false,
+            routing_lag,
+            is_table_stale: true,
+            overdue_check_tick: 0,
+            pending_tables: VecDeque::new(),
+            table: Arc::default(),
+            counters: HeartbeatCounters::default(),
+            deaths: Deaths::default(),
+            change_log: ChangeLog::default(),
+            subscription: None,
+            site_mtu,
+            due_probes: Vec::new(),
+            unanswered_discoveries: BTreeMap::new(),
+            local,
+        }
+    }
+
+    /// What the local member announces.
+    pub fn local(&self) -> &MemberInfo {
+        &self.local
+    }
+
+    /// The heartbeat traffic so far.
+    pub fn counters(&self) -> HeartbeatCounters {
+        self.counters
+    }
+
+    /// The progress of the join.
+    pub fn join_status(&self) -> JoinStatus {
+        self.join_status
+    }
+
+    /// The other live nodes and routers, without the routing lag, sorted by site address.
+    pub fn members(&self) -> impl Iterator<Item = &MemberInfo> {
+        self.peers
+            .values()
+            .filter(|peer| peer.has_joined() && peer.is_live())
+            .map(|peer| &peer.info)
+    }
+
+    /// Whether [`members`](Self::members) included a router at the latest
+    /// [`poll_table`](Self::poll_table).
+    pub fn has_router(&self) -> bool {
+        !self.routers.is_empty()
+    }
+
+    /// The latest table that [`poll_table`](Self::poll_table) returned.
+    pub fn table(&self) -> &Arc<MemberTable> {
+        &self.table
+    }
+
+    /// Announces `state` to all members at once, and repeats it until each acknowledges it.
+    pub fn set_state(&mut self, state: MemberState) {
+        if std::mem::replace(&mut self.local.state, state) != state {
+            self.local.is_bypassed &= state == MemberState::Drained;
+            self.announce_change();
+            if self.has_lost_routers() {
+                self.notifies_followers = true;
+                self.notify_peers();
+            }
+            self.state_change_version = self.state_version;
+        }
+    }
+
+    /// Sets the [`MemberInfo::drained_id_limit`] that the next change of state announces.
+    pub fn set_drained_id_limit(&mut self, limit: u32) {
+        self.local.drained_id_limit = limit;
+    }
+
+    /// Announces `capacity` like a change of state. A router's changes often, so in a large site it
+    /// waits for the next heartbeats.
+    pub fn set_capacity(&mut self, capacity: u32) {
+        if std::mem::replace(&mut self.local.capacity, capacity) != capacity
+            && (self.local.role != Role::Router || self.peers.len() <= MAX_NOTIFIED_PEERS)
+        {
+            self.announce_change();
+        }
+    }
+
+    /// Asks the member at `site_address` for a heartbeat at the next tick. In a large site its load
+    /// and its link are otherwise checked only every few seconds.
+    pub fn request_heartbeat(&mut self, site_address: SocketAddr) {
+        if let Some(peer) = self.peers.get_mut(&site_address) {
+            peer.expect_heartbeat();
+        }
+    }
+
+    /// Sets the connection count that later heartbeats carry.
+    pub fn set_load(&mut self, load: u32) {
+        self.local.load = load;
+    }
+
+    /// Sets the [`MemberInfo::forwarder_macs`] that later heartbeats carry.
+    pub fn set_forwarder_macs(&mut self, macs: Vec<u64>) {
+        self.local.forwarder_macs = Some(macs);
+    }
+
+    /// Sets the fingerprints that later heartbeats carry.
+    pub fn set_keyring_fingerprints(&mut self, fingerprints: KeyringFingerprints) {
+        self.is_table_stale |= self.local.keyring_fingerprints != fingerprints;
+        self.local.keyring_fingerprints = fingerprints;
+    }
+
+    /// Replaces the site keys.
+    pub fn set_keyring(&mut self, keyring: Arc<SiteKeyring>) {
+        self.sender.set_keyring(keyring.clone());
+        self.receiver.set_keyring(keyring.clone());
+        self.discovery_receiver.set_keyring(keyring);
+        self.retry_foreign_seeds();
+    }
+
+    /// Whether every router that the local member hears routes by its current state, routing lag
+    /// included. True in a site without routers, and false before the join is complete.
+    pub fn is_state_applied_by_routers(&self) -> bool {
+        self.is_state_acknowledged(|peer| peer.info.role == Role::Router)
+    }
+
+    /// Like [`is_state_applied_by_routers`](Self::is_state_applied_by_routers), but it also waits for
+    /// a serving router that has been silent for under 5 s. After a pause it routes by its old table.
+    /// It does not wait for one that has not heard the local member for 5 s, and so sends it nothing.
+    pub fn is_state_applied_by_recent_routers(&self) -> bool {
+        self.is_state_acknowledged(|peer| peer.info.role == Role::Router && !peer.is_long_one_way())
+            && self.peers.values().all(|peer| {
+                let is_awaited = peer.info.role == Role::Router
+                    && peer.info.state == MemberState::Serving
+                    && peer.was_recently_heard()
+                    && !peer.is_long_one_way();
+                !is_awaited || self.has_applied_state(peer)
+            })
+    }
+
+    /// Whether every node that the local member hears has applied its current state.
+    ///
+    /// An acknowledgement carries its sender's own state. So when this is true, each other node
+    /// either shows its latest change in [`members`](Self::members), or knew the local state when
+    /// it made that change. Of two nodes that start to drain at once, at least one sees the other.
+    pub fn is_state_applied_by_nodes(&self) -> bool {
+        self.is_state_acknowledged(|peer| peer.info.role != Role::Router)
+    }
+
+    /// Like [`is_state_applied_by_nodes`](Self::is_state_applied_by_nodes), but in a large site it
+    /// waits only for the monitored nodes once the state has been repeated. The others have it in
+    /// their socket buffer, or learn it from a member that reaches both.
+    pub fn is_state_delivered_to_nodes(&self) -> bool {
+        let start_tick = self.announcement_tick.max(self.unapplied_tick);
+        let is_repeated = self.tick_count > start_tick + ANNOUNCEMENT_REPEAT_TICKS;
+        self.is_state_acknowledged(|peer| {
+            peer.info.role != Role::Router && (peer.is_monitored || !is_repeated)
+        })
+    }
+
+    /// How many nodes were serving when they acknowledged the current state, and still are.
+    ///
+    /// Each of them counts the local state in any later decision. So if every drain waits until
+    /// this is at least `n`, the drain that was announced last leaves `n` serving nodes.
+    pub fn count_serving_acknowledgers(&self) -> usize {
+        let is_counted = |peer: &&Peer| {
+            peer.info.role != Role::Router
+                && peer.info.state == MemberState::Serving
+                && peer.has_joined()
+                && peer.is_live()
+                && peer.acknowledged_version == self.state_version
+        };
+        self.peers.values().filter(is_counted).count()
+    }
+
+    /// When to call [`handle_timeout`](Self::handle_timeout) and
+    /// [`poll_table`](Self::poll_table) next.
+    pub fn next_timeout(&self) -> Instant {
+        let next_table = self
+            .pending_tables
+            .front()
+            .map_or(Instant::NEVER, |table| table.due_time);
+        self.next_tick.min(next_table)
+    }
+
+    /// Runs a tick if one is due. Pass in all received datagrams first.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if now < self.next_tick {
+            return;
+        }
+        self.was_tick_late = self.is_tick_late(now);
+        self.next_tick = now + TICK;
+        if matches!(self.join_status, JoinStatus::Duplicate { .. }) {
+            return;
+        }
+        self.tick_count += 1;
+        self.roster_digest = self.compute_roster_digest();
+        self.advance_peers();
+        self.check_fitness(now);
+        self.update_subscription();
+        if self.local.is_follower() && !self.is_state_acknowledged(|peer| peer.info.is_publisher())
+        {
+            self.unapplied_tick = self.tick_count;
+        }
+        self.check_links();
+        self.collect_suspects();
+        self.contact_seeds();
+        self.answer_rejections();
+        self.advance_join();
+    }
+
+    /// Passes all due heartbeats to `send_batch`, for the socket of [`Channel::Control`].
+    ///
+    /// [`Channel::Control`]: quic_handoff_routing::Channel::Control
+    pub fn flush(&mut self, now: Instant, mut send_batch: impl FnMut(GsoBatch<'_>)) {
+        self.local.uptime = now - self.start_time;
+        self.queue_requested_heartbeats();
+        let mut counters = self.counters;
+        let mut send_batch = |gso_batch: GsoBatch<'_>| {
+            counters.sent_datagrams += gso_batch.datagrams().count() as u64;
+            counters.sent_bytes += gso_batch.bytes.len() as u64;
+            send_batch(gso_batch);
+        };
+        self.sender.flush(now, &mut send_batch);
+        self.send_probes(now, send_batch);
+        self.counters = counters;
+    }
+
+    fn is_tick_late(&self, now: Instant) -> bool {
+        now >= self.next_tick + MIN_PAUSE
+    }
+
+    fn is_state_acknowledged(&self, includes_peer: impl Fn(&Peer) -> bool) -> bool {
+        self.join_status == JoinStatus::Joined
+            && self.peers.values().all(|peer| {
+                let is_awaited = includes_peer(peer) && (peer.is_heard() || !peer.is_resolved());
+                !is_awaited || self.has_applied_state(peer)
+            })
+    }
+
+    fn has_applied_state(&self, peer: &Peer) -> bool {
+        peer.acknowledged_version == self.state_version || self.has_applied_bypass(peer)
+    }
+
+    fn announce_change(&mut self) {
+        self.is_table_stale = true;
+        if self.join_status != JoinStatus::Joined {
+            return;
+        }
+        self.state_version += 1;
+        self.announcement_tick = self.tick_count;
+        self.notifies_followers = false;
+        self.notify_peers();
+    }
+
+    fn notify_peers(&mut self) {
+        for (&address, peer) in &mut self.peers {
+            if peer.is_heard() && (self.notifies_followers || !peer.shares_feed(&self.local)) {
+                peer.expect_heartbeat();
+                // A follower acknowledges only on request.
+                self.requests.entry(address).or_default().requests_reply |= peer.info.is_follower();
+            }
+        }
+    }
+
+    fn advance_peers(&mut self) {
+        self.new_suspects.clear();
+        let silent_interval = self.unmonitored_interval().max(SILENT_PEER_INTERVAL_TICKS);
+        for (&address, peer) in &mut self.peers {
+            let summary = peer.summarize();
+            peer.advance_tick();
+            self.is_table_stale |= peer.summarize() != summary;
+            if peer.is_new_monitored_suspect()
+                || (self.router_interval > 1 && peer.is_new_suspect_router())
+            {
+                self.new_suspects.push(address);
+            }
+            // A router that gets a heartbeat at every tick needs no repetition.
+            let lacks_state = (peer.info.role != Role::Router || peer.interval_ticks() > 1)
+                && peer.is_heard()
+                && (self.notifies_followers || !peer.shares_feed(&self.local))
+                && peer.acknowledged_version != self.state_version;
+            let is_probe = peer.needs_probe() || lacks_state;
+            if is_probe || peer.ticks_until_heartbeat == 0 {
+                let request = self.requests.entry(address).or_default();
+                request.requests_reply |= is_probe || !peer.is_heard();
+                request.includes_discovery |= peer.may_have_restarted();
+                // Each receiver probes each suspect, so only a bounded number of peers are told.
+                let is_scheduled = peer.ticks_until_heartbeat == 0 && peer.is_heard();
+                if is_scheduled && (peer.is_monitored || peer.info.role != Role::Router) {
+                    request.suspects = SuspectSelection::All;
+                }
+                peer.ticks_until_heartbeat = silent_interval;
+            }
+        }
+        self.peers.retain(|_, peer| !peer.is_expired());
+        if !self.new_suspects.is_empty() && self.local.role != Role::Router && !self.has_follower()
+        {
+            let mut suspects = self.new_suspects.iter();
+            let names_router = suspects.any(|it| self.peers[it].info.role == Role::Router);
+            let is_told = |peer: &Peer| {
+                peer.is_reachable() && (names_router || !peer.shares_feed(&self.local))
+            };
+            for (&address, _) in self.peers.iter().filter(|(_, peer)| is_told(peer)) {
+                let request = self.requests.entry(address).or_default();
+                request.suspects = request.suspects.max(SuspectSelection::New);
+            }
+        }
+    }
+
+    /// A seed that restarts may know no other member, so the others keep contacting it.
+    fn contact_seeds(&mut self) {
+        if self.tick_count == SEED_WARNING_TICKS && !self.seeds.is_empty() && self.peers.is_empty()
+        {
+            tracing::warn!(
+                seeds = ?self.seeds,
+                "no member in site.seeds answers; check that one is running, that its UDP port is open, and that it has the same keyring"
+            );
+        }
+        if self.join_status == JoinStatus::Joined && !self.tick_count.is_multiple_of(3) {
+            return;
+        }
+        for &seed in &self.seeds {
+            if !self.peers.get(&seed).is_some_and(Peer::is_heard) && self.may_contact_seed(seed) {
+                self.requests.entry(seed).or_default().includes_discovery = true;
+            }
+        }
+    }
+
+    fn advance_join(&mut self) {
+        if self.join_status != JoinStatus::Joining || self.deaths.is_reporter {
+            return;
+        }
+        let local_address = self.local.endpoint.site_address;
+        let mut is_checked =
+            self.has_member_list || self.seeds.is_empty() || self.tick_count > JOIN_TIMEOUT_TICKS;
+        for (&site_address, peer) in &self.peers {
+            if peer.info.role != self.local.role || self.local.role == Role::Router {
+                continue;
+            }
+            // Of two nodes that are both joining, the lower address keeps the server ID.
+            if peer.is_heard() && (peer.has_joined() || site_address < local_address) {
+                self.join_status = JoinStatus::Duplicate { site_address };
+                return;
+            }
+            is_checked &= peer.is_resolved();
+        }
+        if is_checked {
+            self.join_status = JoinStatus::Joined;
+            self.announce_change();
+        }
+    }
+
+    fn unmonitored_interval(&self) -> u32 {
+        self.peers
+            .len()
+            .div_ceil(UNMONITORED_HEARTBEATS_PER_TICK)
+            .max(2) as u32
+    }
+
+    /// The ticks until the local member's next heartbeat to `peer`.
+    fn select_interval(&self, peer: &Peer) -> u32 {
+        match (self.local.role, peer.info.role) {
+            // The router decides, so that both directions of the link are tested equally often.
+            (Role::Node(_), Role::Router) => peer.interval_ticks(),
+            _ if peer.is_monitored || peer.follower.is_some() || self.is_following(peer) => 1,
+            _ if self.local.is_follower() && peer.info.is_publisher() => peer.interval_ticks(),
+            (Role::Router, Role::Node(_)) => self.router_interval,
+            _ => self.unmonitored_interval(),
+        }
+    }
+
+    /// Chooses the peers that get a heartbeat at every tick. The ring is ordered by incarnation,
+    /// which is random, so the nodes of one rack are not each other's only monitors.
+    fn select_monitored_peers(&mut self) {
+        let local = self.local.endpoint.incarnation.0;
+        let ring_distance = |peer: &Peer| peer.info.endpoint.incarnation.0.wrapping_sub(local);
+        let mut distances: Vec<_> = self
+            .peers
+            .values()
+            .filter(|peer| peer.is_heard() && peer.info.role != Role::Router)
+            .map(ring_distance)
+            .collect();
+        let heard_count = self.peers.values().filter(|peer| peer.is_heard()).count();
+        let is_router = self.local.role == Role::Router;
+        let router_count = heard_count - distances.len() + usize::from(is_router);
+        self.router_interval = router_count.div_ceil(ROUTER_HEARTBEATS_PER_TICK).max(1) as u32;
+        let has_few_routers = self.router_interval == 1;
+        let monitors_all = match is_router {
+            true => has_few_routers,
+            false => self.has_follower(),
+        };
+        let unmonitored_distances = if monitors_all || distances.len() <= MAX_FULLY_MONITORED_NODES
+        {
+            0..0
+        } else {
+            let end_index = distances.len() - RING_NEIGHBOUR_COUNT;
+            let start = *distances.select_nth_unstable(RING_NEIGHBOUR_COUNT).1;
+            start..*distances.select_nth_unstable(end_index).1
+        };
+        for peer in self.peers.values_mut() {
+            peer.is_monitored = match peer.info.role {
+                Role::Router => has_few_routers,
+                Role::Node(_) => !unmonitored_distances.contains(&ring_distance(peer)),
+            };
+            if peer.is_monitored && peer.is_heard() {
+                peer.ticks_until_heartbeat = peer.ticks_until_heartbeat.min(1);
+            }
+        }
+    }
+}

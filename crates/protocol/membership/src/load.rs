@@ -1,0 +1,78 @@
+//! What a node announces about its load, and about its coming departure.
+
+use std::time::Duration;
+
+use quic_handoff_routing::{MemberState, Role};
+use quic_handoff_types::NodeLoad;
+
+use super::peer::Peer;
+use super::{MemberInfo, Membership};
+
+/// A node with at least this fraction spare gets its full share of new handshakes. Below it, the
+/// share is proportional to what is spare.
+const FULL_WEIGHT_SPARE_FRACTION: f64 = 0.4;
+/// Even a full node gets 1/64 of its share, so the weights are never all zero.
+const MAX_WEIGHT_SHIFT: u8 = 6;
+/// How far the ideal shift must be from the announced one. Each change rebuilds every member's
+/// table, and can send a repeated Initial packet to a second node.
+const WEIGHT_SHIFT_HYSTERESIS: f64 = 0.8;
+
+impl Membership {
+    /// Sets the measured load that later heartbeats carry, and the node's weight for new
+    /// handshakes. An overload is announced at once, so that a draining node can take connections
+    /// back.
+    pub fn set_measured_load(&mut self, load: NodeLoad) {
+        let previous = self.local.measured_load.replace(load);
+        if load.is_overloaded != previous.is_some_and(|load| load.is_overloaded) {
+            self.announce_change();
+        }
+        let unavailable = load.total.saturating_sub(load.spare);
+        let spare_fraction = 1.0 - unavailable.compute_fraction_of(load.total);
+        let ideal_shift = (FULL_WEIGHT_SPARE_FRACTION / spare_fraction.max(1e-3))
+            .log2()
+            .clamp(0.0, MAX_WEIGHT_SHIFT.into());
+        if (ideal_shift - f64::from(self.local.weight_shift)).abs() > WEIGHT_SHIFT_HYSTERESIS {
+            self.local.weight_shift = ideal_shift.round() as u8;
+            self.is_table_stale = true;
+        }
+    }
+
+    /// Sets the [`MemberInfo::service_idle_duration`] that later heartbeats carry.
+    pub fn set_service_idle_duration(&mut self, duration: Duration) {
+        self.local.service_idle_duration = Some(duration);
+    }
+
+    /// Asks routers to route as if this draining node were drained, which they learn late. Other
+    /// nodes go on treating it as draining, so a packet that is routed too early finds its
+    /// connection by a lookup. Any state but `Drained` withdraws the request.
+    pub fn set_bypassed(&mut self, is_bypassed: bool) {
+        if std::mem::replace(&mut self.local.is_bypassed, is_bypassed) != is_bypassed {
+            self.announce_change();
+            self.bypass_version = self.state_version;
+        }
+    }
+
+    /// Whether any router that the local member hears routes by its current state.
+    pub fn is_state_applied_by_any_router(&self) -> bool {
+        (self.routers.iter().filter_map(|it| self.peers.get(it))).any(|peer| {
+            peer.info.role == Role::Router
+                && peer.is_heard()
+                && peer.acknowledged_version >= self.state_change_version.max(1)
+        })
+    }
+
+    /// Whether the router `peer` already routes as it will once it has applied the local state.
+    pub(super) fn has_applied_bypass(&self, peer: &Peer) -> bool {
+        self.local.is_bypassed
+            && self.local.state == MemberState::Drained
+            && peer.info.role == Role::Router
+            && peer.acknowledged_version >= self.bypass_version
+    }
+}
+
+impl MemberInfo {
+    /// The node's weight for new handshakes.
+    pub(super) fn compute_handshake_weight(&self) -> u64 {
+        u64::from(self.capacity) << MAX_WEIGHT_SHIFT.saturating_sub(self.weight_shift)
+    }
+}

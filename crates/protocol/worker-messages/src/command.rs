@@ -1,0 +1,147 @@
+//! What the controller tells a worker.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quic_handoff_routing::{IdKeyring, Incarnation, MemberTable, SiteKeyring};
+use quic_handoff_transport::ServerConfig;
+use quic_handoff_types::{Instant, ServerId};
+use zeroize::Zeroizing;
+
+/// An instruction from the controller.
+#[derive(Clone)]
+pub enum Command {
+    /// Replaces the view of the site.
+    SetMembers(Arc<MemberTable>),
+    /// Replaces the view of the nodes that use groups.
+    SetGroupSite(quic_handoff_directory::Site),
+    /// Adds or replaces the peer link to a node.
+    AddLink {
+        /// The other node.
+        peer: ServerId,
+        /// Its number of workers.
+        worker_count: u8,
+        /// Its process.
+        incarnation: Incarnation,
+        /// The key exported from the mutual TLS session.
+        key: Zeroizing<[u8; 32]>,
+        /// The snapshot features that it implements.
+        features: u64,
+    },
+    /// Sets whether connections may move to a node in order to join its groups.
+    SetJoinTarget(ServerId, super::JoinTarget),
+    /// Forgets the peer link to a node. Batches in flight keep its key.
+    RemoveLink(ServerId),
+    /// Replaces the dead processes that [`Status::census_reports`](crate::Status) covers.
+    SetCensusSubjects(Vec<(ServerId, Incarnation)>),
+    /// Makes the worker issue no further connection ID with a lower index.
+    SkipToIdIndex(u64),
+    /// Chooses what the worker admits. It starts by admitting neither.
+    SetAccepting {
+        /// Whether it starts handshakes. If not, it passes them to a serving node.
+        new_connections: bool,
+        /// Whether it gives credit to draining nodes.
+        handoffs: bool,
+    },
+    /// Starts a check, whose result [`Status::path_checks`](crate::Status::path_checks) reports.
+    CheckPaths(super::PathCheck),
+    /// Starts a check, whose result [`Status::loss_checks`](crate::Status::loss_checks) reports.
+    CheckLoss(super::LossCheck),
+    /// Sets the least time over which the next drain spreads thousands of handoffs.
+    SetDrainDuration(Duration),
+    /// Sets the time beyond which neither that nor `handoff.drain_duration` delays a handoff.
+    SetPaceDeadline(Instant),
+    /// Sets the groups that move before anything else does.
+    SetGroupPriority(quic_handoff_ownership::GroupPriority),
+    /// Sets whether the drain asks its targets for the capacity that they keep in reserve.
+    SetNeedsReserve(bool),
+    /// Starts to move connections.
+    StartDrain {
+        /// The nodes that may take them.
+        targets: Vec<ServerId>,
+        /// The most connections to move from this worker.
+        limit: Option<usize>,
+    },
+    /// Changes the targets of the drain in progress.
+    SetTargets(Vec<ServerId>),
+    /// Stops freezing connections. Batches in flight run to their end.
+    CancelDrain,
+    /// Like [`Self::CancelDrain`], but the next [`Self::StartDrain`] continues the same drain.
+    PauseDrain,
+    /// Reports that a client has confirmed a target, which widens every worker's window, and whether
+    /// any IPv4 and any IPv6 client has.
+    TrustTarget((ServerId, [bool; 2])),
+    /// Lists the targets that have just passed a [`PathCheck`](crate::PathCheck). A connection that any
+    /// other returns gets new IDs at once.
+    SetReachedTargets(Vec<ServerId>),
+    /// Lets the worker ask for the moved connections back whose confirmation is overdue.
+    AllowReturns,
+    /// Asks a failed target for each connection back whose client does not acknowledge it.
+    RejectTarget(ServerId),
+    /// Asks a target for the last connections back that this drain moved there.
+    Recall {
+        /// The target.
+        target: ServerId,
+        /// The most connections of this worker.
+        count: usize,
+    },
+    /// Notes which clients are silent before a drain starts.
+    RecordSilentClients,
+    /// Has a sample of the drain's confirmed clients acknowledge their targets again.
+    ReconfirmClients,
+    /// Moves the connections whose clients this node has not reached since their arrival to a peer.
+    MoveStranded(ServerId),
+    /// Updates [`Status::usage`](crate::Status::usage), which visits every connection.
+    Survey,
+    /// Closes every running connection.
+    CloseAll,
+    /// Replaces certificates and keys. Connections move to IDs of the new active format.
+    Reload {
+        /// What this worker admits.
+        limits: WorkerLimits,
+        /// QUIC and TLS settings.
+        transport: Box<ServerConfig>,
+        /// The site's connection ID formats and keys.
+        id_keyring: Arc<IdKeyring>,
+        /// The keys of site datagrams.
+        site_keyring: Arc<SiteKeyring>,
+    },
+}
+
+/// What one worker admits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WorkerLimits {
+    /// The most connections on the node, in any state.
+    pub max_connections: usize,
+    /// The most connections that one IPv4 address or IPv6 /64 prefix may have on the node.
+    pub max_connections_per_address: usize,
+    /// The sustained rate of new handshakes, and the largest burst of them.
+    pub max_handshakes_per_second: usize,
+    /// The most handshakes in progress, including failed ones that are closing.
+    pub max_handshakes: usize,
+    /// With this many handshakes in progress, a client must first answer a Retry packet.
+    pub retry_threshold: usize,
+}
+
+impl Default for WorkerLimits {
+    fn default() -> Self {
+        Self {
+            max_connections: 100_000,
+            max_connections_per_address: 100_000,
+            max_handshakes_per_second: 100_000,
+            max_handshakes: 4_096,
+            retry_threshold: 1_024,
+        }
+    }
+}
+
+/// What the latest link to a node has shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct JoinTarget {
+    /// Whether it cannot read or cannot serve this node's IPv4 connections, and its IPv6 connections.
+    pub excluded_families: [bool; 2],
+    /// The dependencies of this node's application that it has met.
+    pub met_dependencies: Vec<String>,
+    /// When it met them.
+    pub checked_at: Instant,
+}

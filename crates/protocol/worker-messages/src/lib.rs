@@ -1,0 +1,21 @@
+//! The messages between a node's controller and its workers: [`Command`] and [`Status`].
+
+mod command;
+mod probes;
+mod status;
+mod usage;
+
+pub use command::{Command, JoinTarget, WorkerLimits};
+pub use probes::{LossCheck, LossResult, PathCheck, PathResult};
+pub use status::{CloseCounts, Counters, Status};
+pub use usage::Usage;
+
+/// What a node with groups needs from a target, besides its application's dependencies.
+pub const ENROLLMENT_DEPENDENCY: &str = "quic-handoff/enrollment";
+
+/// Why a worker does not meet [`ENROLLMENT_DEPENDENCY`].
+pub const ENROLLMENT_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
+    its log names them, for `declare-dead`";
+
+/// A node with fewer workers has little to gain, and moves no connection between them.
+pub const MIN_BALANCED_WORKER_COUNT: u8 = 8;

@@ -1,0 +1,149 @@
+//! What a worker reports about itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quic_handoff_ownership::{ConfirmationStatus, DrainStatus, Statistics, TableSizes};
+use quic_handoff_routing::{Incarnation, Report};
+use quic_handoff_types::{Instant, NodeLoad, ServerId, WorkerId};
+
+/// The state of one worker.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Status {
+    /// How many commands the worker has applied.
+    pub command_count: u64,
+    /// The connections and handshakes that [`Command::CloseAll`](crate::Command::CloseAll) has closed.
+    pub drain_close_count: u64,
+    /// Established connections that the worker owns, frozen ones included.
+    pub connection_count: usize,
+    /// Groups, in any state.
+    pub group_count: usize,
+    /// The most members of a running group, if any runs.
+    pub max_group_size: Option<usize>,
+    /// The member counts that running groups have.
+    pub group_sizes: BTreeSet<usize>,
+    /// The groups without members that [`Command::CloseAll`](crate::Command::CloseAll) has ended.
+    pub discarded_group_count: u64,
+    /// Whether the node is enrolled in the directory of groups.
+    pub can_hold_groups: bool,
+    /// Handshakes in progress.
+    pub handshake_count: usize,
+    /// Connections that have closed, and only answer late packets.
+    pub closing_count: usize,
+    /// Connections in a handoff: frozen, committed or prepared.
+    pub suspended_count: usize,
+    /// The bytes of packets held for those connections.
+    pub held_bytes: usize,
+    /// The measured load of the worker's whole node.
+    pub node_load: Option<NodeLoad>,
+    /// The sizes of the handoff tables.
+    pub table_sizes: TableSizes,
+    /// Whether no batch is in flight, and no packet is held or waits for a lookup or an
+    /// acknowledgment.
+    pub is_handoff_idle: bool,
+    /// When a client packet last arrived at the node's own socket on the service address.
+    pub last_service_packet: Option<Instant>,
+    /// When a client packet last arrived through the tunnel, from a router or a peer.
+    pub last_tunnel_packet: Option<Instant>,
+    /// When the worker last committed a batch.
+    pub last_commit: Option<Instant>,
+    /// When the application last took input of a connection that a drain has closed or waits for,
+    /// or reported backpressure on it.
+    pub last_input_progress: Option<Instant>,
+    /// What the worker holds of each dead process's connections, as soon as that is settled.
+    pub census_reports: Vec<(Incarnation, Report)>,
+    /// The issuers and serials of some connection IDs whose owner no lookup finds.
+    pub unresolved_ids: Vec<(WorkerId, u32)>,
+    /// The index of the next connection ID, unless the worker takes new connections.
+    pub next_id_index: Option<u64>,
+    /// Totals since the worker started.
+    pub counters: Counters,
+    /// Handoff totals since the worker started.
+    pub statistics: Statistics,
+    /// The progress of the latest drain.
+    pub drain: DrainStatus,
+    /// What the clients of that drain have confirmed.
+    pub confirmations: ConfirmationStatus,
+    /// The ID and the state of the latest [`PathCheck`](crate::PathCheck) of each node.
+    pub path_checks: BTreeMap<ServerId, (u32, super::PathResult)>,
+    /// The IDs of those that have lost a probe.
+    pub path_checks_with_loss: std::collections::BTreeSet<u32>,
+    /// The ID and the state of the latest [`LossCheck`](crate::LossCheck) of each node.
+    pub loss_checks: BTreeMap<ServerId, (u32, super::LossResult)>,
+    /// The result of the latest [`Command::Survey`](crate::Command::Survey).
+    pub usage: super::Usage,
+    /// What the application's connections need outside the node.
+    pub dependencies: Vec<String>,
+    /// The nodes whose link the worker has needed to be set up again, each with the latest such time.
+    pub dial_requests: Vec<(quic_handoff_types::ServerId, Instant)>,
+}
+
+/// Totals since a worker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Client datagrams given to a connection.
+    pub received_packets: u64,
+    /// Datagrams sent to clients.
+    pub sent_packets: u64,
+    /// Client datagrams held during a handoff.
+    pub held_packets: u64,
+    /// Client datagrams passed to another worker.
+    pub forwarded_packets: u64,
+    /// Further copies of those, sent because a later one was acknowledged first.
+    pub forward_retransmissions: u64,
+    /// Forwarded datagrams that were not acknowledged within their lifetime or the buffer's limit.
+    pub forward_timeouts: u64,
+    /// Datagrams dropped because a buffer was full, the hop limit was reached, or there was no
+    /// route.
+    pub dropped_packets: u64,
+    /// Client datagrams that belong to no connection of this site.
+    pub invalid_packets: u64,
+    /// Client datagrams that a connection could not decrypt, or that were duplicates or too late.
+    pub discarded_packets: u64,
+    /// Site datagrams that were forged, replayed or malformed, and records that are not for a
+    /// worker.
+    pub rejected_site_datagrams: u64,
+    /// Site datagrams that were missing when a later one arrived, and those that came after all.
+    pub site_datagram_gaps: (u64, u64),
+    /// DATAGRAM frames that a full queue or a smaller path MTU made a connection drop.
+    pub dropped_datagram_frames: u64,
+    /// Stateless resets sent.
+    pub stateless_resets: u64,
+    /// Retry, Version Negotiation and refusal packets sent.
+    pub stateless_responses: u64,
+    /// Connection attempts that `max_connections` or `max_connections_per_address` refused.
+    pub refused_connections: u64,
+    /// Handshakes completed.
+    pub accepted_connections: u64,
+    /// Panics of the application that had no connection to close: in `restore`, in `remove`, or
+    /// while a state was dropped.
+    pub application_panics: u64,
+    /// Panics in the application's `poll`, outside any connection. One makes the node drain and stop.
+    pub poll_panics: u64,
+    /// The same for its `flush`.
+    pub flush_panics: u64,
+    /// The same for its methods that only report, such as `report_metrics`.
+    pub query_panics: u64,
+    /// Closed connections whose unread input was discarded after a timeout.
+    pub abandoned_inputs: u64,
+    /// Those of them that were discarded after a drain's timeout.
+    pub inputs_abandoned_by_drain: u64,
+    /// Connections that ended, by reason.
+    pub closes: CloseCounts,
+}
+
+/// Connections that ended, by reason.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CloseCounts {
+    /// The client's application closed them.
+    pub client: u64,
+    /// This node's application closed them, or a drain that timed out did.
+    pub server: u64,
+    /// The idle timeout fired.
+    pub idle_timeout: u64,
+    /// Either side found a protocol error, or the client sent a stateless reset.
+    pub transport_error: u64,
+    /// The code that served them panicked.
+    pub panic: u64,
+    /// The handshake failed or timed out.
+    pub handshake_failure: u64,
+}

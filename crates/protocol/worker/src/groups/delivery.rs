@@ -1,0 +1,162 @@
+//! Finds the recipients of the application's messages, and passes them those of other workers.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use quic_handoff_application::{Application, Delivery, MessageId, Notice};
+use quic_handoff_directory::{Holder, MailAction, Process, Recipient};
+use quic_handoff_routing::{MemberState, MemberTable};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
+
+use super::Groups;
+use crate::core::Core;
+use crate::table::Phase;
+use crate::{Output, Worker};
+
+/// Messages cause further messages. After this many actions the worker serves its packets.
+const MAX_ACTION_COUNT: usize = 1_024;
+
+impl<A: Application> Worker<A> {
+    pub(super) fn poll_mail(&mut self, now: Instant, output: &mut impl Output) {
+        for _ in 0..MAX_ACTION_COUNT {
+            let core = &mut self.core;
+            match core.requests.mail.poll_action(now) {
+                None => return,
+                Some(MailAction::Locate(Recipient::Connection(key), was_wrong)) => {
+                    self.locate_connection(now, key, was_wrong);
+                }
+                Some(MailAction::Locate(recipient @ Recipient::Group(name), _)) => {
+                    match self.groups.keys_by_name.contains_key(&name) {
+                        true => self.groups.set_location(core, now, recipient, core.id),
+                        false => self.groups.directory.send_query(name, false),
+                    }
+                }
+                Some(MailAction::Send(worker, bytes)) if worker == core.id => {
+                    self.groups.handle_mail(&mut self.core, now, worker, &bytes);
+                }
+                Some(MailAction::Send(worker, bytes)) => {
+                    let (handoff, host) = &mut self.borrow_handoff(now, output);
+                    handoff.send_mail(now, worker, &bytes, host);
+                }
+                Some(MailAction::PrioritizeGroup(name)) => {
+                    if let Some(&key) = self.groups.keys_by_name.get(&name) {
+                        self.handoff.prioritize_group(key);
+                    }
+                }
+                Some(MailAction::Report(number, result)) => {
+                    let delivery = match result {
+                        Some(true) => Delivery::Delivered,
+                        Some(false) => Delivery::Undelivered,
+                        None => Delivery::Unknown,
+                    };
+                    // A panic here has nothing to close.
+                    let report = || {
+                        core.application
+                            .handle_delivery(MessageId(number), delivery)
+                    };
+                    let _ = catch_unwind(AssertUnwindSafe(report));
+                    core.event_count += 1;
+                }
+            }
+        }
+    }
+
+    fn locate_connection(&mut self, now: Instant, key: ConnectionKey, was_wrong: bool) {
+        if was_wrong {
+            self.handoff.forget_redirect(key);
+        }
+        let local = self.core.table.find_by_key(key).map(|_| self.core.id);
+        match local.or(self.handoff.get_redirect(now, key)) {
+            Some(worker) => {
+                self.groups
+                    .set_location(&mut self.core, now, Recipient::Connection(key), worker)
+            }
+            None => self.handoff.start_lookup(now, key),
+        }
+    }
+}
+
+impl<A: Application> Groups<A> {
+    pub(crate) fn set_group_members(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        members: Arc<MemberTable>,
+    ) {
+        let mail = &mut core.requests.mail;
+        mail.retain_locations(now, |it| find_process(&members, it.server_id) == Some(it));
+        let local = members.get_node(core.id.server_id);
+        mail.set_drained(
+            now,
+            local.is_some_and(|it| it.state == MemberState::Drained),
+        );
+        self.members = members;
+    }
+
+    /// Handles a message of `origin`'s mail.
+    pub(crate) fn handle_mail(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        origin: WorkerId,
+        bytes: &[u8],
+    ) {
+        // Without groups the worker never polls its mail, so an answer would stay queued.
+        if !core.requests.is_enabled {
+            return;
+        }
+        let Some(incoming) = core.requests.mail.handle_message(now, origin, bytes) else {
+            return;
+        };
+        let payload = &incoming.payload;
+        let is_handled = match incoming.recipient {
+            Recipient::Connection(key) if core.table.is_open(key) => {
+                core.send_notice(now, key, Notice::Message(payload));
+                Some(true)
+            }
+            Recipient::Connection(key) => {
+                let phase = core.table.get_by_key(key).map(|entry| &entry.phase);
+                (!matches!(phase, Some(Phase::Suspended(_)))).then_some(false)
+            }
+            Recipient::Group(name) => match self.keys_by_name.get(&name) {
+                Some(&key) if self.entries[&key].group.is_some() => {
+                    self.call_group(core, now, key, |group, members| {
+                        group.handle_message(members, None, payload)
+                    });
+                    Some(true)
+                }
+                Some(_) => None,
+                None => {
+                    // The home corrects a location only if its holder asks for the group.
+                    self.directory.send_query(name, false);
+                    Some(false)
+                }
+            },
+        };
+        if let Some(is_handled) = is_handled {
+            core.requests.mail.answer_attempt(&incoming, is_handled);
+        }
+    }
+
+    pub(super) fn set_location(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        recipient: Recipient,
+        worker: WorkerId,
+    ) {
+        if let Some(process) = find_process(&self.members, worker.server_id) {
+            let index = worker.index;
+            (core.requests.mail).set_location(now, recipient, Holder { process, index });
+        }
+    }
+}
+
+/// The process of `server_id`, unless it is absent, or drained and so may stop at any moment.
+fn find_process(members: &MemberTable, server_id: ServerId) -> Option<Process> {
+    let node = (members.get_node(server_id)).filter(|it| it.state != MemberState::Drained)?;
+    Some(Process {
+        server_id,
+        incarnation: node.endpoint.incarnation.0,
+    })
+}

@@ -1,0 +1,549 @@
+//! Moves a group and its members as one entry of a handoff, which is accepted or refused whole.
+//!
+//! Each member goes through the same steps as a connection that moves alone.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use quic_handoff_application::{Application, Group, MAX_GROUP_NAME_LENGTH};
+use quic_handoff_directory::{GroupId, HolderState, NameHash};
+use quic_handoff_ownership::{Candidate, Host, Outcome, Refusal, Snapshot, compute_cooldown};
+use quic_handoff_snapshot::{self as snapshot, Bundle, bundle_header::Content};
+use quic_handoff_types::mutation::Mutation;
+use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId, timing};
+
+use super::balance::MIN_STAY;
+use super::joins::JOIN_TIMEOUT;
+use super::{GroupEntry, Groups};
+use crate::Output;
+use crate::core::Core;
+use crate::host::HandoffHost;
+use crate::saved_state::SavedState;
+use crate::table::{FrozenConnection, Metadata, Phase, Restored};
+use crate::transfer_state::Transfers;
+
+/// The bytes that a group's snapshot has for each member besides that member's snapshot.
+const MEMBER_OVERHEAD: usize = 16;
+
+/// The members among which the most responsive of a group is found.
+const SAMPLED_MEMBER_COUNT: usize = 16;
+
+/// One entry of a handoff batch, with connections of type `C`.
+pub(crate) enum Unit<C, State> {
+    Connection(C),
+    Group(SuspendedGroup<C, State>),
+}
+
+pub(crate) type FrozenUnit<State> = Unit<FrozenConnection<State>, State>;
+pub(crate) type PreparedUnit<State> = Unit<Restored<State>, State>;
+
+/// A group that cannot run.
+pub(crate) struct SuspendedGroup<C, State> {
+    group: Box<dyn Group<State>>,
+    members: Vec<(ConnectionKey, Unit<C, State>)>,
+    /// The group's age at the freeze, and the age at which its timer fires.
+    ages: (Duration, Option<Duration>),
+}
+
+impl<C, State> SuspendedGroup<C, State> {
+    /// For how long a RELEASE can save the group even after its members' idle timeouts. A timer keeps
+    /// it without them.
+    fn get_own_timeout(&self) -> Duration {
+        self.ages.1.map_or(Duration::ZERO, |_| Duration::MAX)
+    }
+}
+
+impl<C, State> Unit<C, State> {
+    /// The connection itself for `index` 0, or the group's member at `index`.
+    pub(crate) fn get_connection(&self, index: usize) -> Option<&C> {
+        match self {
+            Self::Connection(connection) => (index == 0).then_some(connection),
+            Self::Group(group) => group.members.get(index)?.1.get_connection(0),
+        }
+    }
+}
+
+impl<A: Application> Groups<A> {
+    /// The size of the saved state of the group `key`, or 0 if it is not running.
+    pub(crate) fn estimate_state_size(&self, key: ConnectionKey) -> usize {
+        let Some((entry, group)) =
+            (self.entries.get(&key)).and_then(|it| Some((it, it.group.as_ref()?)))
+        else {
+            return 0;
+        };
+        // The check before the freeze repeats the call, and ends the group if it panics.
+        let size = catch_unwind(AssertUnwindSafe(|| group.estimate_state_size())).unwrap_or(0);
+        size.max(entry.metadata.saved_state_size as usize)
+    }
+
+    /// Like [`Transfers::save_state`], for the group `key`.
+    fn save_group_state(
+        &mut self,
+        core: &mut Core<A>,
+        transfers: &mut Transfers<A>,
+        now: Instant,
+        key: ConnectionKey,
+    ) -> Option<SavedState> {
+        let copies = &mut transfers.copies;
+        self.call_group(core, now, key, |group, members| {
+            let state = (group.can_freeze()).then(|| {
+                copies.save_frozen_state(key, || group.save_pages(), |it| group.save(it))
+            })?;
+            let metadata = &mut members.entry.metadata;
+            if copies.check_state_size(metadata, &state, || group.estimate_state_size()) {
+                return Some(state);
+            }
+            group.activate(members);
+            None
+        })?
+    }
+}
+
+impl<A: Application, O: Output> HandoffHost<'_, A, O> {
+    /// Like [`Host::check_candidate`], for the group `key`.
+    pub(crate) fn check_group(&mut self, key: ConnectionKey) -> Candidate {
+        let entry = &self.groups.entries[&key];
+        if entry.group.is_none() {
+            return Candidate::Gone;
+        } else if self.now < entry.metadata.cooldown_end {
+            return Candidate::Delayed(Refusal::Cooldown);
+        }
+        let members = entry.members.clone();
+        let saved_size = entry.metadata.saved_state_size as usize;
+        let size = self
+            .groups
+            .call_group(self.core, self.now, key, |group, _| {
+                (group.can_freeze()).then(|| group.estimate_state_size())
+            });
+        let mut total_size = match size {
+            Some(Some(size)) => size.max(saved_size),
+            Some(None) => return Candidate::Delayed(Refusal::ApplicationDelayed),
+            // Its panic has ended it.
+            None => return Candidate::Gone,
+        };
+        for (index, &member) in members.iter().enumerate() {
+            self.core.table.prefetch_members(&members, index);
+            if let Some(slot) = self.core.table.find_by_key(member) {
+                self.core.skip_close_delay(self.now, slot, self.output);
+            }
+            // The cooldowns of members do not count, or frequent joins would keep a group forever.
+            match self.check_connection(member, Instant::NEVER) {
+                Candidate::Movable { snapshot_size } => {
+                    total_size += snapshot_size + MEMBER_OVERHEAD
+                }
+                Candidate::Delayed(reason) => return Candidate::Delayed(reason),
+                // It has just closed, and leaves before the freeze.
+                Candidate::Gone => {}
+            }
+        }
+        Candidate::Movable {
+            snapshot_size: total_size + MAX_GROUP_NAME_LENGTH,
+        }
+    }
+
+    /// Like [`Host::freeze`], for a group or for a connection that may be joining one.
+    pub(crate) fn freeze_unit(
+        &mut self,
+        key: ConnectionKey,
+        target: ServerId,
+        copy_id: Option<u64>,
+    ) -> Result<(FrozenUnit<A::State>, Snapshot), Refusal> {
+        self.groups.handle_requests(self.core, self.now);
+        (self.transfers).start_freeze(self.core, self.groups, key, copy_id);
+        let (frozen, snapshot) = if self.groups.is_group(key) {
+            self.freeze_group(key, target)?
+        } else if self.groups.find_group(key).is_none() {
+            let (frozen, snapshot) = self.freeze_connection(key, target)?;
+            (Unit::Connection(frozen), self.attach_join(key, snapshot))
+        } else {
+            return Err(Refusal::ApplicationDelayed);
+        };
+        // The last events of a connection can make requests, which would stay behind.
+        let is_frozen = |sender| sender == key || self.groups.find_group(sender) == Some(key);
+        if self.core.requests.list_senders().any(is_frozen) {
+            self.resume(key, frozen, Duration::ZERO);
+            return Err(Refusal::ApplicationDelayed);
+        }
+        Ok((frozen, snapshot))
+    }
+
+    fn attach_join(&self, key: ConnectionKey, snapshot: Snapshot) -> Snapshot {
+        let Some(join) = self.groups.joins.entries.get(&key) else {
+            return snapshot;
+        };
+        let content = Content::Join(snapshot::Join {
+            name: join.name.clone(),
+            timeout_micros: (join.deadline - self.now).as_micros() as u64,
+        });
+        Snapshot {
+            bytes: Bundle::encode(content, &[(key.to_bits(), &snapshot.bytes)]),
+            ..snapshot
+        }
+    }
+
+    fn freeze_group(
+        &mut self,
+        key: ConnectionKey,
+        target: ServerId,
+    ) -> Result<(FrozenUnit<A::State>, Snapshot), Refusal> {
+        let state = self
+            .groups
+            .save_group_state(self.core, self.transfers, self.now, key);
+        let (Some(state), Some(entry)) = (state, self.groups.entries.get_mut(&key)) else {
+            return Err(Refusal::ApplicationDelayed);
+        };
+        let metadata = &entry.metadata;
+        let timer = Some(metadata.application_timer).filter(|timer| *timer != Instant::NEVER);
+        let ages = (
+            metadata.compute_age(self.now),
+            timer.map(|timer| metadata.compute_age(timer)),
+        );
+        let epoch = metadata.epoch;
+        let mut application = snapshot::Application {
+            name: self.transfers.descriptor.name.clone(),
+            version: self.transfers.descriptor.state_version,
+            state: Vec::new(),
+            state_patch: Vec::new(),
+            connection_age_micros: ages.0.as_micros() as u64,
+            timer_age_micros: ages.1.map(|age| age.as_micros() as u64),
+        };
+        let content = Content::Group(snapshot::Group {
+            name: entry.name.clone(),
+            nonce: entry.id.nonce,
+            epoch,
+            copy_id: (self
+                .transfers
+                .copies
+                .encode_state(key, state, &mut application))
+            .unwrap_or(0),
+            application: Some(application),
+        });
+        let mut frozen = SuspendedGroup {
+            group: entry.group.take().expect("the group has just been called"),
+            members: Vec::with_capacity(entry.members.len()),
+            ages,
+        };
+        let mut snapshots = Vec::with_capacity(entry.members.len());
+        let members = entry.members.clone();
+        for (index, &member) in members.iter().enumerate() {
+            match self.freeze_connection(member, target) {
+                Ok((connection, snapshot)) => {
+                    frozen.members.push((member, Unit::Connection(connection)));
+                    snapshots.push((member.to_bits(), snapshot.bytes));
+                }
+                Err(reason) => {
+                    (self.transfers).measure_states(self.core, self.now, &members[index + 1..]);
+                    self.resume_group(key, frozen, Duration::ZERO);
+                    return Err(reason);
+                }
+            }
+        }
+        let parts: Vec<_> = snapshots
+            .iter()
+            .map(|(key, bytes)| (*key, &bytes[..]))
+            .collect();
+        let bytes = Bundle::encode(content, &parts);
+        self.transfers.lineages.record_freeze(key, target);
+        Ok((Unit::Group(frozen), Snapshot { epoch, bytes }))
+    }
+
+    pub(crate) fn resume_group(
+        &mut self,
+        key: ConnectionKey,
+        frozen: SuspendedGroup<FrozenConnection<A::State>, A::State>,
+        frozen_for: Duration,
+    ) {
+        for (member, connection) in frozen.members {
+            self.resume(member, connection, frozen_for);
+        }
+        self.run_group(key, frozen.group, frozen_for);
+    }
+
+    pub(crate) fn commit_group(
+        &mut self,
+        key: ConnectionKey,
+        mut frozen: SuspendedGroup<FrozenConnection<A::State>, A::State>,
+        target: WorkerId,
+    ) -> Duration {
+        // The whole group waits for the held packets, so they leave before the others are dropped.
+        let has_input = |(member, _): &mut (ConnectionKey, _)| {
+            let phase = self
+                .core
+                .table
+                .get_by_key(*member)
+                .map(|entry| &entry.phase);
+            matches!(phase, Some(Phase::Suspended(it)) if !it.held.packets.is_empty())
+        };
+        let senders = frozen.members.extract_if(.., has_input).collect();
+        let mut timeout = frozen.get_own_timeout();
+        for members in [senders, frozen.members] {
+            for (member, connection) in members {
+                timeout = timeout.max(self.commit(member, connection, target));
+            }
+            // That sends COMMIT. Within one process, `remove` must precede `activate`.
+            if target.server_id != self.core.id.server_id {
+                self.flush_messages();
+            }
+        }
+        self.core.count_panic(key, |_| drop(frozen.group));
+        timeout
+    }
+
+    /// Like [`Host::finish`], for a group or for a connection that may be joining one.
+    pub(crate) fn finish_unit(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
+        let Outcome::Released {
+            snapshot,
+            epoch,
+            frozen_for,
+        } = outcome
+        else {
+            return self.drop_unit(key, outcome);
+        };
+        let restored = match Bundle::decode(snapshot) {
+            Ok(None) => return self.finish_connection(key, outcome),
+            Ok(Some(bundle)) => self.restore_bundle(key, &bundle, |host, member, bytes| {
+                let restored = host
+                    .transfers
+                    .restore_snapshot(host.core, host.now, member, bytes);
+                restored.map(Unit::Connection)
+            }),
+            Err(_) => Err(Refusal::InvalidSnapshot),
+        };
+        match restored {
+            Ok(unit) => self.activate(key, unit, epoch, frozen_for),
+            Err(_) => self.drop_unit(key, Outcome::Lost),
+        }
+    }
+
+    fn drop_unit(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
+        self.groups.remove_join(key);
+        for member in self.release_group(key).unwrap_or_else(|| vec![key]) {
+            self.finish_connection(member, outcome);
+        }
+    }
+
+    /// Forgets a group that can no longer run here, and returns its members.
+    fn release_group(&mut self, key: ConnectionKey) -> Option<Vec<ConnectionKey>> {
+        let groups = &mut self.groups;
+        let entry = groups.remove(key)?;
+        groups.directory.release_group(entry.id);
+        groups.wake_joins(entry.id.name);
+        Some(entry.members)
+    }
+
+    /// Like [`Host::prepare`], for a group or for a connection that may be joining one.
+    pub(crate) fn prepare_unit(
+        &mut self,
+        key: ConnectionKey,
+        bytes: &[u8],
+    ) -> Result<PreparedUnit<A::State>, Refusal> {
+        let Some(bundle) = Bundle::decode(bytes).map_err(|error| {
+            tracing::warn!(%key, %error, "snapshot refused");
+            Refusal::InvalidSnapshot
+        })?
+        else {
+            return self.prepare_connection(key, bytes).map(Unit::Connection);
+        };
+        let (groups, table) = (&self.groups, &self.core.table);
+        let is_present = |bits| table.find_by_key(ConnectionKey::from_bits(bits)).is_some();
+        // A late OFFER can have a group that has ended, and whose name a newer one has taken.
+        let is_name_taken = matches!(&bundle.content, Content::Group(saved)
+            if groups.keys_by_name.contains_key(&NameHash::new(&saved.name)));
+        if groups.is_group(key) || is_name_taken || bundle.parts.iter().any(|it| is_present(it.0)) {
+            return Err(Refusal::Duplicate);
+        } else if matches!(bundle.content, Content::Group(_)) && !groups.directory.can_hold_groups()
+        {
+            return Err(Refusal::NotEnrolled);
+        }
+        let unit = self.restore_bundle(key, &bundle, |host, member, bytes| {
+            host.prepare_connection(member, bytes).map(Unit::Connection)
+        });
+        if unit.is_err() {
+            // Nothing has been held for the members that were restored.
+            for &(member, _) in &bundle.parts {
+                self.core
+                    .table
+                    .remove_suspended(ConnectionKey::from_bits(member));
+            }
+        }
+        unit
+    }
+
+    /// Restores each connection of `bundle` with `restore`, and records its join or its group.
+    fn restore_bundle(
+        &mut self,
+        key: ConnectionKey,
+        bundle: &Bundle<'_>,
+        mut restore: impl FnMut(
+            &mut Self,
+            ConnectionKey,
+            &[u8],
+        ) -> Result<PreparedUnit<A::State>, Refusal>,
+    ) -> Result<PreparedUnit<A::State>, Refusal> {
+        let saved = match (&bundle.content, &bundle.parts[..]) {
+            (Content::Join(join), &[(member, bytes)]) if member == key.to_bits() => {
+                let unit = restore(self, key, bytes)?;
+                // After a RELEASE the source still has the join, with its deadline.
+                if !self.groups.is_joining(key) {
+                    let timeout = Duration::from_micros(join.timeout_micros).min(JOIN_TIMEOUT);
+                    (self.groups).insert_join(self.now, key, join.name.clone(), timeout);
+                }
+                return Ok(unit);
+            }
+            (Content::Group(saved), _) if ConnectionKey::from_bits(saved.nonce) == key => saved,
+            _ => return Err(Refusal::InvalidSnapshot),
+        };
+        let application = &mut saved.application.clone().ok_or(Refusal::InvalidSnapshot)?;
+        let (copies, pool) = (&mut self.transfers.copies, &mut self.core.transport.buffers);
+        (copies.take_copy((saved.copy_id, key), Some(application), pool))
+            .or(Err(Refusal::InvalidSnapshot))?;
+        let group = self.restore_group(key, application)?;
+        let mut members = Vec::with_capacity(bundle.parts.len());
+        for &(member, bytes) in &bundle.parts {
+            let member = ConnectionKey::from_bits(member);
+            match restore(self, member, bytes) {
+                Ok(connection) => members.push((member, connection)),
+                Err(_) if Mutation::MoveGroupPartly.is_active() => {}
+                Err(reason) => {
+                    for (member, connection) in members {
+                        if let Unit::Connection(restored) = connection {
+                            self.core.drop_restored(member, restored);
+                        }
+                    }
+                    self.core.count_panic(key, |_| drop(group));
+                    return Err(reason);
+                }
+            }
+        }
+        let id = GroupId {
+            name: NameHash::new(&saved.name),
+            nonce: saved.nonce,
+        };
+        let age = Duration::from_micros(application.connection_age_micros);
+        let mut entry = GroupEntry::new(id, saved.name.clone(), saved.epoch, self.now, age);
+        entry.members = members.iter().map(|(member, _)| *member).collect();
+        self.groups.insert(entry);
+        (self.groups.directory).hold_group(id, HolderState::Prepared);
+        let ages = (age, application.timer_age_micros.map(Duration::from_micros));
+        Ok(Unit::Group(SuspendedGroup {
+            group,
+            members,
+            ages,
+        }))
+    }
+
+    fn restore_group(
+        &mut self,
+        key: ConnectionKey,
+        saved: &mut snapshot::Application,
+    ) -> Result<Box<dyn Group<A::State>>, Refusal> {
+        if !self.transfers.can_read_state(&saved.name, saved.version) {
+            return Err(Refusal::Incompatible);
+        }
+        (self.core)
+            .count_panic(key, |it| match saved.state_patch.is_empty() {
+                true => it.restore_group(saved.version, &saved.state),
+                false => {
+                    it.restore_group_pages(saved.version, std::mem::take(&mut saved.state).into())
+                }
+            })
+            .unwrap_or_else(|| Err("the application panicked".into()))
+            .map_err(|error| {
+                tracing::warn!(group = %key, %error, "group refused");
+                Refusal::ApplicationRefused
+            })
+    }
+
+    /// The response of the most responsive member. It orders the groups of a drain, and
+    /// confirms no other member.
+    pub(crate) fn poll_group_response(&mut self, key: ConnectionKey) -> Option<ClientResponse> {
+        let entry = &self.groups.entries[&key];
+        entry.group.as_ref()?;
+        let members = Vec::from_iter(entry.members.iter().copied().take(SAMPLED_MEMBER_COUNT));
+        let responses =
+            (members.into_iter()).filter_map(|member| self.poll_connection_response(member));
+        let best = responses.min_by_key(|response| {
+            (
+                !response.is_confirmed,
+                response.is_closed_by_server,
+                response.was_silent,
+                response.expected_delay,
+            )
+        });
+        Some(best.unwrap_or(ClientResponse {
+            was_silent: true,
+            expected_delay: Duration::MAX,
+            ..ClientResponse::default()
+        }))
+    }
+
+    pub(crate) fn activate_group(
+        &mut self,
+        key: ConnectionKey,
+        prepared: SuspendedGroup<Restored<A::State>, A::State>,
+        epoch: u64,
+        frozen_for: Duration,
+    ) {
+        let entry = (self.groups.entries.get_mut(&key)).expect("a prepared group has an entry");
+        let epoch_increase = epoch.saturating_sub(entry.metadata.epoch);
+        let (age, timer_age) = prepared.ages;
+        entry.stay_end = self.now + MIN_STAY;
+        // Until the samples show an arrival, its estimate counts twice.
+        self.groups.balance_at = self.now + timing::LOAD_WINDOW;
+        entry.metadata = Metadata::new(key, epoch, self.now, age.saturating_add(frozen_for));
+        entry.metadata.set_application_timer(self.now, timer_age);
+        let skipped_count = usize::from(Mutation::ActivateGroupPartly.is_active());
+        let mut members = prepared.members.into_iter();
+        members.by_ref().take(skipped_count).for_each(drop);
+        while let Some((member, connection)) = members.next() {
+            let get_next = |distance: usize| members.as_slice().get(distance)?.1.get_connection(0);
+            get_next(3).inspect(|next| next.transport.prefetch());
+            get_next(1).inspect(|next| next.transport.prefetch_allocations());
+            if let Unit::Connection(restored) = &connection {
+                let epoch = restored.epoch.saturating_add(epoch_increase);
+                self.activate(member, connection, epoch, frozen_for);
+            }
+        }
+        self.run_group(key, prepared.group, frozen_for);
+    }
+
+    pub(crate) fn discard_group(
+        &mut self,
+        key: ConnectionKey,
+        prepared: SuspendedGroup<Restored<A::State>, A::State>,
+        source: WorkerId,
+    ) -> Duration {
+        self.release_group(key);
+        let own_timeout = prepared.get_own_timeout();
+        self.core.count_panic(key, |_| drop(prepared.group));
+        (prepared.members.into_iter())
+            .map(|(member, connection)| self.discard(member, connection, source))
+            .fold(own_timeout, Duration::max)
+    }
+
+    /// Runs a group whose members run. The requests of their held packets follow its `activate`.
+    fn run_group(
+        &mut self,
+        key: ConnectionKey,
+        group: Box<dyn Group<A::State>>,
+        frozen_for: Duration,
+    ) {
+        if Mutation::RunMembersBeforeGroup.is_active() {
+            self.groups.handle_requests(self.core, self.now);
+        }
+        let groups = &mut self.groups;
+        let entry = groups
+            .entries
+            .get_mut(&key)
+            .expect("a suspended group has an entry");
+        entry.group = Some(group);
+        entry.metadata.cooldown_end = self.now + compute_cooldown(frozen_for);
+        let (id, epoch) = (entry.id, entry.metadata.epoch);
+        groups.directory.hold_group(id, HolderState::Running(epoch));
+        groups.wake_joins(id.name);
+        self.groups
+            .call_group(self.core, self.now, key, |group, members| {
+                group.activate(members)
+            });
+    }
+}

@@ -1,0 +1,237 @@
+//! The limits on new connections.
+
+use std::time::Duration;
+
+use quic_handoff_routing::{Endpoint, Incarnation, MemberState, MemberTable, NodeEntry};
+use quic_handoff_types::{Ecn, ServerId};
+use quic_handoff_worker_messages::Command;
+use quinn_proto::TransportErrorCode;
+
+use crate::support::Fixture;
+
+const ADDRESS: &str = "192.0.2.1";
+
+fn count_entries(fixture: &Fixture) -> usize {
+    let status = fixture.worker.get_status();
+    status.connection_count + status.handshake_count + status.closing_count
+}
+
+#[test]
+fn spoofed_handshakes_stop_at_the_retry_threshold_even_if_they_fail() {
+    for protocol in [&b"echo"[..], b"unknown"] {
+        let mut fixture = Fixture::new(|limits| limits.retry_threshold = 5);
+        let protocols = std::mem::replace(
+            &mut fixture.client_tls.alpn_protocols,
+            vec![protocol.to_vec()],
+        );
+        (0..20).for_each(|_| fixture.send_spoofed_initials(ADDRESS, 1));
+        assert_eq!(count_entries(&fixture), 5);
+        fixture.client_tls.alpn_protocols = protocols;
+        assert_eq!(fixture.connect(ADDRESS, 3), 3);
+    }
+}
+
+#[test]
+fn handshakes_without_a_token_are_paced_from_half_of_the_retry_threshold() {
+    let mut fixture = Fixture::new(|limits| limits.retry_threshold = 40);
+    fixture.send_spoofed_initials(ADDRESS, 20);
+    fixture.send_spoofed_initials(ADDRESS, 10);
+    assert_eq!(count_entries(&fixture), 21);
+    assert_eq!(fixture.connect(ADDRESS, 5), 5);
+}
+
+#[test]
+fn initial_repeated_after_the_handshake_starts_no_second_one() {
+    let mut fixture = Fixture::new(|_| {});
+    assert_eq!(fixture.connect(ADDRESS, 1), 1);
+    let (address, mut initial) = fixture.first_datagram.take().unwrap();
+    let Fixture {
+        worker, network, ..
+    } = &mut fixture;
+    worker.handle_service_datagram(network.now, address, Ecn::NotEct, &mut initial, network);
+    fixture.run_for(Duration::from_millis(100));
+    assert_eq!(count_entries(&fixture), 1);
+}
+
+#[test]
+fn spoofed_handshakes_exhaust_no_limit() {
+    for mut fixture in [
+        Fixture::new(|limits| limits.max_connections = 10),
+        Fixture::new(|limits| limits.max_connections_per_address = 4),
+        Fixture::new(|limits| limits.max_handshakes_per_second = 10),
+    ] {
+        fixture.send_spoofed_initials(ADDRESS, 30);
+        assert_eq!(fixture.connect(ADDRESS, 4), 4);
+    }
+}
+
+#[test]
+fn handshakes_beyond_the_limit_are_dropped_and_succeed_on_retransmission() {
+    let mut fixture = Fixture::new(|limits| limits.max_handshakes = 4);
+    assert_eq!(fixture.connect(ADDRESS, 7), 4);
+    fixture.run_for(Duration::from_millis(1500));
+    assert_eq!(fixture.worker.get_status().connection_count, 7);
+}
+
+#[test]
+fn handshake_rate_is_limited_to_a_burst_of_one_second() {
+    let mut fixture = Fixture::new(|limits| limits.max_handshakes_per_second = 10);
+    let connected_count = fixture.connect(ADDRESS, 15);
+    assert!((10..=11).contains(&connected_count), "{connected_count}");
+    fixture.run_for(Duration::from_secs(2));
+    assert_eq!(fixture.worker.get_status().connection_count, 15);
+}
+
+#[test]
+fn address_limit_covers_simultaneous_handshakes_and_ipv6_prefixes() {
+    for (address, equivalent_address, other_address) in [
+        (ADDRESS, "::ffff:192.0.2.1", "::ffff:192.0.2.2"),
+        ("2001:db8::1", "2001:db8::2", "2001:db8:0:1::1"),
+    ] {
+        let mut fixture = Fixture::new(|limits| limits.max_connections_per_address = 3);
+        assert_eq!(fixture.connect(address, 8), 3);
+        assert_eq!(fixture.connect(equivalent_address, 1), 0);
+        for client in &fixture.clients[3..] {
+            assert_eq!(
+                client.close_code,
+                Some(TransportErrorCode::CONNECTION_REFUSED)
+            );
+        }
+        assert_eq!(fixture.connect(other_address, 1), 1);
+        fixture
+            .worker
+            .handle_command(fixture.network.now, Command::CloseAll);
+        fixture.run_for(Duration::from_secs(4));
+        assert_eq!(fixture.connect(address, 3), 3);
+    }
+}
+
+#[test]
+fn handshake_ends_after_10_seconds_or_4_seconds_into_a_drain() {
+    for (is_draining, timeout_millis) in [(false, 10_000), (true, 4_000)] {
+        let mut fixture = Fixture::new(|_| {});
+        fixture.send_spoofed_initials(ADDRESS, 2);
+        if is_draining {
+            let command = Command::StartDrain {
+                targets: Vec::new(),
+                limit: None,
+            };
+            fixture.worker.handle_command(fixture.network.now, command);
+        }
+        fixture.run_for(Duration::from_millis(timeout_millis - 50));
+        assert_eq!(count_entries(&fixture), 2);
+        fixture.run_for(Duration::from_millis(100));
+        assert_eq!(count_entries(&fixture), 0);
+    }
+}
+
+#[test]
+fn queue_holds_at_most_4096_initial_packets() {
+    let Fixture {
+        mut worker,
+        mut network,
+        ..
+    } = Fixture::new(|_| {});
+    let mut packet = b"\xc0\0\0\0\x01\x08abcdefgh".to_vec();
+    packet.resize(1200, 0);
+    let address = "192.0.2.1:1".parse().unwrap();
+    for index in 0..5000u64 {
+        packet[6..14].copy_from_slice(&index.to_be_bytes());
+        worker.handle_service_datagram(
+            network.now,
+            address,
+            Ecn::NotEct,
+            &mut packet,
+            &mut network,
+        );
+    }
+    assert_eq!(worker.get_status().counters.dropped_packets, 5000 - 4096);
+}
+
+#[test]
+fn long_queue_time_stays_out_of_the_clients_rtt() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.worker.set_input_watermark(fixture.network.now);
+    let duration = Duration::from_millis(700);
+    fixture.run_for(duration);
+    assert_eq!(fixture.connect(ADDRESS, 1), 0);
+    fixture.run_for(duration);
+    (fixture.worker).set_input_watermark(fixture.network.now + duration);
+    fixture.run_for(duration);
+    let rtt = fixture.clients[0].connection.rtt();
+    assert!(rtt < Duration::from_millis(30), "{rtt:?}");
+}
+
+#[test]
+fn handshakes_wait_until_the_worker_has_caught_up_with_client_packets() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.worker.set_input_watermark(fixture.network.now);
+    fixture.run_for(Duration::from_millis(100));
+    assert_eq!(fixture.connect(ADDRESS, 3), 0);
+    let duration = Duration::from_millis(100);
+    (fixture.worker).set_input_watermark(fixture.network.now + duration);
+    fixture.run_for(duration);
+    assert_eq!(fixture.worker.get_status().connection_count, 3);
+}
+
+#[test]
+fn worker_that_stays_behind_without_an_overload_starts_handshakes_after_a_second() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.worker.set_input_watermark(fixture.network.now);
+    fixture.run_for(Duration::from_millis(100));
+    assert_eq!(fixture.connect(ADDRESS, 3), 0);
+    fixture.run_for(Duration::from_millis(1_200));
+    assert_eq!(fixture.worker.get_status().connection_count, 3);
+}
+
+#[test]
+fn worker_that_is_behind_passes_handshakes_to_an_emptier_node_and_later_to_any() {
+    for (peer_weight, wait_ms, expected_count) in [(2, 100, 3), (1, 100, 0), (1, 500, 3)] {
+        let nodes = [1, 2].map(|id| NodeEntry {
+            server_id: ServerId(id),
+            endpoint: Endpoint {
+                site_address: ([192, 0, 2, 9], 100 * id).into(),
+                incarnation: Incarnation(id.into()),
+                worker_count: 1,
+            },
+            state: MemberState::Serving,
+            capacity: 1,
+            is_reachable: true,
+        });
+        let table = MemberTable::new(nodes.into(), Vec::new())
+            .with_handshake_weights(|id| if id.0 == 2 { peer_weight } else { 1 });
+        let [mut busy, mut peer] = [1, 2].map(|id| Fixture::with_server_id(id, |_| {}));
+        (busy.worker).handle_command(busy.network.now, Command::SetMembers(table.into()));
+        busy.worker.set_input_watermark(busy.network.now);
+        busy.run_for(Duration::from_millis(100));
+        assert_eq!(busy.connect(ADDRESS, 3), 0);
+        busy.run_for(Duration::from_millis(wait_ms));
+        for (channel, _, mut bytes) in busy.network.site_datagrams {
+            (peer.worker).handle_site_datagram(
+                peer.network.now,
+                channel,
+                &mut bytes,
+                &mut peer.network,
+            );
+        }
+        peer.worker.poll(peer.network.now, false, &mut peer.network);
+        assert_eq!(peer.worker.get_status().handshake_count, expected_count);
+    }
+}
+
+#[test]
+fn starting_node_serves_a_client_at_its_retransmission_instead_of_refusing_it() {
+    let mut fixture = Fixture::new(|_| {});
+    crate::handoffs::set_members(&mut fixture, &[(1, true)]);
+    for is_accepting in [false, true] {
+        let command = quic_handoff_worker_messages::Command::SetAccepting {
+            new_connections: is_accepting,
+            handoffs: is_accepting,
+        };
+        fixture.worker.handle_command(fixture.network.now, command);
+        assert_eq!(fixture.connect("192.0.2.1", 1), usize::from(is_accepting));
+    }
+    fixture.run_for(std::time::Duration::from_millis(1_500));
+    assert_eq!(fixture.clients[0].close_code, None);
+    assert!(fixture.clients[0].is_connected);
+}
