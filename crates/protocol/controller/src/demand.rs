@@ -6,14 +6,14 @@ use quic_handoff_types::{Cost, NodeLoad};
 
 /// The mean cost of a node's connections.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Demand {
-    pub(super) mean_cost: Cost,
+pub(crate) struct Demand {
+    pub(crate) mean_cost: Cost,
     /// The CPU capacity of one of the node's workers.
     core_capacity: u64,
 }
 
 impl Demand {
-    pub(super) fn measure(node: &MemberInfo) -> Self {
+    pub(crate) fn measure(node: &MemberInfo) -> Self {
         let load = node.measured_load.unwrap_or_default();
         let core_capacity = load.total.cpu / u64::from(node.endpoint.worker_count);
         let mut mean_cost = load.used.scale(1.0 / f64::from(node.load.max(1)));
@@ -26,12 +26,12 @@ impl Demand {
     }
 
     /// The cost of `connection_count` connections.
-    pub(super) fn compute_cost(&self, connection_count: u64) -> Cost {
+    pub(crate) fn compute_cost(&self, connection_count: u64) -> Cost {
         self.mean_cost.scale(connection_count as f64)
     }
 
     /// How many of these connections a node with `load` can carry.
-    pub(super) fn count_fitting(&self, load: Option<NodeLoad>) -> u64 {
+    pub(crate) fn count_fitting(&self, load: Option<NodeLoad>) -> u64 {
         let spare = get_spare(load).to_array();
         let pairs = spare.into_iter().zip(self.mean_cost.to_array());
         let counts = pairs.filter_map(|(spare, cost)| spare.checked_div(cost));
@@ -39,7 +39,7 @@ impl Demand {
     }
 
     /// One sentence for each resource of which `spare` has less than `needed`.
-    pub(super) fn describe_shortage(&self, needed: Cost, spare: Cost) -> Vec<String> {
+    pub(crate) fn describe_shortage(&self, needed: Cost, spare: Cost) -> Vec<String> {
         let resources = [
             (
                 "CPU time",
@@ -68,6 +68,6 @@ impl Demand {
 }
 
 /// A node that has not measured its load yet has only its connection limit.
-pub(super) fn get_spare(load: Option<NodeLoad>) -> Cost {
+pub(crate) fn get_spare(load: Option<NodeLoad>) -> Cost {
     load.map_or(Cost::UNLIMITED, |load| load.spare)
 }

@@ -7,16 +7,17 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Cost, Instant, ServerId, timing};
 use quic_handoff_worker_messages::Command;
 
-use super::DrainTotals;
-use super::bypass::Bypass;
-use super::census::seal_issued_ids;
-use super::group_order::GroupOrder;
-use super::losses::{ASSUMED_IDLE_TIMEOUT, may_time_out};
-use super::overload_recall::OverloadRecall;
-use super::site_view::{Selection, SiteView};
-use super::stop_conditions::{BalancerCheck, StopConditions};
-use super::target_health::TargetHealth;
-use super::workers::{Workers, count_connections};
+use crate::bypass::Bypass;
+use crate::group_order::GroupOrder;
+use crate::losses::{ASSUMED_IDLE_TIMEOUT, may_time_out};
+use crate::overload_recall::OverloadRecall;
+use crate::selection::{Selection, select_targets};
+use crate::site_view::SiteView;
+use crate::stop_conditions::{BalancerCheck, StopConditions};
+use crate::survivor_reports::fix_drained_id_limit;
+use crate::target_health::TargetHealth;
+use crate::totals::DrainTotals;
+use crate::workers::{Workers, count_connections};
 
 /// How long the start waits for the remaining links, once those that are ready have enough room.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(50);
@@ -46,11 +47,11 @@ const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Any more time between two decisions is a pause of the process.
 const MAX_POLL_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(2);
-/// This long before its deadline, a shutdown leaves the directory's roster whatever else it waits
-/// for. A process that exits on the roster blocks joins until its death is proven.
+/// This long before its deadline, a shutdown leaves the directory's registry whatever else it waits
+/// for. A process that exits in the registry blocks joins until its death is proven.
 const DEPARTURE_PERIOD: Duration = Duration::from_secs(1);
 
-pub(super) struct Drain {
+pub(crate) struct Drain {
     options: DrainOptions,
     stage: Stage,
     start_time: Instant,
@@ -65,13 +66,12 @@ pub(super) struct Drain {
     next_selection: Instant,
     /// Why the latest selection lacks room, if it does.
     capacity_errors: Vec<String>,
-    /// Since when the targets' load has left too little room, and the connections that then remained.
-    shortage: Option<(Instant, u64)>,
+    shortage: Option<Shortage>,
     /// Whether the workers have got a [`Command::StartDrain`], which a deferred shutdown may have.
     has_started_workers: bool,
     /// Whether the deadline has passed, so that the remaining connections are closed.
     is_closing: bool,
-    /// The previous call of [`Self::make_due_decisions`].
+    /// The previous call of [`Self::handle_timeout`].
     poll_time: Instant,
     /// The consecutive rounds in which nothing fitted a worker's share of the limit.
     empty_round_count: usize,
@@ -87,6 +87,14 @@ pub(super) struct Drain {
     group_order: GroupOrder,
     /// Set while a full drain has announced `Draining`.
     bypass: Option<Bypass>,
+}
+
+/// A period in which the targets' load leaves too little capacity.
+#[derive(Clone, Copy)]
+struct Shortage {
+    start_time: Instant,
+    /// The connections that had not moved at `start_time`.
+    unmoved_count: u64,
 }
 
 enum Stage {
@@ -111,7 +119,7 @@ enum Stage {
 }
 
 impl Drain {
-    pub(super) fn start(
+    pub(crate) fn start(
         now: Instant,
         options: DrainOptions,
         site: &mut SiteView,
@@ -150,7 +158,7 @@ impl Drain {
 
     /// Turns the drain into a shutdown that may use any target, and closes what is left at
     /// `deadline`.
-    pub(super) fn force_shutdown(&mut self, deadline: Instant) {
+    pub(crate) fn force_shutdown(&mut self, deadline: Instant) {
         if !std::mem::replace(&mut self.is_forced, true) {
             self.options.on_timeout = TimeoutAction::Close;
             self.options.targets.clear();
@@ -158,7 +166,7 @@ impl Drain {
         }
     }
 
-    pub(super) fn cancel(&mut self, now: Instant, workers: &mut Workers) {
+    pub(crate) fn cancel(&mut self, now: Instant, workers: &mut Workers) {
         if !self.phase().is_finished() {
             self.finish(
                 now,
@@ -170,15 +178,15 @@ impl Drain {
     }
 
     /// Whether the drain empties the node, rather than moving a limited number of connections.
-    pub(super) fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.options.limit.is_none()
     }
 
-    pub(super) fn is_forced(&self) -> bool {
+    pub(crate) fn is_forced(&self) -> bool {
         self.is_forced
     }
 
-    pub(super) fn phase(&self) -> DrainPhase {
+    pub(crate) fn phase(&self) -> DrainPhase {
         match &self.stage {
             Stage::Connecting | Stage::Confirming { .. } | Stage::Deferred => DrainPhase::Starting,
             Stage::Moving { .. } => DrainPhase::Moving,
@@ -187,7 +195,7 @@ impl Drain {
         }
     }
 
-    pub(super) fn get_progress(&self, now: Instant, workers: &Workers) -> DrainProgress {
+    pub(crate) fn get_progress(&self, now: Instant, workers: &Workers) -> DrainProgress {
         if let Stage::Finished(progress) = &self.stage {
             return DrainProgress::clone(progress);
         }
@@ -235,7 +243,7 @@ impl Drain {
         }
     }
 
-    pub(super) fn make_due_decisions(
+    pub(crate) fn handle_timeout(
         &mut self,
         now: Instant,
         site: &mut SiteView,
@@ -271,7 +279,7 @@ impl Drain {
             }
         }
         if matches!(self.stage, Stage::Emptied)
-            && (workers.expect_returns()
+            && (workers.has_pending_recalls()
                 || self.is_needed_as_relay(site)
                 || self.has_unreached_hash_target(site))
         {
@@ -461,17 +469,19 @@ impl Drain {
         });
         // Packets of ended connections start lookups until routers stop sending them here, so
         // the announcement must not wait for those.
-        if self.is_full() && !workers.have_connections() && !workers.expect_returns() {
-            if self.has_client_at_risk(now, site, workers) || self.is_needed_as_relay(site) {
+        if self.is_full() && !workers.have_connections() && !workers.has_pending_recalls() {
+            if self.has_unroutable_unconfirmed_client(now, site, workers)
+                || self.is_needed_as_relay(site)
+            {
                 return site.membership.set_bypassed(false);
             }
-            seal_issued_ids(&mut site.membership, workers);
+            fix_drained_id_limit(&mut site.membership, workers);
             site.set_state(MemberState::Drained);
-            site.keeps_enrollment = site.capabilities.uses_groups && !self.is_closing;
+            site.keeps_registration = site.capabilities.uses_groups && !self.is_closing;
             self.stage = Stage::Emptied;
         } else if !self.is_full()
             && is_round_finished
-            && !workers.expect_returns()
+            && !workers.has_pending_recalls()
             && are_targets_usable
             && (self.count_unmoved(workers) == 0 || is_round_empty)
         {
@@ -514,7 +524,7 @@ impl Drain {
             } else if self.options.on_timeout == TimeoutAction::Keep
                 && self
                     .shortage
-                    .is_some_and(|it| now - it.0 >= SHORTAGE_TIMEOUT)
+                    .is_some_and(|it| now - it.start_time >= SHORTAGE_TIMEOUT)
                 && workers.are_settled()
             {
                 site.set_state(self.initial_state);
@@ -551,10 +561,10 @@ impl Drain {
             false => Ok(true),
         };
         let is_safe = are_conditions_met && result == Ok(true);
-        if site.keeps_enrollment && result.is_ok() {
-            // The conditions include the departure from the roster only once that has started.
+        if site.keeps_registration && result.is_ok() {
+            // The conditions include the departure from the registry only once that has started.
             let is_exit_near = self.is_forced && now + DEPARTURE_PERIOD >= self.deadline;
-            site.keeps_enrollment = !is_safe && !is_exit_near;
+            site.keeps_registration = !is_safe && !is_exit_near;
             return;
         }
         match result {
@@ -576,7 +586,12 @@ impl Drain {
 
     /// An unconfirmed client still uses this node's IDs. Once the node is drained, those are hashed to
     /// every serving node, also to one that gets no client packets.
-    fn has_client_at_risk(&self, now: Instant, site: &SiteView, workers: &Workers) -> bool {
+    fn has_unroutable_unconfirmed_client(
+        &self,
+        now: Instant,
+        site: &SiteView,
+        workers: &Workers,
+    ) -> bool {
         let wait_end = workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT;
         !self.is_closing
             && self.health.has_unconfirmed_client(workers)
@@ -616,7 +631,7 @@ impl Drain {
     }
 
     /// Why too few nodes would now remain, if the drain can still be refused for that.
-    fn find_lack_of_nodes(&self, site: &SiteView) -> Option<String> {
+    fn find_min_serving_nodes_error(&self, site: &SiteView) -> Option<String> {
         let can_refuse = self.is_full() && !self.is_forced && !self.is_closing;
         site.check_serving_nodes().err().filter(|_| can_refuse)
     }
@@ -662,7 +677,7 @@ impl Drain {
         let may_close =
             self.options.on_timeout == TimeoutAction::Close && self.is_full() && !self.is_closing;
         let has_started = matches!(self.stage, Stage::Moving { .. });
-        if has_started && let Some(reason) = self.find_lack_of_nodes(site) {
+        if has_started && let Some(reason) = self.find_min_serving_nodes_error(site) {
             site.set_state(self.initial_state);
             return self.finish(now, DrainPhase::Refused, vec![reason], workers);
         }
@@ -697,7 +712,7 @@ impl Drain {
             ),
         };
         reasons.extend(site.describe_dependent_link());
-        if self.has_client_at_risk(now, site, workers) {
+        if self.has_unroutable_unconfirmed_client(now, site, workers) {
             reasons.extend(site.paths.find_unreached_hash_target(&site.membership).map(|id| {
                 format!("unconfirmed clients would depend on node {id}, which client packets do not reach; repair or cordon it")
             }));
@@ -768,8 +783,14 @@ impl Drain {
 
     fn select_targets(&self, now: Instant, site: &mut SiteView, workers: &Workers) -> Selection {
         let counts = (self.count_unmoved(workers), workers.find_max_group_size());
-        let selection =
-            site.select_targets(now, counts, &self.options, &self.targets, &self.health);
+        let selection = select_targets(
+            site,
+            now,
+            counts,
+            &self.options,
+            &self.targets,
+            &self.health,
+        );
         // A lossy link loses fewer connections than closing them does.
         if self.options.on_timeout == TimeoutAction::Close
             && !selection.plan.reasons.is_empty()
@@ -808,10 +829,17 @@ impl Drain {
         let selection = self.select_targets(now, site, workers);
         self.capacity_errors = selection.plan.reasons;
         let unmoved_count = selection.plan.connections;
-        let shortage = self.shortage.filter(|it| 4 * unmoved_count > 3 * it.1);
+        let shortage = self
+            .shortage
+            .filter(|it| 4 * unmoved_count > 3 * it.unmoved_count);
         let has_shortage = selection.plan.missing != Cost::default()
             || !self.capacity_errors.is_empty() && self.overload_recall.has_overloaded_backoff(now);
-        self.shortage = has_shortage.then(|| shortage.unwrap_or((now, unmoved_count)));
+        self.shortage = has_shortage.then(|| {
+            shortage.unwrap_or(Shortage {
+                start_time: now,
+                unmoved_count,
+            })
+        });
         if !self.capacity_errors.is_empty() && self.health.readmit_unconfirmed_targets() {
             self.next_selection = now;
             return self.update_targets(now, site, workers);

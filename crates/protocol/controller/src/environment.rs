@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use quic_handoff_application::Descriptor;
 use quic_handoff_routing::IdKeyring;
 use quic_handoff_types::ReplyMode;
-use quic_handoff_worker_messages::{ENROLLMENT_ERROR, Usage};
+use quic_handoff_worker_messages::{REGISTRATION_ERROR, Usage};
 use serde::{Deserialize, Serialize};
 
 /// The part of a node's configuration that its connections depend on.
@@ -27,7 +27,7 @@ pub struct Environment {
 
 /// Something that a node has and its target lacks.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Mismatch {
+pub(crate) struct Mismatch {
     scope: Scope,
     reason: String,
     /// Whether the target itself refuses the connections in `scope`, so that it can take the others.
@@ -64,7 +64,7 @@ impl Environment {
     }
 
     /// Everything that this node's connections could miss on `target`.
-    pub(super) fn compare_target(&self, target: &Self) -> Vec<Mismatch> {
+    pub(crate) fn compare_target(&self, target: &Self) -> Vec<Mismatch> {
         let mut mismatches = Vec::new();
         let mut add = |scope, is_checked_by_target, reason| {
             mismatches.push(Mismatch {
@@ -115,10 +115,10 @@ impl Environment {
 
 impl Mismatch {
     /// A dependency that the target's application cannot meet.
-    pub(super) fn new_for_application(reason: &str) -> Self {
+    pub(crate) fn new_for_application(reason: &str) -> Self {
         Self {
-            // A node that is not enrolled refuses each group itself.
-            scope: match reason == ENROLLMENT_ERROR {
+            // A node that is not registered refuses each group itself.
+            scope: match reason == REGISTRATION_ERROR {
                 true => Scope::All,
                 false => Scope::Dependency,
             },
@@ -127,18 +127,18 @@ impl Mismatch {
         }
     }
 
-    pub(super) fn is_checked_by_target(&self, usage: &Usage) -> bool {
+    pub(crate) fn is_checked_by_target(&self, usage: &Usage) -> bool {
         self.is_checked_by_target
             && (self.scope != Scope::Dependency || usage.checks_dependencies_in_restore)
     }
 
     /// Whether a connection of this address family must not be offered to the target.
-    pub(super) fn excludes_family(&self, is_ipv6: bool) -> bool {
+    pub(crate) fn excludes_family(&self, is_ipv6: bool) -> bool {
         !self.is_checked_by_target && self.scope != Scope::Family { is_ipv6: !is_ipv6 }
     }
 
     /// Describes the mismatch, if it affects a connection in `usage`.
-    pub(super) fn describe(&self, usage: &Usage) -> Option<String> {
+    pub(crate) fn describe(&self, usage: &Usage) -> Option<String> {
         let count = match &self.scope {
             Scope::All | Scope::Dependency => return Some(self.reason.clone()),
             Scope::Family { is_ipv6: false } => usage.ipv4_count,

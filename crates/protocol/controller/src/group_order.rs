@@ -6,14 +6,14 @@ use quic_handoff_ownership::GroupPriority;
 use quic_handoff_types::{Instant, ServerId};
 use quic_handoff_worker_messages::Command;
 
-use super::site_view::SiteView;
-use super::workers::Workers;
+use crate::site_view::SiteView;
+use crate::workers::Workers;
 
 /// The longest time for which the other connections wait. They then still move within 10 s.
 const MAX_PRIORITY_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(super) struct GroupOrder {
+pub(crate) struct GroupOrder {
     /// What the workers have been told.
     priority: GroupPriority,
     end_time: Instant,
@@ -23,7 +23,7 @@ pub(super) struct GroupOrder {
 
 impl GroupOrder {
     /// Must precede the workers' start. The wait takes at most half of the time until `pace_deadline`.
-    pub(super) fn start(
+    pub(crate) fn start(
         (now, pace_deadline): (Instant, Instant),
         targets: &[ServerId],
         site: &SiteView,
@@ -40,7 +40,7 @@ impl GroupOrder {
 
     /// Goes on to the next size once the workers have moved or given up what they had queued, and none of
     /// that can come back.
-    pub(super) fn update(
+    pub(crate) fn update(
         &mut self,
         now: Instant,
         targets: &[ServerId],
@@ -70,7 +70,7 @@ impl GroupOrder {
     }
 
     /// Lets every connection move, for the rest of the drain.
-    pub(super) fn release(&mut self, workers: &mut Workers) {
+    pub(crate) fn release(&mut self, workers: &mut Workers) {
         self.set_priority(GroupPriority::default(), workers);
     }
 

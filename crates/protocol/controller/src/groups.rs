@@ -11,18 +11,18 @@ use quic_handoff_routing::{Incarnation, MemberState};
 use quic_handoff_types::{Instant, ReplyMode, ServerId, timing};
 use quic_handoff_worker_messages::{Command, JoinTarget};
 
-use super::known_nodes::KnownNodes;
-use super::links::DialState;
-use super::site_view::SiteView;
-use super::workers::Workers;
-use super::{ControllerConfig, Hello, Link};
+use crate::config::ControllerConfig;
+use crate::known_nodes::KnownNodes;
+use crate::links::{DialState, Hello, Link};
+use crate::site_view::SiteView;
+use crate::workers::Workers;
 
 /// Of two nodes, the one with the higher server ID dials only after this time without a link.
 const SECOND_DIAL_DELAY: Duration = Duration::from_millis(300);
 /// The time between checks for missing links, while membership does not change.
 const CHECK_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL;
 /// The time between requests for the silent nodes that only a router remembers.
-const ROSTER_CHECK_INTERVAL: Duration = CHECK_INTERVAL.saturating_mul(3);
+const REGISTRY_CHECK_INTERVAL: Duration = CHECK_INTERVAL.saturating_mul(3);
 
 /// Two nodes that dial each other at once can each end up with the key that the other replaces. After
 /// two keys within this time, one node dials again when twice as much has passed, well before the
@@ -54,25 +54,25 @@ impl Peer {
     }
 }
 
-pub(super) struct GroupSite {
+pub(crate) struct GroupSite {
     seeds: Vec<SocketAddr>,
-    pub(super) seed_aliases: Vec<SocketAddr>,
-    pub(super) known_nodes: KnownNodes,
+    pub(crate) seed_aliases: Vec<SocketAddr>,
+    pub(crate) known_nodes: KnownNodes,
     peers: BTreeMap<ServerId, Peer>,
     /// When each node was last dialled on request, and the dependencies of that dial until it ends.
     requested_dials: BTreeMap<ServerId, (Instant, Option<Vec<String>>)>,
     /// Since when each live node has had no link.
     unlinked_times: BTreeMap<ServerId, Instant>,
     check_at: Instant,
-    roster_check_at: Instant,
+    registry_check_at: Instant,
     published: Option<Site>,
-    /// [`SiteView::keeps_enrollment`] at the latest check.
-    keeps_enrollment: bool,
+    /// [`SiteView::keeps_registration`] at the latest check.
+    keeps_registration: bool,
 }
 
 impl GroupSite {
     /// Returns `None` if the application uses no groups.
-    pub(super) fn new(config: &ControllerConfig) -> Option<Self> {
+    pub(crate) fn new(config: &ControllerConfig) -> Option<Self> {
         config.capabilities.uses_groups.then(|| Self {
             seeds: config.membership.seeds.clone(),
             seed_aliases: Vec::new(),
@@ -81,14 +81,14 @@ impl GroupSite {
             requested_dials: BTreeMap::new(),
             unlinked_times: BTreeMap::new(),
             check_at: Instant::default(),
-            roster_check_at: Instant::default(),
+            registry_check_at: Instant::default(),
             published: None,
-            keeps_enrollment: false,
+            keeps_registration: false,
         })
     }
 
     /// Records a link, whichever end has dialled. `local` is this node's hello.
-    pub(super) fn record_link(
+    pub(crate) fn record_link(
         &mut self,
         now: Instant,
         link: &Link,
@@ -125,7 +125,7 @@ impl GroupSite {
     }
 
     /// Records whether `peer` has met the dependencies of a dial, which it has answered with `hello`.
-    pub(super) fn finish_dial(
+    pub(crate) fn finish_dial(
         &mut self,
         now: Instant,
         peer: ServerId,
@@ -166,29 +166,31 @@ impl GroupSite {
     }
 
     /// Dials the nodes without a link, and returns the commands for every worker.
-    pub(super) fn poll(
+    pub(crate) fn poll(
         &mut self,
         now: Instant,
         view: &mut SiteView,
         workers: &Workers,
         has_new_table: bool,
     ) -> Vec<Command> {
-        if now < self.check_at && !has_new_table && self.keeps_enrollment == view.keeps_enrollment
+        if now < self.check_at
+            && !has_new_table
+            && self.keeps_registration == view.keeps_registration
             || view.membership.join_status() != JoinStatus::Joined
         {
             return Vec::new();
         }
-        (self.check_at, self.keeps_enrollment) = (now + CHECK_INTERVAL, view.keeps_enrollment);
+        (self.check_at, self.keeps_registration) = (now + CHECK_INTERVAL, view.keeps_registration);
         self.dial_peers(now, view);
         self.dial_requested_peers(now, view, workers);
-        if now >= self.roster_check_at {
-            self.roster_check_at = now + ROSTER_CHECK_INTERVAL;
+        if now >= self.registry_check_at {
+            self.registry_check_at = now + REGISTRY_CHECK_INTERVAL;
             view.membership.request_silent_nodes();
         }
         let mut commands = Vec::new();
         let mut site = self.describe_site(view);
-        let is_enrolled = workers.statuses().any(|status| status.can_hold_groups);
-        self.known_nodes.update(&mut site, is_enrolled);
+        let is_registered = workers.statuses().any(|status| status.can_hold_groups);
+        self.known_nodes.update(&mut site, is_registered);
         // A table can also differ by a proof of death.
         if has_new_table || self.published.as_ref() != Some(&site) {
             commands.push(Command::SetGroupSite(self.published.insert(site).clone()));
@@ -228,7 +230,7 @@ impl GroupSite {
     fn describe_site(&self, view: &SiteView) -> Site {
         let local = view.membership.local();
         let members = || view.membership.members().chain([local]);
-        // A router has no roster of the directory, so as a seed it only passes on its memory.
+        // A router has no registry of the directory, so as a seed it only passes on its memory.
         let (mut nodes, mut has_all_nodes) = (Vec::new(), view.membership.are_known_nodes_live());
         // Without a router no client arrives in `relay` mode, so waiting for its memory costs nothing.
         has_all_nodes &= view.reply_mode == ReplyMode::Direct || view.has_router();
@@ -256,7 +258,7 @@ impl GroupSite {
                         MemberState::Draining | MemberState::Drained
                     ),
                     is_drained: member.state == MemberState::Drained
-                        && !(is_local && view.keeps_enrollment),
+                        && !(is_local && view.keeps_registration),
                 });
             }
         }

@@ -1,7 +1,7 @@
 //! The nodes that may hold groups, as a node remembers them through its own restart.
 //!
 //! Restarted seeds that hear no other node have the inputs of a site's first start. Only this list
-//! tells them that they must not found a second directory.
+//! tells them that they must not bootstrap a second directory.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use quic_handoff_directory::Site;
 use quic_handoff_types::ServerId;
 
 #[derive(Default)]
-pub(super) struct KnownNodes {
+pub(crate) struct KnownNodes {
     /// The nodes of the earlier process's list that this process has not heard.
     pub absent: BTreeSet<ServerId>,
     current: BTreeSet<ServerId>,
@@ -17,14 +17,14 @@ pub(super) struct KnownNodes {
 }
 
 impl KnownNodes {
-    /// Sets `site.absent_nodes`. An enrolled process has the directory's complete roster, and needs
+    /// Sets `site.absent_nodes`. An registered process has the directory's complete registry, and needs
     /// the earlier list no more.
-    pub(super) fn update(&mut self, site: &mut Site, is_enrolled: bool) {
+    pub(crate) fn update(&mut self, site: &mut Site, is_registered: bool) {
         let is_live = |id: &ServerId| {
             let ids = [*id, id.toggle_interim()];
             (site.nodes.iter()).any(|node| ids.contains(&node.process.server_id))
         };
-        self.absent.retain(|id| !is_enrolled && !is_live(id));
+        self.absent.retain(|id| !is_registered && !is_live(id));
         site.absent_nodes = self.absent.iter().copied().collect();
         let active = site.nodes.iter().filter(|node| !node.is_drained);
         let current = (active.map(|node| node.process.server_id))
@@ -35,11 +35,11 @@ impl KnownNodes {
     }
 
     /// Takes an operator's word that node `id` has stopped. Returns whether it was absent.
-    pub(super) fn remove_absent_node(&mut self, id: ServerId) -> bool {
+    pub(crate) fn remove_absent_node(&mut self, id: ServerId) -> bool {
         self.absent.remove(&id) | self.absent.remove(&id.toggle_interim())
     }
 
-    pub(super) fn poll_change(&mut self) -> Option<BTreeSet<ServerId>> {
+    pub(crate) fn poll_change(&mut self) -> Option<BTreeSet<ServerId>> {
         std::mem::take(&mut self.has_changed).then(|| self.current.clone())
     }
 }

@@ -9,8 +9,9 @@ use quic_handoff_worker_messages::Usage;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::environment::Mismatch;
-use super::{Action, Capabilities, Environment};
+use crate::action::Action;
+use crate::capabilities::Capabilities;
+use crate::environment::{Environment, Mismatch};
 
 /// How long a failed dial keeps a node from being a target.
 const REDIAL_DELAY: Duration = Duration::from_secs(2);
@@ -38,7 +39,7 @@ pub struct Hello {
     /// Whether the sender runs under the interim ID of its certificate's node.
     #[serde(default)]
     pub is_interim: bool,
-    /// See [`Controller::set_seed_aliases`](super::Controller::set_seed_aliases).
+    /// See [`Controller::set_seed_aliases`](crate::Controller::set_seed_aliases).
     #[serde(default)]
     pub seed_aliases: Vec<std::net::SocketAddr>,
 }
@@ -46,7 +47,7 @@ pub struct Hello {
 impl Hello {
     /// Whether `target` reads the sender's snapshots, and itself refuses those connections of
     /// one address family that it cannot serve.
-    pub(super) fn can_move_to(&self, target: &Self, is_ipv6: bool) -> bool {
+    pub(crate) fn can_move_to(&self, target: &Self, is_ipv6: bool) -> bool {
         self.capabilities.check_target(&target.capabilities).is_ok()
             && !(list_mismatches(self, target).iter()).any(|it| it.excludes_family(is_ipv6))
     }
@@ -63,11 +64,11 @@ pub struct Link {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum DialState {
+pub(crate) enum DialState {
     Pending,
     Ready,
     /// The peer lacks something, and the workers count the connections that need it.
-    Surveying(Vec<Mismatch>),
+    CollectingUsage(Vec<Mismatch>),
     /// The dial failed, or the peer cannot serve all of this node's connections.
     Unusable {
         reason: String,
@@ -78,7 +79,7 @@ pub(super) enum DialState {
 }
 
 #[derive(Default)]
-pub(super) struct Links {
+pub(crate) struct Links {
     dials: BTreeMap<ServerId, (Incarnation, DialState)>,
     /// For each key that the workers hold, the peer's process and when it was last seen.
     keys: BTreeMap<ServerId, (Incarnation, Instant)>,
@@ -86,13 +87,13 @@ pub(super) struct Links {
     /// When a drained node next replaces keys, and the peers whose key is from after its drain.
     rekey_time: Option<Instant>,
     rekeyed_peers: BTreeSet<ServerId>,
-    needs_survey: bool,
+    needs_usage: bool,
     actions: VecDeque<Action>,
 }
 
 impl Links {
     /// The state of the latest dial to this process, unless it is due to be repeated.
-    pub(super) fn get_dial_state(
+    pub(crate) fn get_dial_state(
         &self,
         now: Instant,
         peer: ServerId,
@@ -106,13 +107,13 @@ impl Links {
         }
     }
 
-    pub(super) fn dial(&mut self, peer: ServerId, endpoint: Endpoint) {
+    pub(crate) fn dial(&mut self, peer: ServerId, endpoint: Endpoint) {
         self.dials
             .insert(peer, (endpoint.incarnation, DialState::Pending));
         self.actions.push_back(Action::Dial { peer, endpoint });
     }
 
-    pub(super) fn finish_dial(
+    pub(crate) fn finish_dial(
         &mut self,
         now: Instant,
         peer: ServerId,
@@ -132,22 +133,22 @@ impl Links {
         *state = match result {
             Ok(mismatches) if mismatches.is_empty() => DialState::Ready,
             Ok(mismatches) => {
-                self.needs_survey = true;
-                DialState::Surveying(mismatches)
+                self.needs_usage = true;
+                DialState::CollectingUsage(mismatches)
             }
             Err(reason) => DialState::new_unusable(now, peer, reason, false),
         };
     }
 
-    /// Whether the workers must count their connections again for [`Self::finish_survey`].
-    pub(super) fn take_survey_request(&mut self) -> bool {
-        std::mem::take(&mut self.needs_survey)
+    /// Whether the workers must count their connections again for [`Self::apply_usage`].
+    pub(crate) fn take_usage_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_usage)
     }
 
     /// Decides whether each peer that lacks something can be a target.
-    pub(super) fn finish_survey(&mut self, now: Instant, usage: &Usage) {
+    pub(crate) fn apply_usage(&mut self, now: Instant, usage: &Usage) {
         for (&peer, (_, state)) in &mut self.dials {
-            let DialState::Surveying(mismatches) = state else {
+            let DialState::CollectingUsage(mismatches) = state else {
                 continue;
             };
             mismatches.retain(|mismatch| mismatch.describe(usage).is_some());
@@ -163,16 +164,16 @@ impl Links {
 
     /// Makes the next drain dial its targets again. That checks their certificates against the
     /// current trust bundle, and replaces a key that only one end still has.
-    pub(super) fn forget_dials(&mut self) {
+    pub(crate) fn forget_dials(&mut self) {
         self.dials
             .retain(|_, (_, state)| *state == DialState::Pending);
     }
 
-    pub(super) fn has_key(&self, peer: ServerId, incarnation: Incarnation) -> bool {
+    pub(crate) fn has_key(&self, peer: ServerId, incarnation: Incarnation) -> bool {
         self.keys.get(&peer).is_some_and(|key| key.0 == incarnation)
     }
 
-    pub(super) fn record_key(&mut self, now: Instant, link: &Link) {
+    pub(crate) fn record_key(&mut self, now: Instant, link: &Link) {
         self.keys
             .insert(link.peer, (link.hello.endpoint.incarnation, now));
         self.rekeyed_peers.insert(link.peer);
@@ -180,7 +181,7 @@ impl Links {
 
     /// Replaces each key of a drained node, because it decrypts the snapshots that the node has sent.
     /// The first attempt waits for [`SWEEP_INTERVAL`], in which most drained nodes stop.
-    pub(super) fn replace_used_keys(
+    pub(crate) fn replace_used_keys(
         &mut self,
         now: Instant,
         table: &MemberTable,
@@ -207,7 +208,7 @@ impl Links {
     }
 
     /// Returns the peers whose keys the workers should forget.
-    pub(super) fn remove_stale_keys(&mut self, now: Instant, table: &MemberTable) -> Vec<ServerId> {
+    pub(crate) fn remove_stale_keys(&mut self, now: Instant, table: &MemberTable) -> Vec<ServerId> {
         let mut stale_peers = Vec::new();
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
@@ -229,7 +230,7 @@ impl Links {
         stale_peers
     }
 
-    pub(super) fn poll_action(&mut self) -> Option<Action> {
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
 }

@@ -9,56 +9,56 @@ use quic_handoff_worker_messages::LossResult;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct LossRecord {
+pub(crate) struct LossRecord {
     is_requested: bool,
     next_check_time: Instant,
     pending_id: Option<u32>,
     /// The result of the latest check that has ended.
-    verdict: Option<LossResult>,
+    result: Option<LossResult>,
 }
 
 impl LossRecord {
     /// Requests a check, because a path check has lost a probe.
-    pub(super) fn record_lost_probe(&mut self) {
+    pub(crate) fn record_lost_probe(&mut self) {
         self.is_requested |= self.pending_id.is_none();
     }
 
     /// Requests the first check. Returns whether the latest one has ended and passed.
-    pub(super) fn poll_pass(&mut self) -> bool {
-        self.is_requested |= self.verdict.is_none() && self.pending_id.is_none();
-        self.verdict == Some(LossResult::Passed) && self.pending_id.is_none()
+    pub(crate) fn poll_pass(&mut self) -> bool {
+        self.is_requested |= self.result.is_none() && self.pending_id.is_none();
+        self.result == Some(LossResult::Passed) && self.pending_id.is_none()
     }
 
     /// Whether the node has passed its latest check, or needs none.
-    pub(super) fn is_acceptable(&self) -> bool {
-        match self.verdict {
-            Some(verdict) => verdict == LossResult::Passed,
+    pub(crate) fn is_acceptable(&self) -> bool {
+        match self.result {
+            Some(result) => result == LossResult::Passed,
             None => !self.is_requested && self.pending_id.is_none(),
         }
     }
 
-    pub(super) fn is_check_due(&self, now: Instant) -> bool {
+    pub(crate) fn is_check_due(&self, now: Instant) -> bool {
         self.is_requested && now >= self.next_check_time
     }
 
-    pub(super) fn record_start(&mut self, now: Instant, id: u32) {
+    pub(crate) fn record_start(&mut self, now: Instant, id: u32) {
         (self.is_requested, self.pending_id) = (false, Some(id));
         self.next_check_time = now + CHECK_INTERVAL;
     }
 
     /// A check that has failed is repeated, so that a repaired link is used again.
-    pub(super) fn record_result(&mut self, id: u32, result: LossResult) {
+    pub(crate) fn record_result(&mut self, id: u32, result: LossResult) {
         if result != LossResult::Pending && self.pending_id.take_if(|it| *it == id).is_some() {
-            (self.verdict, self.is_requested) = (Some(result), result != LossResult::Passed);
+            (self.result, self.is_requested) = (Some(result), result != LossResult::Passed);
         }
     }
 
     /// Why the latest check has failed, if it has.
-    pub(super) fn describe_failure(&self) -> Option<String> {
+    pub(crate) fn describe_failure(&self) -> Option<String> {
         let LossResult::Failed {
             relay,
             loss_percent,
-        } = self.verdict?
+        } = self.result?
         else {
             return None;
         };

@@ -10,15 +10,15 @@ use quic_handoff_admin_messages::RejectedTarget;
 use quic_handoff_ownership::TargetReport;
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ServerId, timing};
-use quic_handoff_worker_messages::ENROLLMENT_DEPENDENCY;
+use quic_handoff_worker_messages::REGISTRATION_DEPENDENCY;
 
-use super::workers::Workers;
+use crate::workers::Workers;
 
 /// How long a process can be missing from the member table before its connections count as
 /// unrecovered. A pause, an overload or a lossy link removes a live node for seconds.
-pub(super) const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Stands for the idle timeout of connections that have ended before they could move.
-pub(super) const ASSUMED_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const ASSUMED_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An outage has lasted this long when it removes a process from the member table.
 const DETECTION_DURATION: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(7);
@@ -26,7 +26,7 @@ const DETECTION_DURATION: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(7
 const FATAL_OUTAGE_FRACTION: f64 = 0.75;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Presence {
+pub(crate) enum Presence {
     Live,
     /// It was last seen drained, so it has passed its connections on.
     Drained,
@@ -37,19 +37,19 @@ pub(super) enum Presence {
 
 /// What a drain has lost on its targets.
 #[derive(Default)]
-pub(super) struct Losses {
-    pub(super) connection_count: u64,
-    pub(super) group_count: u64,
+pub(crate) struct Losses {
+    pub(crate) connection_count: u64,
+    pub(crate) group_count: u64,
     /// Whether the true counts may differ.
-    pub(super) is_uncertain: bool,
+    pub(crate) is_uncertain: bool,
 }
 
 #[derive(Default)]
-pub(super) struct Holders {
+pub(crate) struct Holders {
     processes: BTreeMap<Incarnation, Holder>,
     /// Whether the connections depend on something outside their node, such as a gateway's connector.
     /// An application may close them after a shorter outage than their idle timeout.
-    pub(super) has_dependencies: bool,
+    pub(crate) has_dependencies: bool,
 }
 
 struct Holder {
@@ -71,7 +71,7 @@ struct Holder {
 
 impl Holders {
     /// Starts to follow the process of `node`.
-    pub(super) fn add_process(&mut self, node: &NodeEntry) {
+    pub(crate) fn add_process(&mut self, node: &NodeEntry) {
         self.get_or_insert(node);
     }
 
@@ -90,14 +90,14 @@ impl Holders {
         })
     }
 
-    pub(super) fn set_report(&mut self, incarnation: Incarnation, report: TargetReport) {
+    pub(crate) fn set_report(&mut self, incarnation: Incarnation, report: TargetReport) {
         if let Some(holder) = self.processes.get_mut(&incarnation) {
             holder.report = report;
         }
     }
 
     /// Updates each process's presence, and moves the counts of the drained ones.
-    pub(super) fn update(&mut self, now: Instant, local_id: ServerId, table: &MemberTable) {
+    pub(crate) fn update(&mut self, now: Instant, local_id: ServerId, table: &MemberTable) {
         let mut departures = Vec::new();
         for (&incarnation, holder) in &mut self.processes {
             let was_drained = holder.presence == Presence::Drained;
@@ -134,17 +134,17 @@ impl Holders {
         }
     }
 
-    pub(super) fn get_presence(&self, incarnation: Incarnation) -> Presence {
+    pub(crate) fn get_presence(&self, incarnation: Incarnation) -> Presence {
         (self.processes.get(&incarnation)).map_or(Presence::Gone, |holder| holder.presence)
     }
 
     /// Whether a process that may hold connections of this drain is missing, and may still return.
-    pub(super) fn has_absent_process(&self) -> bool {
+    pub(crate) fn has_absent_process(&self) -> bool {
         (self.processes.values())
             .any(|it| matches!(it.presence, Presence::AbsentSince(_)) && it.may_hold_anything())
     }
 
-    pub(super) fn count_losses(&self) -> Losses {
+    pub(crate) fn count_losses(&self) -> Losses {
         let mut losses = Losses::default();
         for holder in self.processes.values() {
             let [connection_count, group_count] = holder.count_held();
@@ -163,7 +163,7 @@ impl Holders {
 
     /// The processes that are gone, or have kept connections back. `is_target` selects those that count
     /// as failed although they held nothing, and with `has_lost_batch` also while they are only absent.
-    pub(super) fn list_failures(
+    pub(crate) fn list_failures(
         &self,
         is_target: impl Fn(Incarnation) -> bool,
         has_lost_batch: bool,
@@ -243,13 +243,13 @@ impl Holder {
 }
 
 /// Whether a client with `idle_timeout` may have timed out in an `outage` of its connection's owner.
-pub(super) fn may_time_out(outage: Duration, idle_timeout: Duration) -> bool {
+pub(crate) fn may_time_out(outage: Duration, idle_timeout: Duration) -> bool {
     outage >= idle_timeout.mul_f64(FATAL_OUTAGE_FRACTION)
 }
 
 /// See [`Holders::has_dependencies`].
-pub(super) fn has_dependencies(workers: &Workers) -> bool {
-    (workers.statuses().flat_map(|it| &it.dependencies)).any(|it| it != ENROLLMENT_DEPENDENCY)
+pub(crate) fn has_dependencies(workers: &Workers) -> bool {
+    (workers.statuses().flat_map(|it| &it.dependencies)).any(|it| it != REGISTRATION_DEPENDENCY)
 }
 
 fn add_counts(totals: &mut [u64; 2], counts: [u64; 2]) {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use quic_handoff_types::{Instant, ServerId, timing};
 use quic_handoff_worker_messages::Command;
 
-use super::site_view::SiteView;
-use super::workers::Workers;
+use crate::site_view::SiteView;
+use crate::workers::Workers;
 
 /// A saturated worker does not show how much too much it has, so each recall takes back one in
 /// this many of the connections that the drain has moved there.
@@ -21,7 +21,7 @@ const MAX_BACKOFF: Duration = MIN_BACKOFF.saturating_mul(4);
 
 /// The recalls of one drain.
 #[derive(Default)]
-pub(super) struct OverloadRecall {
+pub(crate) struct OverloadRecall {
     targets: BTreeMap<ServerId, TargetRecalls>,
 }
 
@@ -36,17 +36,17 @@ struct TargetRecalls {
 
 impl OverloadRecall {
     /// Whether `target` must get no connections now, whatever it has spare.
-    pub(super) fn is_in_backoff(&self, now: Instant, target: ServerId) -> bool {
+    pub(crate) fn is_in_backoff(&self, now: Instant, target: ServerId) -> bool {
         (self.targets.get(&target)).is_some_and(|recalls| now < recalls.backoff_end)
     }
 
     /// Whether a target is in a backoff, and still overloaded.
-    pub(super) fn has_overloaded_backoff(&self, now: Instant) -> bool {
+    pub(crate) fn has_overloaded_backoff(&self, now: Instant) -> bool {
         (self.targets.values()).any(|recalls| recalls.is_recovering && now < recalls.backoff_end)
     }
 
     /// Recalls connections from each overloaded node that has some of this drain.
-    pub(super) fn recall_from_overloaded(
+    pub(crate) fn recall_from_overloaded(
         &mut self,
         now: Instant,
         site: &SiteView,

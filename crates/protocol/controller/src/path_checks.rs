@@ -9,8 +9,8 @@ use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberState, MemberTa
 use quic_handoff_types::{Instant, ReplyMode, ServerId};
 use quic_handoff_worker_messages::{Command, LossCheck, PathCheck, PathResult};
 
-use super::loss_record::LossRecord;
-use super::workers::Workers;
+use crate::loss_record::LossRecord;
+use crate::workers::Workers;
 
 /// A node in use is checked again at this interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,13 +22,13 @@ const MAX_RELAY_NODE_COUNT: usize = 8;
 const MAX_HASH_TARGET_CHECK_COUNT: usize = 16;
 
 #[derive(Default)]
-pub(super) struct PathChecks {
+pub(crate) struct PathChecks {
     records: BTreeMap<ServerId, Record>,
-    /// The processes that have had a verdict during this drain.
+    /// The processes that have had a result during this drain.
     checked_processes: BTreeSet<Incarnation>,
     check_count: u32,
     /// Whether a node counts as reached if only some of its workers are, or through some relays.
-    pub(super) allows_partial: bool,
+    pub(crate) allows_partial: bool,
     /// Whether a target must also pass a [`LossCheck`].
     avoids_loss: bool,
 }
@@ -39,15 +39,15 @@ struct Record {
     is_check_due: bool,
     /// The ID and the start of the check in progress, and whether it is late.
     pending: Option<(u32, Instant, bool)>,
-    /// The start and the verdict of the latest check that has ended.
-    verdict: Option<(Instant, PathResult)>,
+    /// The start and the result of the latest check that has ended.
+    result: Option<(Instant, PathResult)>,
     loss: LossRecord,
 }
 
 impl PathChecks {
     /// Starts a check of `node`, unless one is in progress, or is recent and started at or after
     /// `min_start_time`.
-    pub(super) fn request_check(
+    pub(crate) fn request_check(
         &mut self,
         now: Instant,
         node: &NodeEntry,
@@ -58,20 +58,20 @@ impl PathChecks {
             requested_at: now,
             is_check_due: false,
             pending: None,
-            verdict: None,
+            result: None,
             loss: LossRecord::default(),
         });
         record.requested_at = now;
         record.is_check_due = record.pending.is_none()
-            && (record.verdict)
+            && (record.result)
                 .is_none_or(|(start, _)| start < min_start_time || now >= start + CHECK_INTERVAL);
     }
 
     /// Whether a check that started at or after `min_start_time` has passed, and no later one is late.
-    pub(super) fn is_reached(&self, server_id: ServerId, min_start_time: Instant) -> bool {
+    pub(crate) fn is_reached(&self, server_id: ServerId, min_start_time: Instant) -> bool {
         self.records
             .get(&server_id)
-            .is_some_and(|record| match record.verdict {
+            .is_some_and(|record| match record.result {
                 Some((_, PathResult::Failed { is_partial, .. })) => {
                     is_partial && self.allows_partial
                 }
@@ -84,23 +84,23 @@ impl PathChecks {
 
     /// Whether the loss on a node's links allows more connections. They wait for its first measurement,
     /// which starts once a path check has lost a probe.
-    pub(super) fn is_loss_acceptable(&self, server_id: ServerId) -> bool {
+    pub(crate) fn is_loss_acceptable(&self, server_id: ServerId) -> bool {
         !self.avoids_loss || (self.records.get(&server_id)).is_none_or(|it| it.loss.is_acceptable())
     }
 
     /// Has the loss on a node's links measured, unless it has been. Returns whether the latest
     /// measurement has ended and passed.
-    pub(super) fn poll_loss_check(&mut self, server_id: ServerId) -> bool {
+    pub(crate) fn poll_loss_check(&mut self, server_id: ServerId) -> bool {
         !self.avoids_loss
             || (self.records.get_mut(&server_id)).is_some_and(|it| it.loss.poll_pass())
     }
 
     /// Accepts lossy links until [`Self::forget_results`], because the connections have no better node.
-    pub(super) fn allow_loss(&mut self) {
+    pub(crate) fn allow_loss(&mut self) {
         self.avoids_loss = false;
     }
 
-    pub(super) fn has_lossy_node(&self) -> bool {
+    pub(crate) fn has_lossy_node(&self) -> bool {
         (self.records.values()).any(|record| self.describe_loss(record).is_some())
     }
 
@@ -109,30 +109,30 @@ impl PathChecks {
     }
 
     /// The nodes that have passed a check more recently than any client can have become overdue.
-    pub(super) fn list_reached(&self, now: Instant) -> Vec<ServerId> {
+    pub(crate) fn list_reached(&self, now: Instant) -> Vec<ServerId> {
         let is_recent =
             |(start, result)| result == PathResult::Passed && now < start + 2 * CHECK_INTERVAL;
         let records = self
             .records
             .iter()
-            .filter(|(_, it)| it.verdict.is_some_and(is_recent));
+            .filter(|(_, it)| it.result.is_some_and(is_recent));
         records.map(|(&server_id, _)| server_id).collect()
     }
 
     /// The nodes whose first check is in progress, whose check is late, or whose latest has failed.
-    pub(super) fn list_in_doubt(&self) -> Vec<ServerId> {
+    pub(crate) fn list_in_doubt(&self) -> Vec<ServerId> {
         let records = self.records.iter().filter(|(_, record)| {
             record.pending.is_some_and(|(_, _, is_late)| is_late)
                 || record
-                    .verdict
+                    .result
                     .is_none_or(|(_, result)| result != PathResult::Passed)
         });
         records.map(|(&server_id, _)| server_id).collect()
     }
 
     /// Checks each serving node once, since the IDs of the node `local_id` are hashed to all of them
-    /// after its drain. Returns whether each has had a verdict.
-    pub(super) fn poll_hash_targets(
+    /// after its drain. Returns whether each has had a result.
+    pub(crate) fn poll_hash_targets(
         &mut self,
         now: Instant,
         local_id: ServerId,
@@ -151,14 +151,14 @@ impl PathChecks {
 
     /// A serving node to which a relay hashes old connection IDs, although its packets do not arrive.
     /// A relay that misses the node's heartbeats too does not use it.
-    pub(super) fn find_unreached_hash_target(&self, membership: &Membership) -> Option<ServerId> {
+    pub(crate) fn find_unreached_hash_target(&self, membership: &Membership) -> Option<ServerId> {
         let is_unreached = |server_id, record: &Record| {
             let Some((
                 _,
                 PathResult::Failed {
                     relay: Some(relay), ..
                 },
-            )) = record.verdict
+            )) = record.result
             else {
                 return false;
             };
@@ -172,7 +172,7 @@ impl PathChecks {
     }
 
     /// Why the latest check of a node has failed, if it has.
-    pub(super) fn describe_failure(&self, server_id: ServerId) -> Option<String> {
+    pub(crate) fn describe_failure(&self, server_id: ServerId) -> Option<String> {
         let record = self.records.get(&server_id)?;
         let (
             _,
@@ -181,7 +181,7 @@ impl PathChecks {
                 relay,
                 is_partial,
             },
-        ) = record.verdict?
+        ) = record.result?
         else {
             return self.describe_loss(record);
         };
@@ -197,7 +197,7 @@ impl PathChecks {
         })
     }
 
-    pub(super) fn list_failures(&self) -> impl Iterator<Item = RejectedTarget> {
+    pub(crate) fn list_failures(&self) -> impl Iterator<Item = RejectedTarget> {
         self.records.keys().filter_map(|&server_id| {
             let reason = self.describe_failure(server_id)?;
             Some(RejectedTarget { server_id, reason })
@@ -205,14 +205,14 @@ impl PathChecks {
     }
 
     /// Makes the next drain check its targets again.
-    pub(super) fn forget_results(&mut self) {
+    pub(crate) fn forget_results(&mut self) {
         self.records.clear();
         self.checked_processes.clear();
         (self.allows_partial, self.avoids_loss) = (false, true);
     }
 
     /// Reads the worker's results, and forgets those of processes that have left `table`.
-    pub(super) fn read_results(&mut self, now: Instant, table: &MemberTable, workers: &Workers) {
+    pub(crate) fn read_results(&mut self, now: Instant, table: &MemberTable, workers: &Workers) {
         self.records.retain(|&server_id, record| {
             now < record.requested_at + RESULT_LIFETIME
                 && (table.get_node(server_id)).is_some_and(|node| node.endpoint == record.endpoint)
@@ -238,7 +238,7 @@ impl PathChecks {
                 match result.is_pending() {
                     true => record.pending = Some((id, start, result == PathResult::Late)),
                     false => {
-                        record.verdict = Some((start, result));
+                        record.result = Some((start, result));
                         self.checked_processes.insert(record.endpoint.incarnation);
                     }
                 }
@@ -247,7 +247,7 @@ impl PathChecks {
     }
 
     /// Starts the checks that are due. The workers must have got the table of `membership`.
-    pub(super) fn start_checks(
+    pub(crate) fn start_checks(
         &mut self,
         now: Instant,
         (local_id, reply_mode): (ServerId, ReplyMode),

@@ -6,7 +6,7 @@ use quic_handoff_admin_messages::{DrainOptions, DrainPlan, PlannedTarget, Reject
 use quic_handoff_ownership::compute_placement_weight;
 use quic_handoff_types::{Cost, NodeLoad, ServerId};
 
-use super::demand::{Demand, get_spare};
+use crate::demand::{Demand, get_spare};
 
 /// A drain uses this many targets, and more only if they lack room. It bounds the TLS handshakes
 /// and the link state of one drain in a large site.
@@ -14,15 +14,15 @@ const TARGET_COUNT: usize = 8;
 
 /// Another live node.
 #[derive(Clone, Debug)]
-pub(super) struct Candidate {
-    pub(super) server_id: ServerId,
+pub(crate) struct Candidate {
+    pub(crate) server_id: ServerId,
     /// How many more connections its limit admits.
-    pub(super) free_count: u64,
-    pub(super) load: Option<NodeLoad>,
+    pub(crate) free_count: u64,
+    pub(crate) load: Option<NodeLoad>,
     /// Why it cannot be a target, if it cannot.
-    pub(super) rejection_reason: Option<String>,
+    pub(crate) rejection_reason: Option<String>,
     /// Whether the drain already uses it.
-    pub(super) is_current_target: bool,
+    pub(crate) is_current_target: bool,
 }
 
 /// A candidate that can take connections.
@@ -35,7 +35,7 @@ struct Target {
 
 /// Chooses targets for `connection_count` connections of the node `source`, which cost `demand`
 /// each, and predicts each target's share. If possible, one of them has `min_free_count` free slots.
-pub(super) fn choose_targets(
+pub(crate) fn choose_targets(
     source: ServerId,
     (connection_count, demand): (u64, Demand),
     min_free_count: u64,
@@ -148,7 +148,7 @@ pub(super) fn choose_targets(
 }
 
 /// The most connections that the limit of any one usable candidate admits.
-pub(super) fn find_max_free_count(options: &DrainOptions, candidates: &[Candidate]) -> u64 {
+pub(crate) fn find_max_free_count(options: &DrainOptions, candidates: &[Candidate]) -> u64 {
     let usable = candidates.iter().filter(|candidate| {
         candidate.rejection_reason.is_none()
             && (options.targets.is_empty() || options.targets.contains(&candidate.server_id))
@@ -157,7 +157,7 @@ pub(super) fn find_max_free_count(options: &DrainOptions, candidates: &[Candidat
 }
 
 /// Adds a reason to `plan` if no single target can take a group of `member_count`, which may be 0.
-pub(super) fn check_largest_group(plan: &mut DrainPlan, member_count: u64, max_free_count: u64) {
+pub(crate) fn check_largest_group(plan: &mut DrainPlan, member_count: u64, max_free_count: u64) {
     if plan.reasons.is_empty() && (plan.targets.is_empty() || max_free_count < member_count) {
         plan.reasons.push(format!(
             "no single target can take a group with {member_count} members"

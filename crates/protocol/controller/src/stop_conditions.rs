@@ -8,9 +8,9 @@ use std::time::Duration;
 use quic_handoff_routing::{MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ReplyMode};
 
-pub(super) use self::balancer_check::BalancerCheck;
-use super::site_view::SiteView;
-use super::workers::{DRAIN_STATUS_INTERVAL, Workers};
+pub(crate) use self::balancer_check::BalancerCheck;
+use crate::site_view::SiteView;
+use crate::workers::{DRAIN_STATUS_INTERVAL, Workers};
 
 /// How long the tunnel must be silent after every member has acknowledged the `Drained` state. It
 /// covers packets that were routed by the previous table and are still in flight.
@@ -25,7 +25,7 @@ const SILENT_CLIENT_PERIOD: Duration = Duration::from_millis(100);
 const MIN_SAMPLE_COUNT: u32 = 50;
 
 /// The state of the conditions during one drain.
-pub(super) struct StopConditions {
+pub(crate) struct StopConditions {
     drain_start_time: Instant,
     /// The last time at which a balancer's health check could pass.
     ready_time: Instant,
@@ -41,13 +41,13 @@ pub(super) struct StopConditions {
 }
 
 /// Whether client packets may come to the node's own sockets on the service address.
-pub(super) fn may_have_balancer(site: &SiteView, workers: &Workers) -> bool {
+pub(crate) fn may_have_balancer(site: &SiteView, workers: &Workers) -> bool {
     site.reply_mode == ReplyMode::Direct
         && (workers.get_last_service_packet().is_some() || !site.has_router())
 }
 
 impl StopConditions {
-    pub(super) fn new(drain_start_time: Instant) -> Self {
+    pub(crate) fn new(drain_start_time: Instant) -> Self {
         Self {
             drain_start_time,
             ready_time: drain_start_time,
@@ -62,7 +62,7 @@ impl StopConditions {
 
     /// Why the node is not yet safe to stop, if it is not. The quiet periods advance only if this
     /// is called for each new status.
-    pub(super) fn poll_unmet_condition(
+    pub(crate) fn poll_unmet_condition(
         &mut self,
         now: Instant,
         site: &SiteView,
@@ -122,7 +122,7 @@ impl StopConditions {
     }
 
     /// Since when every member has acknowledged the `Drained` state.
-    pub(super) fn get_acknowledgement_time(&self) -> Option<Instant> {
+    pub(crate) fn get_acknowledgement_time(&self) -> Option<Instant> {
         self.acknowledgement_time
     }
 

@@ -9,9 +9,9 @@ use quic_handoff_routing::Incarnation;
 use quic_handoff_types::{Instant, ServerId};
 use quic_handoff_worker_messages::Command;
 
-use super::losses::{Holders, Losses, Presence, has_dependencies};
-use super::site_view::SiteView;
-use super::workers::Workers;
+use crate::losses::{Holders, Losses, Presence, has_dependencies};
+use crate::site_view::SiteView;
+use crate::workers::Workers;
 
 // A failure is a client that answers the source but not the target. An outage of the client's own
 // that ends at that moment looks the same, so each rule needs several.
@@ -38,10 +38,10 @@ const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(super) struct TargetHealth {
+pub(crate) struct TargetHealth {
     /// Whether the drain is about to close connections, so that the targets' reserve counts as spare
     /// capacity and no backoff applies.
-    pub(super) uses_reserve: bool,
+    pub(crate) uses_reserve: bool,
     records: BTreeMap<Incarnation, Record>,
     holders: Holders,
     /// The nodes whose latest path check has failed.
@@ -80,7 +80,7 @@ enum Avoidance {
 
 impl TargetHealth {
     /// Reads the workers' reports, and recalls the connections of each target that has failed.
-    pub(super) fn update(
+    pub(crate) fn update(
         &mut self,
         now: Instant,
         targets: &[ServerId],
@@ -148,7 +148,7 @@ impl TargetHealth {
         }
     }
 
-    pub(super) fn get_exclusion_reason(&self, incarnation: Incarnation) -> Option<String> {
+    pub(crate) fn get_exclusion_reason(&self, incarnation: Incarnation) -> Option<String> {
         let record = self.records.get(&incarnation);
         let failure = record.and_then(|it| Some(it.failure.as_ref()?.0.clone()));
         // Recalled silent clients would confirm no other node either, and would visit each in turn.
@@ -161,7 +161,7 @@ impl TargetHealth {
     }
 
     /// Excludes the targets for which `is_in_backoff` is true, until the next call.
-    pub(super) fn set_backoffs(&mut self, is_in_backoff: impl Fn(ServerId) -> bool) {
+    pub(crate) fn set_backoffs(&mut self, is_in_backoff: impl Fn(ServerId) -> bool) {
         for record in self.records.values_mut() {
             record.is_in_backoff = !self.uses_reserve && is_in_backoff(record.server_id);
         }
@@ -170,7 +170,7 @@ impl TargetHealth {
     /// Recalls the connections of each target that no client has confirmed, if one of `targets` is
     /// confirmed, or if clients have failed on it.
     /// Call it only when every connection has moved and has a result.
-    pub(super) fn recall_from_unconfirmed_targets(
+    pub(crate) fn recall_from_unconfirmed_targets(
         &mut self,
         now: Instant,
         targets: &[ServerId],
@@ -204,7 +204,7 @@ impl TargetHealth {
 
     /// Allows the unconfirmed targets again, because the confirmed ones did not take everything.
     /// Returns whether any was excluded.
-    pub(super) fn readmit_unconfirmed_targets(&mut self) -> bool {
+    pub(crate) fn readmit_unconfirmed_targets(&mut self) -> bool {
         let mut has_readmitted = false;
         for record in self.records.values_mut() {
             if record.avoidance == Avoidance::Active {
@@ -214,19 +214,19 @@ impl TargetHealth {
         has_readmitted
     }
 
-    pub(super) fn may_target_return(&self) -> bool {
+    pub(crate) fn may_target_return(&self) -> bool {
         (self.records.values())
             .any(|it| matches!(it.presence, Presence::Live | Presence::AbsentSince(_)))
     }
 
     /// Whether a node with connections of this drain is missing, and may still return.
-    pub(super) fn has_absent_target(&self) -> bool {
+    pub(crate) fn has_absent_target(&self) -> bool {
         self.holders.has_absent_process()
     }
 
     /// Keeps checking the paths to each live target. Returns whether all that hold connections of this
     /// drain have passed a check that started at or after `min_start_time`.
-    pub(super) fn poll_paths(
+    pub(crate) fn poll_paths(
         &mut self,
         now: Instant,
         min_start_time: Instant,
@@ -254,7 +254,7 @@ impl TargetHealth {
     }
 
     /// Returns whether each live target that holds connections of this drain has passed a loss check.
-    pub(super) fn poll_loss_checks(&self, site: &mut SiteView) -> bool {
+    pub(crate) fn poll_loss_checks(&self, site: &mut SiteView) -> bool {
         let records =
             (self.records.values()).filter(|it| it.presence == Presence::Live && it.is_in_use());
         records
@@ -264,17 +264,17 @@ impl TargetHealth {
     }
 
     /// Whether a client may still use this node's IDs, because it has not confirmed its target.
-    pub(super) fn has_unconfirmed_client(&self, workers: &Workers) -> bool {
+    pub(crate) fn has_unconfirmed_client(&self, workers: &Workers) -> bool {
         !workers.are_settled() || self.has_silent_client()
     }
 
     /// Whether a connection was left on a target without a confirmation.
-    pub(super) fn has_silent_client(&self) -> bool {
+    pub(crate) fn has_silent_client(&self) -> bool {
         (self.records.values()).any(|it| it.report.unconfirmed_count > 0)
     }
 
     /// Describes each target that has not failed, but has missed some client more than once.
-    pub(super) fn describe_partial_failures(&self) -> impl Iterator<Item = String> {
+    pub(crate) fn describe_partial_failures(&self) -> impl Iterator<Item = String> {
         let records = self.records.values().filter(|record| {
             !record.is_replaced
                 && record.failure.is_none()
@@ -285,17 +285,17 @@ impl TargetHealth {
         })
     }
 
-    pub(super) fn has_excluded_target(&self) -> bool {
+    pub(crate) fn has_excluded_target(&self) -> bool {
         self.records.values().any(Record::is_excluded)
     }
 
-    pub(super) fn has_attempts_left(&self) -> bool {
+    pub(crate) fn has_attempts_left(&self) -> bool {
         let mut excluded = self.records.values().filter(|r| r.is_excluded());
         excluded.any(|record| record.failure_count < MAX_ATTEMPT_COUNT)
     }
 
     /// Starts another attempt for each failed target whose delay is over. Returns whether any did.
-    pub(super) fn readmit_targets(&mut self, now: Instant) -> bool {
+    pub(crate) fn readmit_targets(&mut self, now: Instant) -> bool {
         let mut has_readmitted = false;
         for record in self.records.values_mut().filter(|it| !it.is_replaced) {
             if record.failure.take_if(|failure| failure.1 <= now).is_some() {
@@ -306,12 +306,12 @@ impl TargetHealth {
         has_readmitted
     }
 
-    pub(super) fn count_confirmed(&self) -> u64 {
+    pub(crate) fn count_confirmed(&self) -> u64 {
         (self.records.values().map(|r| r.report.confirmed_count)).sum()
     }
 
     /// The shortest idle timeout of a connection that was committed to any target.
-    pub(super) fn find_min_idle_timeout(&self) -> Option<Duration> {
+    pub(crate) fn find_min_idle_timeout(&self) -> Option<Duration> {
         (self
             .records
             .values()
@@ -319,7 +319,7 @@ impl TargetHealth {
         .min()
     }
 
-    pub(super) fn count_losses(&self) -> Losses {
+    pub(crate) fn count_losses(&self) -> Losses {
         let mut losses = self.holders.count_losses();
         for record in self.records.values().filter(|it| it.failure_count > 0) {
             losses.connection_count += record.report.closed_count;
@@ -331,7 +331,7 @@ impl TargetHealth {
     }
 
     /// One entry for each node. With `has_lost_batch`, a target that is absent counts as failed at once.
-    pub(super) fn list_failures(&self, has_lost_batch: bool) -> Vec<RejectedTarget> {
+    pub(crate) fn list_failures(&self, has_lost_batch: bool) -> Vec<RejectedTarget> {
         let rejected = self.records.values().filter_map(|record| {
             let (server_id, reason) = (record.server_id, record.failure.clone()?.0);
             Some(RejectedTarget { server_id, reason })

@@ -29,7 +29,7 @@ pub struct DrainTotals {
 
 impl DrainTotals {
     /// Adds the values that a worker resets at the start of each drain.
-    pub(super) fn add_drain(&mut self, drain: &DrainStatus) {
+    pub(crate) fn add_drain(&mut self, drain: &DrainStatus) {
         self.freeze_times.merge(&drain.freeze_times);
         self.snapshot_sizes.merge(&drain.snapshot_sizes);
         for (&reason, count) in &drain.refused_counts {
@@ -38,7 +38,7 @@ impl DrainTotals {
     }
 
     /// What was added since `earlier`, which must be an earlier value of the same totals.
-    pub(super) fn subtract(mut self, earlier: &Self) -> Self {
+    pub(crate) fn subtract(mut self, earlier: &Self) -> Self {
         self.moved_count -= earlier.moved_count;
         self.returned_count -= earlier.returned_count;
         self.lost_count -= earlier.lost_count;

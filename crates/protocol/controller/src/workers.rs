@@ -6,14 +6,15 @@ use std::time::Duration;
 use quic_handoff_types::{Instant, NodeLoad, ServerId, timing};
 use quic_handoff_worker_messages::{Command, Status, Usage};
 
-use super::{Action, DrainTotals};
+use crate::action::Action;
+use crate::totals::DrainTotals;
 
 /// The interval between statuses during a drain. Each of its phases can end this much late.
-pub(super) const DRAIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
+pub(crate) const DRAIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// The interval at other times, which keeps the load in heartbeats current.
 const IDLE_STATUS_INTERVAL: Duration = timing::LOAD_WINDOW;
 
-pub(super) struct Workers {
+pub(crate) struct Workers {
     records: Vec<Record>,
     /// Statuses that were sampled before this time are requested again at once.
     required_sample_time: Instant,
@@ -21,8 +22,8 @@ pub(super) struct Workers {
     earlier_drains: DrainTotals,
     /// Commands that make connections come back, and wait until the site knows that they may.
     recalls: Vec<Command>,
-    /// Each worker's command count just after a [`Command::Survey`] whose result is awaited.
-    survey_command_counts: Option<Vec<u64>>,
+    /// Each worker's command count just after a [`Command::CollectUsage`] whose result is awaited.
+    usage_command_counts: Option<Vec<u64>>,
     actions: VecDeque<Action>,
 }
 
@@ -35,32 +36,32 @@ struct Record {
     drain_command_count: u64,
     /// The same for the latest command that makes connections come back.
     return_command_count: u64,
-    /// The same for the latest [`Command::SetCensusSubjects`].
-    census_command_count: u64,
+    /// The same for the latest [`Command::SetQuerySubjects`].
+    query_command_count: u64,
     /// The same for the latest [`Command::SetGroupSite`].
     group_site_command_count: u64,
     is_status_requested: bool,
 }
 
 impl Workers {
-    pub(super) fn new(worker_count: usize) -> Self {
+    pub(crate) fn new(worker_count: usize) -> Self {
         Self {
             records: (0..worker_count).map(|_| Record::default()).collect(),
             required_sample_time: Instant::default(),
             earlier_drains: DrainTotals::default(),
             recalls: Vec::new(),
-            survey_command_counts: None,
+            usage_command_counts: None,
             actions: VecDeque::new(),
         }
     }
 
-    pub(super) fn send(&mut self, worker_index: usize, command: Command) {
+    pub(crate) fn send(&mut self, worker_index: usize, command: Command) {
         let record = &mut self.records[worker_index];
         record.command_count += 1;
         match command {
             Command::StartDrain { .. } => record.drain_command_count = record.command_count,
             Command::SetGroupSite(_) => record.group_site_command_count = record.command_count,
-            Command::SetCensusSubjects(_) => record.census_command_count = record.command_count,
+            Command::SetQuerySubjects(_) => record.query_command_count = record.command_count,
             _ => {}
         }
         self.actions.push_back(Action::SendCommand {
@@ -69,13 +70,13 @@ impl Workers {
         });
     }
 
-    pub(super) fn broadcast(&mut self, command: &Command) {
+    pub(crate) fn broadcast(&mut self, command: &Command) {
         for worker_index in 0..self.records.len() {
             self.send(worker_index, command.clone());
         }
     }
 
-    pub(super) fn record_status(
+    pub(crate) fn record_status(
         &mut self,
         worker_index: usize,
         sample_time: Instant,
@@ -92,12 +93,12 @@ impl Workers {
         record.is_status_requested = false;
     }
 
-    pub(super) fn require_statuses(&mut self, now: Instant) {
+    pub(crate) fn require_statuses(&mut self, now: Instant) {
         self.required_sample_time = now;
     }
 
     /// Requests the statuses that are due. A worker has at most one request outstanding.
-    pub(super) fn request_statuses(&mut self, now: Instant, is_draining: bool) {
+    pub(crate) fn request_statuses(&mut self, now: Instant, is_draining: bool) {
         for (worker_index, record) in self.records.iter_mut().enumerate() {
             if record.get_request_time(self.required_sample_time, is_draining) <= now {
                 record.is_status_requested = true;
@@ -107,7 +108,7 @@ impl Workers {
         }
     }
 
-    pub(super) fn next_request_time(&self, is_draining: bool) -> Instant {
+    pub(crate) fn next_request_time(&self, is_draining: bool) -> Instant {
         let times = self
             .records
             .iter()
@@ -115,16 +116,16 @@ impl Workers {
         times.min().unwrap_or(Instant::NEVER)
     }
 
-    pub(super) fn poll_action(&mut self) -> Option<Action> {
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
 
-    pub(super) fn statuses(&self) -> impl Iterator<Item = &Status> {
+    pub(crate) fn statuses(&self) -> impl Iterator<Item = &Status> {
         self.records.iter().map(|record| &record.status)
     }
 
     /// The node's load in the latest status.
-    pub(super) fn get_node_load(&self) -> Option<NodeLoad> {
+    pub(crate) fn get_node_load(&self) -> Option<NodeLoad> {
         let latest = self
             .records
             .iter()
@@ -133,7 +134,7 @@ impl Workers {
     }
 
     /// When a client packet last arrived at one of the node's own sockets on the service address.
-    pub(super) fn get_last_service_packet(&self) -> Option<Instant> {
+    pub(crate) fn get_last_service_packet(&self) -> Option<Instant> {
         self.statuses()
             .filter_map(|status| status.last_service_packet)
             .max()
@@ -141,26 +142,26 @@ impl Workers {
 
     /// The time since that packet. It stops growing while a worker's status is overdue, because that
     /// worker may have unread packets.
-    pub(super) fn measure_service_idle_duration(&self, now: Instant) -> Duration {
+    pub(crate) fn measure_service_idle_duration(&self, now: Instant) -> Duration {
         let end_time = now.min(self.oldest_sample_time() + IDLE_STATUS_INTERVAL);
         (self.get_last_service_packet()).map_or(Duration::MAX, |time| end_time - time)
     }
 
     /// See [`Status::last_input_progress`].
-    pub(super) fn get_last_input_progress(&self) -> Option<Instant> {
+    pub(crate) fn get_last_input_progress(&self) -> Option<Instant> {
         self.statuses()
             .filter_map(|status| status.last_input_progress)
             .max()
     }
 
     /// When a worker last committed a batch.
-    pub(super) fn get_last_commit(&self) -> Option<Instant> {
+    pub(crate) fn get_last_commit(&self) -> Option<Instant> {
         self.statuses()
             .filter_map(|status| status.last_commit)
             .max()
     }
 
-    pub(super) fn oldest_sample_time(&self) -> Instant {
+    pub(crate) fn oldest_sample_time(&self) -> Instant {
         self.records
             .iter()
             .map(|record| record.sample_time)
@@ -169,26 +170,26 @@ impl Workers {
     }
 
     /// Whether the statuses reflect the latest [`Command::StartDrain`].
-    pub(super) fn have_started_drain(&self) -> bool {
+    pub(crate) fn have_started_drain(&self) -> bool {
         self.records
             .iter()
             .all(|record| record.status.command_count >= record.drain_command_count)
     }
 
-    /// Whether the statuses reflect the latest [`Command::SetCensusSubjects`]. During a rollout, a
+    /// Whether the statuses reflect the latest [`Command::SetQuerySubjects`]. During a rollout, a
     /// slow worker's may never reflect every command.
-    pub(super) fn have_census_subjects(&self) -> bool {
-        (self.records.iter()).all(|it| it.status.command_count >= it.census_command_count)
+    pub(crate) fn have_query_subjects(&self) -> bool {
+        (self.records.iter()).all(|it| it.status.command_count >= it.query_command_count)
     }
 
-    /// Whether the status of worker 0, which runs the roster, reflects the latest
+    /// Whether the status of worker 0, which runs the registry, reflects the latest
     /// [`Command::SetGroupSite`].
-    pub(super) fn has_applied_group_site(&self) -> bool {
+    pub(crate) fn has_applied_group_site(&self) -> bool {
         (self.records.first())
             .is_none_or(|it| it.status.command_count >= it.group_site_command_count)
     }
 
-    pub(super) fn sum_drains(&self) -> DrainTotals {
+    pub(crate) fn sum_drains(&self) -> DrainTotals {
         let mut totals = self.earlier_drains.clone();
         for status in self.statuses() {
             totals.add_drain(&status.drain);
@@ -205,7 +206,7 @@ impl Workers {
     }
 
     /// The connections that drains have moved since the process started, lost ones included.
-    pub(super) fn count_departures(&self) -> u64 {
+    pub(crate) fn count_departures(&self) -> u64 {
         self.statuses()
             .map(|status| &status.statistics)
             .map(|it| it.moved_count - it.directed_count + it.lost_count)
@@ -213,23 +214,23 @@ impl Workers {
     }
 
     /// What the applications' connections need, without duplicates.
-    pub(super) fn list_dependencies(&self) -> Vec<String> {
+    pub(crate) fn list_dependencies(&self) -> Vec<String> {
         let all = self.statuses().flat_map(|status| &status.dependencies);
         BTreeSet::from_iter(all).into_iter().cloned().collect()
     }
 
-    pub(super) fn start_survey(&mut self) {
-        if self.survey_command_counts.is_none() {
-            self.broadcast(&Command::Survey);
+    pub(crate) fn request_usage(&mut self) {
+        if self.usage_command_counts.is_none() {
+            self.broadcast(&Command::CollectUsage);
             let counts = self.records.iter().map(|record| record.command_count);
-            self.survey_command_counts = Some(counts.collect());
+            self.usage_command_counts = Some(counts.collect());
         }
     }
 
-    /// The result of [`Self::start_survey`], once.
-    pub(super) fn poll_survey(&mut self) -> Option<Usage> {
+    /// The result of [`Self::request_usage`], once.
+    pub(crate) fn poll_usage(&mut self) -> Option<Usage> {
         let statuses = self.records.iter().map(|record| &record.status);
-        self.survey_command_counts.take_if(|counts| {
+        self.usage_command_counts.take_if(|counts| {
             (statuses.zip(counts)).all(|(status, count)| status.command_count >= *count)
         })?;
         let mut usage = Usage::default();
@@ -239,7 +240,7 @@ impl Workers {
     }
 
     /// The connections that targets have handed back since the process started.
-    pub(super) fn count_returns(&self) -> u64 {
+    pub(crate) fn count_returns(&self) -> u64 {
         (self
             .statuses()
             .map(|status| status.statistics.returned_count))
@@ -247,12 +248,12 @@ impl Workers {
     }
 
     /// Queues [`Command::RejectTarget`] or [`Command::Recall`] for every worker.
-    pub(super) fn queue_recall(&mut self, command: Command) {
+    pub(crate) fn queue_recall(&mut self, command: Command) {
         self.recalls.push(command);
     }
 
     /// Lets the workers take back their overdue connections, and sends the queued recalls.
-    pub(super) fn request_returns(&mut self, reached_targets: Vec<ServerId>) {
+    pub(crate) fn request_returns(&mut self, reached_targets: Vec<ServerId>) {
         let recalls = std::mem::take(&mut self.recalls);
         for index in 0..self.records.len() {
             let record = &self.records[index];
@@ -270,7 +271,7 @@ impl Workers {
     }
 
     /// Whether a connection that has moved may be about to come back.
-    pub(super) fn expect_returns(&self) -> bool {
+    pub(crate) fn has_pending_recalls(&self) -> bool {
         !self.recalls.is_empty()
             || self.records.iter().any(|record| {
                 let confirmations = &record.status.confirmations;
@@ -280,31 +281,31 @@ impl Workers {
     }
 
     /// Whether no connection is in a handoff, or waits for its confirmation.
-    pub(super) fn are_settled(&self) -> bool {
+    pub(crate) fn are_settled(&self) -> bool {
         let is_settled =
             |status: &Status| status.confirmations.unsettled_count + status.suspended_count == 0;
-        !self.expect_returns() && self.statuses().all(is_settled)
+        !self.has_pending_recalls() && self.statuses().all(is_settled)
     }
 
     /// Whether the statuses reflect every command.
-    pub(super) fn have_applied_commands(&self) -> bool {
+    pub(crate) fn have_applied_commands(&self) -> bool {
         self.records
             .iter()
             .all(|record| record.status.command_count >= record.command_count)
     }
 
     /// Connections and handshakes.
-    pub(super) fn count_connections(&self) -> u64 {
+    pub(crate) fn count_connections(&self) -> u64 {
         self.statuses().map(count_connections).sum()
     }
 
     /// The most members of a running group, if any runs.
-    pub(super) fn find_max_group_size(&self) -> Option<usize> {
+    pub(crate) fn find_max_group_size(&self) -> Option<usize> {
         self.statuses().filter_map(|it| it.max_group_size).max()
     }
 
     /// Whether a connection, handshake or group is running, frozen, in doubt or prepared.
-    pub(super) fn have_connections(&self) -> bool {
+    pub(crate) fn have_connections(&self) -> bool {
         self.count_connections() > 0
             || self
                 .statuses()
@@ -312,7 +313,7 @@ impl Workers {
     }
 
     /// Whether no connection, handshake, batch or held packet is left.
-    pub(super) fn are_empty(&self) -> bool {
+    pub(crate) fn are_empty(&self) -> bool {
         !self.have_connections()
             && (self.statuses()).all(|status| status.held_bytes == 0 && status.is_handoff_idle)
     }
@@ -339,6 +340,6 @@ impl Record {
 }
 
 /// One worker's connections and handshakes.
-pub(super) fn count_connections(status: &Status) -> u64 {
+pub(crate) fn count_connections(status: &Status) -> u64 {
     (status.connection_count + status.handshake_count) as u64
 }

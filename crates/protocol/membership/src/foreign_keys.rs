@@ -2,16 +2,16 @@
 //!
 //! Neither side can read the other's heartbeats, so that node would form a site of its own. A member
 //! therefore answers an unreadable datagram with a discovery message, which the sender cannot read either.
-//! A node that is withheld for this reason answers nothing, and contacts only the seeds that have fallen
-//! silent, so that it withholds no later newcomer in turn.
+//! A node that is disabled for this reason answers nothing, and contacts only the seeds that have fallen
+//! silent, so that it disables no later new member in turn.
 //!
 //! An unreadable datagram is weak evidence: it may be for an earlier process at the local address, or from
-//! a newcomer at a seed's address. So an address that has lately shown that it has the local key counts for the node.
+//! a new member at a seed's address. So an address that has lately shown that it has the local key counts for the node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use super::fitness::Unfitness;
+use super::join_validation::JoinError;
 use super::{MemberInfo, Membership, Peer};
 
 use quic_handoff_routing::OpenError;
@@ -19,9 +19,9 @@ use quic_handoff_routing::OpenError;
 /// The senders are not authenticated, so this bounds the reflected traffic.
 const MAX_ANSWERS_PER_TICK: usize = 8;
 /// How long a datagram shows which keys an address has. It exceeds the period after a start in which
-/// one foreign seed withholds a node.
+/// one foreign seed disables a node.
 const FOREIGN_SEED_TICKS: u64 = 30;
-/// A withheld node contacts a foreign seed that has been silent for this long.
+/// A disabled node contacts a foreign seed that has been silent for this long.
 const PROBE_DELAY_TICKS: u64 = 10;
 /// Until it hears a restarted member, a seed addresses the earlier process. That is unreadable too.
 const CONTACT_TICKS: u64 = 3;
@@ -39,8 +39,8 @@ pub(super) struct Rejections {
     seeds: BTreeMap<SocketAddr, ForeignSeed>,
     /// For each address that has lately shown that it has the local active key, the tick at which it last did.
     same_key_ticks: BTreeMap<SocketAddr, u64>,
-    /// Whether foreign seeds have ever withheld the local node.
-    pub was_withheld: bool,
+    /// Whether foreign seeds have ever disabled the local node.
+    pub was_traffic_disabled: bool,
     /// The senders that the next tick answers. An immediate answer would be answered in turn.
     senders: BTreeSet<SocketAddr>,
 }
@@ -81,7 +81,7 @@ impl Membership {
         }
     }
 
-    /// Makes a withheld node try its new keyring on the seeds once.
+    /// Makes a disabled node try its new keyring on the seeds once.
     pub(super) fn retry_foreign_seeds(&mut self) {
         (self.rejections.seeds.values_mut()).for_each(|seed| seed.has_next_key = false);
         if self.has_foreign_keys() {
@@ -144,7 +144,7 @@ impl Membership {
     }
 
     pub(super) fn has_foreign_keys(&self) -> bool {
-        self.unfitness == Some(Unfitness::ForeignSiteKeys)
+        self.join_error == Some(JoinError::ForeignSiteKeys)
     }
 
     fn is_heard_at(&self, address: SocketAddr) -> bool {

@@ -64,8 +64,8 @@ impl Membership {
         };
         let key_id = records.key_id;
         while let Some((header, payload)) = records.next_record() {
-            if header.kind == RecordKind::Census && !is_discovery {
-                (self.handle_census_record(now, payload)).ok_or(OpenError::Malformed)?;
+            if header.kind == RecordKind::Death && !is_discovery {
+                (self.handle_death_record(now, payload)).ok_or(OpenError::Malformed)?;
             }
             // A node that cannot reach this member's tunnel sockets still has to test the paths from here.
             if let (RecordKind::ForwardProbe(_), Some(worker)) = (header.kind, header.relay_to)
@@ -158,7 +158,7 @@ impl Membership {
             follows_local_pause,
         );
         peer.record_announcement(info, state_version);
-        peer.roster_digest = heartbeat.roster_digest;
+        peer.registry_digest = heartbeat.registry_digest;
         (peer.link_check).record_acknowledgment(heartbeat.acknowledged_mtu);
         peer.follower = heartbeat.feed_cursor.map(Follower::new);
         if peer.follower.is_some()
@@ -404,7 +404,7 @@ impl Membership {
         Heartbeat {
             sender: Some(Announcement::new(&self.local, self.state_version)),
             member_digest: self.member_digest,
-            roster_digest: Some(self.roster_digest),
+            registry_digest: Some(self.registry_digest),
             ..Heartbeat::default()
         }
     }

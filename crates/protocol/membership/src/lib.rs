@@ -8,9 +8,9 @@
 mod confirmer;
 mod death;
 mod feed;
-mod fitness;
 mod foreign_keys;
 mod heartbeat;
+mod join_validation;
 mod link_check;
 mod load;
 mod member;
@@ -31,7 +31,7 @@ use quic_handoff_routing::{
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, timing};
 
 use death::Deaths;
-pub use death::{Census, CensusProgress};
+pub use death::{QueryProgress, SurvivorQuery};
 use feed::{ChangeLog, MAX_NOTIFIED_PEERS, Subscription};
 use heartbeat::{Request, SuspectSelection};
 pub use member::{JoinStatus, MemberInfo};
@@ -107,7 +107,7 @@ pub struct Membership {
     state_change_version: u32,
     bypass_version: u32,
     join_status: JoinStatus,
-    unfitness: Option<fitness::Unfitness>,
+    join_error: Option<join_validation::JoinError>,
     /// Whether every node had answered while the local connection ID keys matched another member's.
     has_accepted_keys: bool,
     rejections: foreign_keys::Rejections,
@@ -127,8 +127,8 @@ pub struct Membership {
     tick_count: u64,
     next_member_request_tick: u64,
     member_digest: u64,
-    /// The digest of the roster at the latest tick.
-    roster_digest: u64,
+    /// The digest of the registry at the latest tick.
+    registry_digest: u64,
     /// The suspects at the latest tick or table change. A flush must not visit every peer.
     suspects: Vec<SocketAddr>,
     /// The monitored peers that became suspect at the latest tick.
@@ -169,7 +169,7 @@ impl Membership {
             state_change_version: 0,
             bypass_version: 0,
             join_status: JoinStatus::Joining,
-            unfitness: None,
+            join_error: None,
             has_accepted_keys: false,
             rejections: Default::default(),
             has_member_list: false,
@@ -186,7 +186,7 @@ impl Membership {
             tick_count: 0,
             next_member_request_tick: 0,
             member_digest: 0,
-            roster_digest: 0,
+            registry_digest: 0,
             suspects: Vec::new(),
             new_suspects: Vec::new(),
             routers: Vec::new(),
@@ -380,9 +380,9 @@ impl Membership {
             return;
         }
         self.tick_count += 1;
-        self.roster_digest = self.compute_roster_digest();
+        self.registry_digest = self.compute_registry_digest();
         self.advance_peers();
-        self.check_fitness(now);
+        self.validate_join(now);
         self.update_subscription();
         if self.local.is_follower() && !self.is_state_acknowledged(|peer| peer.info.is_publisher())
         {

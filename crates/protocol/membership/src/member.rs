@@ -59,7 +59,7 @@ pub struct MemberInfo {
     /// Whether a node takes no traffic, because its server ID or its keys may be wrong. Other members
     /// then see it as cordoned. `Membership` sets it.
     #[serde(skip)]
-    pub is_withheld: bool,
+    pub is_traffic_disabled: bool,
 }
 
 impl MemberInfo {
@@ -83,7 +83,7 @@ impl MemberInfo {
             forwarder_macs: None,
             uses_feed: role == Role::Router,
             drained_id_limit: 0,
-            is_withheld: false,
+            is_traffic_disabled: false,
         }
     }
 

@@ -50,9 +50,9 @@ pub(super) struct Heartbeat {
     /// If set, the message is only this page.
     #[prost(message, optional, tag = "33")]
     pub feed_page: Option<FeedPage>,
-    /// A digest of the nodes on the sender's roster that are neither drained nor dead.
+    /// A digest of the nodes in the sender's registry that are neither drained nor dead.
     #[prost(fixed64, optional, tag = "70")]
-    pub roster_digest: Option<u64>,
+    pub registry_digest: Option<u64>,
     /// Asks for those of them that the receiver does not hear.
     #[prost(bool, tag = "71")]
     pub requests_silent_nodes: bool,
@@ -146,7 +146,7 @@ pub(super) struct Announcement {
     #[prost(bool, tag = "47")]
     publishes_as_node: bool,
     #[prost(bool, tag = "60")]
-    is_withheld: bool,
+    is_traffic_disabled: bool,
     #[prost(fixed32, repeated, tag = "61")]
     connection_id_key_fingerprints: Vec<u32>,
 }
@@ -163,7 +163,7 @@ impl Announcement {
         }
     }
 
-    /// An entry of a member list. That of a node which may hold a connection also has what a roster needs.
+    /// An entry of a member list. That of a node which may hold a connection also has what a registry needs.
     pub(super) fn new_listed(info: &MemberInfo, state_version: u32) -> Self {
         let mut entry = Self::from_contact(info);
         if info.role != Role::Router && info.state != MemberState::Drained {
@@ -176,7 +176,7 @@ impl Announcement {
     pub(super) fn new(info: &MemberInfo, state_version: u32) -> Self {
         Self {
             state: match info.state {
-                MemberState::Serving if !info.is_withheld => 0,
+                MemberState::Serving if !info.is_traffic_disabled => 0,
                 MemberState::Serving | MemberState::Cordoned => 1,
                 MemberState::Draining => 2,
                 MemberState::Drained => 3,
@@ -207,7 +207,7 @@ impl Announcement {
             forwarder_macs: info.forwarder_macs.clone().unwrap_or_default(),
             uses_feed: info.uses_feed,
             publishes_as_node: true,
-            is_withheld: info.is_withheld,
+            is_traffic_disabled: info.is_traffic_disabled,
             connection_id_key_fingerprints: (info
                 .keyring_fingerprints
                 .each_connection_id_key
@@ -271,7 +271,7 @@ impl Announcement {
             uptime: std::time::Duration::from_millis(self.uptime_millis),
             forwarder_macs: self.has_fast_path.then_some(self.forwarder_macs),
             uses_feed: self.uses_feed,
-            is_withheld: self.is_withheld,
+            is_traffic_disabled: self.is_traffic_disabled,
             drained_id_limit: self.drained_id_limit,
             service_addresses: (self.service_addresses.iter())
                 .filter_map(|bytes| decode_address(bytes))

@@ -43,16 +43,16 @@ pub(super) struct Peer {
     pub previous_incarnation: Option<Incarnation>,
     /// The peer's state version in the local applied table.
     pub applied_version: u32,
-    /// The peer's state version in the roster of processes.
-    pub roster_version: u32,
+    /// The peer's state version in the process registry.
+    pub registry_version: u32,
     /// When a member list named the peer as a node that may hold a connection, and its uptime and
     /// state version then.
     pub listing: Option<(Instant, Duration, u32)>,
     /// Whether the peer started after the local member, or a member list has come from the peer or from
-    /// a member that has it on its roster.
+    /// a member that has it in its registry.
     pub is_introduced: bool,
-    /// The digest of the peer's own roster, from its latest heartbeat.
-    pub roster_digest: Option<u64>,
+    /// The digest of the peer's own registry, from its latest heartbeat.
+    pub registry_digest: Option<u64>,
     /// The local state version in the peer's applied table.
     pub acknowledged_version: u32,
     /// Whether heartbeats to the peer are sent at every tick.
@@ -80,7 +80,7 @@ pub(super) struct Peer {
     grace_ticks_left: u32,
 }
 
-/// The part of a peer's state that the member table and the roster depend on.
+/// The part of a peer's state that the member table and the registry depend on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct PeerSummary {
     incarnation: Incarnation,
@@ -104,10 +104,10 @@ impl Peer {
             state_version: 0,
             previous_incarnation: None,
             applied_version: 0,
-            roster_version: 0,
+            registry_version: 0,
             listing: None,
             is_introduced: false,
-            roster_digest: None,
+            registry_digest: None,
             acknowledged_version: 0,
             is_monitored: false,
             ticks_until_heartbeat: 0,
@@ -349,13 +349,13 @@ impl Peer {
         (EXPIRY_TICKS - self.overdue_ticks).max(0) as u32
     }
 
-    /// Whether the peer stays off the roster until a member list arrives. It may have moved connections
-    /// to nodes that the local member has never heard, and a census of its crash would miss those.
+    /// Whether the peer stays out of the registry until a member list arrives. It may have moved connections
+    /// to nodes that the local member has never heard, and a survivor query of its crash would miss those.
 
     pub(super) fn awaits_listing(&self) -> bool {
         !self.is_introduced
-            && self.roster_version == 0
-            && self.roster_digest.is_some()
+            && self.registry_version == 0
+            && self.registry_digest.is_some()
             && self.has_joined()
             && self.info.role != Role::Router
             && self.info.state != MemberState::Drained

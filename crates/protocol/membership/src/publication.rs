@@ -27,7 +27,7 @@ impl Membership {
     /// members that it is in use.
     pub fn poll_table(&mut self, now: Instant) -> Option<Arc<MemberTable>> {
         if self.is_table_stale {
-            self.check_fitness(now);
+            self.validate_join(now);
             self.update_subscription();
         }
         self.advance_deaths(now);
@@ -131,9 +131,9 @@ impl Membership {
         });
         let is_direct = |peer: &Peer| self.local.role == Role::Router || peer.is_reachable();
         // A bypassed node gets the packets of its remaining connections only through another node.
-        // A withheld node has none. Its server ID may be a paused node's, whose packets it would lose.
-        let is_withheld = |info: &MemberInfo| info.is_withheld && info.load == 0;
-        let is_bypassed = |info: &MemberInfo| info.is_bypassed || is_withheld(info);
+        // A disabled node has none. Its server ID may be a paused node's, whose packets it would lose.
+        let is_traffic_disabled = |info: &MemberInfo| info.is_traffic_disabled && info.load == 0;
+        let is_bypassed = |info: &MemberInfo| info.is_bypassed || is_traffic_disabled(info);
         let can_bypass = self.local.role == Role::Router
             && peers.iter().any(|peer| {
                 let info = &peer.info;
@@ -161,17 +161,17 @@ impl Membership {
             .filter_map(|info| info.role.server_id())
             .filter(|_| self.local.role == Role::Router)
             .collect();
-        let withheld_processes = (peers.iter().filter(|peer| is_withheld(&peer.info)))
+        let disabled_processes = (peers.iter().filter(|peer| is_traffic_disabled(&peer.info)))
             .map(|peer| peer.info.endpoint.incarnation);
         let mut table = MemberTable::new(nodes, self.select_routers())
             .without_key_routes_to(&nodes_with_other_keys)
             .with_handshake_weights(|server_id| weights[&Some(server_id)])
             .with_router_entries(self.list_router_entries())
-            .with_withheld_processes(withheld_processes.collect())
+            .with_disabled_processes(disabled_processes.collect())
             .with_deaths(self.deaths().clone())
             .with_mtu_limit(self.compute_mtu_limit());
         match self.local.role {
-            Role::Router => table.may_await_verdict = self.may_await_verdict(),
+            Role::Router => table.may_await_query_result = self.may_await_query_result(),
             Role::Node(_) => table.relays = self.list_relays(&peers),
         }
         PendingTable {

@@ -19,7 +19,9 @@ pub use connection_id::{
     DecodedId, Generation, GenerationStore, IdConfig, IdFormat, IdIssuer, IdKeyring,
     read_destination_id,
 };
-pub use deaths::{DeathTable, Findings, KeyFilter, MAX_COMMITTED_KEYS, QueryResult, Report};
+pub use deaths::{
+    DeathTable, KeyFilter, MAX_COMMITTED_KEYS, QueryResult, SurvivorReport, SurvivorSet,
+};
 pub use endpoint::{Channel, Destination, Endpoint, Incarnation, decode_address, encode_address};
 pub use ingress::IngressId;
 pub use keyring::KeyringError;

@@ -128,11 +128,11 @@ pub struct MemberTable {
     router_entries: Vec<RouterEntry>,
     /// The relay for each unreachable node that has one.
     pub relays: Vec<(ServerId, Relay)>,
-    /// See [`Self::may_await_verdict`].
-    pub may_await_verdict: bool,
+    /// See [`Self::may_await_query_result`].
+    pub may_await_query_result: bool,
     has_drain: bool,
     mtu_limit: Option<usize>,
-    withheld_processes: Vec<Incarnation>,
+    disabled_processes: Vec<Incarnation>,
     deaths: Arc<DeathTable>,
     /// Chooses the node for an ID whose issuer is gone, by connection limit.
     key_hash: Rendezvous,
@@ -174,9 +174,9 @@ impl MemberTable {
             overdue_processes: Vec::new(),
             router_entries: Vec::new(),
             relays: Vec::new(),
-            may_await_verdict: false,
+            may_await_query_result: false,
             mtu_limit: None,
-            withheld_processes: Vec::new(),
+            disabled_processes: Vec::new(),
             deaths: Arc::default(),
             handshake_hash: key_hash.clone(),
             key_hash,
@@ -241,16 +241,16 @@ impl MemberTable {
         self
     }
 
-    /// Sets the processes for which [`Self::is_withheld`] is true.
-    pub fn with_withheld_processes(mut self, processes: Vec<Incarnation>) -> Self {
-        self.withheld_processes = processes;
+    /// Sets the processes for which [`Self::is_traffic_disabled`] is true.
+    pub fn with_disabled_processes(mut self, processes: Vec<Incarnation>) -> Self {
+        self.disabled_processes = processes;
         self
     }
 
     /// Whether `node` is another node that takes no traffic and has no connections. The IDs with its
     /// server ID are then another process's.
-    pub fn is_withheld(&self, node: &NodeEntry) -> bool {
-        self.withheld_processes.contains(&node.endpoint.incarnation)
+    pub fn is_traffic_disabled(&self, node: &NodeEntry) -> bool {
+        self.disabled_processes.contains(&node.endpoint.incarnation)
     }
 
     /// Sets [`Self::deaths`].
@@ -296,10 +296,10 @@ impl MemberTable {
         entry.map(|(_, relay)| relay)
     }
 
-    /// In a router's table, whether a node is silent or a census is unfinished, so that connections
+    /// In a router's table, whether a node is silent or a survivor query is unfinished, so that connections
     /// may later be found to have ended.
-    pub fn may_await_verdict(&self) -> bool {
-        self.may_await_verdict
+    pub fn may_await_query_result(&self) -> bool {
+        self.may_await_query_result
     }
 
     /// In a router's table, whether `node` has missed its latest heartbeat. That is often a false

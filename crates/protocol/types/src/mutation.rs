@@ -26,21 +26,21 @@ pub enum Mutation {
     DeriveHeaderKeysAgain,
     /// The restore of an open handshake lowers its next Handshake packet number.
     RestartHandshakeNumbers,
-    /// A census ends after one round.
-    SingleCrashCensusRound,
-    /// A census ignores connections that arrive between its rounds.
+    /// A survivor query ends after one round.
+    SingleSurvivorQueryRound,
+    /// A survivor query ignores connections that arrive between its rounds.
     IgnoreArrivals,
-    /// A census goes on without the report of a silent process.
+    /// A survivor query goes on without the report of a silent process.
     CountSilenceAsDenial,
-    /// A census does not ask the processes that only other members know.
+    /// A survivor query does not ask the processes that only other members know.
     IgnoreUnknownProcesses,
-    /// A census ends although a process of its first round has left without a second report.
+    /// A survivor query ends although a process of its first round has left without a second report.
     IgnoreDepartures,
-    /// A census ends although a connection has arrived at a process that its first round lacked.
-    IgnoreNewcomers,
+    /// A survivor query ends although a connection has arrived at a process that its first round lacked.
+    IgnoreNewMembers,
     /// A member records an older node before any member list has named that node's peers.
     RecordUnlistedPeer,
-    /// A census accepts a report from an earlier round.
+    /// A survivor query accepts a report from an earlier round.
     AcceptStaleReport,
     /// A snapshot names only the connection's latest owner.
     ForgetEarlierOwners,
@@ -50,7 +50,7 @@ pub enum Mutation {
     SkipConnectorFence,
     /// A process takes groups before every process on its roster has acknowledged it.
     EnrollUnacknowledged,
-    /// A census of group names ends after one round.
+    /// A recovery of group names ends after one round.
     SingleCensusRound,
     /// A census can end in the round in which a process dies.
     IgnoreDeathInCensus,

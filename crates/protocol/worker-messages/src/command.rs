@@ -32,8 +32,8 @@ pub enum Command {
     SetJoinTarget(ServerId, super::JoinTarget),
     /// Forgets the peer link to a node. Batches in flight keep its key.
     RemoveLink(ServerId),
-    /// Replaces the dead processes that [`Status::census_reports`](crate::Status) covers.
-    SetCensusSubjects(Vec<(ServerId, Incarnation)>),
+    /// Replaces the dead processes that [`Status::survivor_reports`](crate::Status) covers.
+    SetQuerySubjects(Vec<(ServerId, Incarnation)>),
     /// Makes the worker issue no further connection ID with a lower index.
     SkipToIdIndex(u64),
     /// Chooses what the worker admits. It starts by admitting neither.
@@ -90,9 +90,9 @@ pub enum Command {
     /// Has a sample of the drain's confirmed clients acknowledge their targets again.
     ReconfirmClients,
     /// Moves the connections whose clients this node has not reached since their arrival to a peer.
-    MoveStranded(ServerId),
+    MoveUnconfirmedArrivals(ServerId),
     /// Updates [`Status::usage`](crate::Status::usage), which visits every connection.
-    Survey,
+    CollectUsage,
     /// Closes every running connection.
     CloseAll,
     /// Replaces certificates and keys. Connections move to IDs of the new active format.

@@ -11,10 +11,10 @@ pub use status::{CloseCounts, Counters, Status};
 pub use usage::Usage;
 
 /// What a node with groups needs from a target, besides its application's dependencies.
-pub const ENROLLMENT_DEPENDENCY: &str = "quic-handoff/enrollment";
+pub const REGISTRATION_DEPENDENCY: &str = "quic-handoff/enrollment";
 
-/// Why a worker does not meet [`ENROLLMENT_DEPENDENCY`].
-pub const ENROLLMENT_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
+/// Why a worker does not meet [`REGISTRATION_DEPENDENCY`].
+pub const REGISTRATION_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
     its log names them, for `declare-dead`";
 
 /// A node with fewer workers has little to gain, and moves no connection between them.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quic_handoff_ownership::{ConfirmationStatus, DrainStatus, Statistics, TableSizes};
-use quic_handoff_routing::{Incarnation, Report};
+use quic_handoff_routing::{Incarnation, SurvivorReport};
 use quic_handoff_types::{Instant, NodeLoad, ServerId, WorkerId};
 
 /// The state of one worker.
@@ -50,7 +50,7 @@ pub struct Status {
     /// or reported backpressure on it.
     pub last_input_progress: Option<Instant>,
     /// What the worker holds of each dead process's connections, as soon as that is settled.
-    pub census_reports: Vec<(Incarnation, Report)>,
+    pub survivor_reports: Vec<(Incarnation, SurvivorReport)>,
     /// The issuers and serials of some connection IDs whose owner no lookup finds.
     pub unresolved_ids: Vec<(WorkerId, u32)>,
     /// The index of the next connection ID, unless the worker takes new connections.
@@ -69,7 +69,7 @@ pub struct Status {
     pub path_checks_with_loss: std::collections::BTreeSet<u32>,
     /// The ID and the state of the latest [`LossCheck`](crate::LossCheck) of each node.
     pub loss_checks: BTreeMap<ServerId, (u32, super::LossResult)>,
-    /// The result of the latest [`Command::Survey`](crate::Command::Survey).
+    /// The result of the latest [`Command::CollectUsage`](crate::Command::CollectUsage).
     pub usage: super::Usage,
     /// What the application's connections need outside the node.
     pub dependencies: Vec<String>,

@@ -9,7 +9,7 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_snapshot::Snapshot;
 use quic_handoff_transport::{Connection, ErrorCode, TransportError};
 use quic_handoff_types::{ConnectionKey, Instant};
-use quic_handoff_worker_messages::{Command, ENROLLMENT_DEPENDENCY, ENROLLMENT_ERROR, Status};
+use quic_handoff_worker_messages::{Command, REGISTRATION_DEPENDENCY, REGISTRATION_ERROR, Status};
 
 use super::table::{ApplicationSession, Category, Entry, Phase, Slot};
 use super::transfer::build_snapshot;
@@ -84,7 +84,9 @@ impl<A: Application> Worker<A> {
                 self.transfers.remove_link(peer);
                 self.handoff.remove_link(now, peer);
             }
-            Command::SetCensusSubjects(subjects) => self.transfers.lineages.set_surveys(&subjects),
+            Command::SetQuerySubjects(subjects) => {
+                self.transfers.lineages.set_query_subjects(&subjects)
+            }
             Command::SkipToIdIndex(index) => self.core.transport.issuer.0.skip_to_index(index),
             Command::SetAccepting {
                 new_connections,
@@ -133,8 +135,10 @@ impl<A: Application> Worker<A> {
             }
             Command::RecordSilentClients => self.handoff.record_silent_clients(),
             Command::ReconfirmClients => self.handoff.reconfirm_clients(now),
-            Command::MoveStranded(target) => self.handoff.move_stranded_connections(target),
-            Command::Survey => {
+            Command::MoveUnconfirmedArrivals(target) => {
+                self.handoff.move_stranded_connections(target)
+            }
+            Command::CollectUsage => {
                 let query =
                     AssertUnwindSafe(|| self.core.application.checks_dependencies_in_restore());
                 self.usage = quic_handoff_worker_messages::Usage {
@@ -221,7 +225,7 @@ impl<A: Application> Worker<A> {
             last_tunnel_packet: self.last_tunnel_packet,
             last_commit: self.transfers.last_commit,
             last_input_progress: self.core.last_input_progress,
-            census_reports: self.transfers.lineages.build_reports(&self.core.table),
+            survivor_reports: self.transfers.lineages.build_reports(&self.core.table),
             unresolved_ids: self.handoff.list_unresolved_ids(),
             next_id_index: (!self.admission.is_accepting)
                 .then(|| self.core.transport.issuer.0.next_index()),
@@ -243,7 +247,7 @@ impl<A: Application> Worker<A> {
                 .map(|(peer, time)| (*peer, *time))
                 .collect(),
             dependencies: (self.core.list_dependencies().into_iter())
-                .chain((self.groups.count_groups() > 0).then(|| ENROLLMENT_DEPENDENCY.into()))
+                .chain((self.groups.count_groups() > 0).then(|| REGISTRATION_DEPENDENCY.into()))
                 .collect(),
         }
     }
@@ -252,8 +256,8 @@ impl<A: Application> Worker<A> {
     pub fn check_dependencies(&mut self, dependencies: &[String]) -> Vec<String> {
         let application = &mut self.core.application;
         let results = dependencies.iter().map(|name| match name.as_str() {
-            ENROLLMENT_DEPENDENCY if self.groups.directory.can_hold_groups() => Ok(()),
-            ENROLLMENT_DEPENDENCY => Err(ENROLLMENT_ERROR.into()),
+            REGISTRATION_DEPENDENCY if self.groups.directory.can_hold_groups() => Ok(()),
+            REGISTRATION_DEPENDENCY => Err(REGISTRATION_ERROR.into()),
             _ => catch_unwind(AssertUnwindSafe(|| application.check_dependency(name)))
                 .unwrap_or_else(|_| {
                     Err(format!("the application panicked in its check of {name}"))

@@ -206,7 +206,8 @@ impl<A: Application> Core<A> {
     /// The worker that issued `id`, if that is another one, and is live, and neither drained nor withheld.
     fn find_remote_issuer(&self, id: &DecodedId) -> Option<WorkerId> {
         let members = self.egress.members();
-        let node = (members.get_node(id.worker.server_id)).filter(|it| !members.is_withheld(it))?;
+        let node = (members.get_node(id.worker.server_id))
+            .filter(|it| !members.is_traffic_disabled(it))?;
         let is_routable =
             node.state != MemberState::Drained && id.worker.index < node.endpoint.worker_count;
         (is_routable && id.worker != self.id).then_some(id.worker)

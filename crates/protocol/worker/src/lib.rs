@@ -333,7 +333,7 @@ impl<A: Application> Worker<A> {
                     .meter
                     .record_deferrable(Deferrable::Handoffs, duration);
             }
-            RecordKind::Reply { .. } | RecordKind::Membership | RecordKind::Census => {
+            RecordKind::Reply { .. } | RecordKind::Membership | RecordKind::Death => {
                 core.counters.rejected_site_datagrams += 1;
             }
         }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_routing::{Findings, Incarnation, MAX_COMMITTED_KEYS, Report};
+use quic_handoff_routing::{Incarnation, MAX_COMMITTED_KEYS, SurvivorReport, SurvivorSet};
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, timing};
 use rustc_hash::FxHashMap;
@@ -35,13 +35,13 @@ pub(crate) struct Lineages {
     /// The latest connections that left for each process, and when the last one did.
     committed: BTreeMap<Incarnation, (VecDeque<ConnectionKey>, Instant)>,
     max_committed_count: usize,
-    surveys: Vec<Survey>,
+    subjects: Vec<QuerySubject>,
     /// For each earlier owner, how often one of its connections has arrived.
     arrival_counts: FxHashMap<u64, u64>,
 }
 
-struct Survey {
-    subject: Incarnation,
+struct QuerySubject {
+    process: Incarnation,
     owner: u64,
 }
 
@@ -54,7 +54,7 @@ impl Lineages {
             targets: FxHashMap::default(),
             committed: BTreeMap::new(),
             max_committed_count: MAX_COMMITTED_KEYS / usize::from(worker_count.max(1)),
-            surveys: Vec::new(),
+            subjects: Vec::new(),
             arrival_counts: FxHashMap::default(),
         }
     }
@@ -136,44 +136,44 @@ impl Lineages {
     }
 
     /// Sets the dead processes to report on.
-    pub(crate) fn set_surveys(&mut self, subjects: &[(ServerId, Incarnation)]) {
-        let surveys = subjects.iter().map(|&(server_id, subject)| Survey {
-            subject,
+    pub(crate) fn set_query_subjects(&mut self, subjects: &[(ServerId, Incarnation)]) {
+        let subjects = subjects.iter().map(|&(server_id, subject)| QuerySubject {
+            process: subject,
             owner: encode_owner(server_id, subject),
         });
-        self.surveys = surveys.collect();
+        self.subjects = subjects.collect();
     }
 
-    /// The report of each survey. It is withheld while a connection that the dead process has just
+    /// The report of each query subject. It is delayed while a connection that the dead process has just
     /// offered is prepared, because that one is about to be activated or discarded.
     pub(crate) fn build_reports<State>(
         &self,
         table: &ConnectionTable<State>,
-    ) -> Vec<(Incarnation, Report)> {
-        let reports = self.surveys.iter().filter_map(|survey| {
-            let committed = self.committed.get(&survey.subject);
-            let findings = Findings {
-                survivors: self.list_survivors(survey, table)?.into_iter().collect(),
+    ) -> Vec<(Incarnation, SurvivorReport)> {
+        let reports = self.subjects.iter().filter_map(|subject| {
+            let committed = self.committed.get(&subject.process);
+            let survivors = SurvivorSet {
+                held_keys: self.list_survivors(subject, table)?.into_iter().collect(),
                 committed_keys: committed.map_or_else(Vec::new, |(keys, _)| keys.clone().into()),
             };
-            let counts = [survey.owner, ANY_OWNER].map(|it| self.arrival_counts.get(&it));
+            let counts = [subject.owner, ANY_OWNER].map(|it| self.arrival_counts.get(&it));
             let version = counts.into_iter().flatten().sum();
-            Some((survey.subject, Report { version, findings }))
+            Some((subject.process, SurvivorReport { version, survivors }))
         });
         reports.collect()
     }
 
     fn list_survivors<State>(
         &self,
-        survey: &Survey,
+        subject: &QuerySubject,
         table: &ConnectionTable<State>,
     ) -> Option<Vec<ConnectionKey>> {
         let is_same_node = |&owner: &u64| {
-            owner == UNNAMED_OWNER || (owner ^ survey.owner) >> INCARNATION_BITS == 0
+            owner == UNNAMED_OWNER || (owner ^ subject.owner) >> INCARNATION_BITS == 0
         };
         let mut survivors = Vec::new();
         for (&key, owners) in &self.owners {
-            let is_descendant = includes_owner(owners, survey.owner);
+            let is_descendant = includes_owner(owners, subject.owner);
             if !is_descendant && !owners.iter().any(is_same_node) {
                 continue;
             }
@@ -186,7 +186,7 @@ impl Lineages {
                 Phase::Running(connection, _) => connection.is_rotating_connection_ids(),
                 Phase::Suspended(suspended) => {
                     if matches!(suspended.owner, Owner::Source)
-                        && owners.last() == Some(&survey.owner)
+                        && owners.last() == Some(&subject.owner)
                     {
                         return None;
                     }

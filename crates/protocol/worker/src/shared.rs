@@ -16,7 +16,7 @@ use super::quota::AddressCounts;
 pub struct NodeShared {
     /// The loads of the workers, and the machine that they run on.
     pub load_board: LoadBoard,
-    /// What the node's next process needs to reset this one's clients without a census.
+    /// What the node's next process needs to reset this one's clients without a survivor query.
     pub generation_store: Option<Arc<dyn GenerationStore>>,
     /// Whether packets for the service address reach the worker that their connection ID names.
     pub is_steered_by_id: bool,

@@ -76,8 +76,8 @@ impl Forwarder {
             false => Arc::new(self.client_table.filter_nodes(is_missing)),
         };
         self.recent_clients.has_new_verdict |=
-            table.deaths().has_verdict_since(self.table.deaths());
-        self.recent_clients.may_await_verdict = table.may_await_verdict();
+            table.deaths().has_query_result_since(self.table.deaths());
+        self.recent_clients.may_await_verdict = table.may_await_query_result();
         self.responsive_table = (table.nodes().iter().any(|node| table.is_overdue(node)))
             .then(|| Arc::new(table.filter_nodes(|node| !table.is_overdue(node))));
         self.destination_count = table.nodes().iter().flat_map(NodeEntry::workers).count();

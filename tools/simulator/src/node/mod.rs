@@ -230,7 +230,7 @@ impl NodeProcess {
         for input in std::mem::take(&mut self.inbox) {
             self.handle_input(simulation, input);
         }
-        self.controller.make_due_decisions(now);
+        self.controller.handle_timeout(now);
         while let Some(action) = self.controller.poll_action() {
             match action {
                 quic_handoff_controller::Action::SendCommand {

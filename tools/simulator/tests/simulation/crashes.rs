@@ -150,7 +150,7 @@ fn client_with_the_ids_of_a_drained_node_is_reset_after_its_owner_crashes() {
 }
 
 #[test]
-fn census_of_a_drained_node_spares_its_connections_on_other_targets() {
+fn survivor_query_of_a_drained_node_spares_its_connections_on_other_targets() {
     let mut scenario = Scenario::new(1, create_echo_workload(), 12);
     scenario.node_count = 4;
     let cut = Action::CutClients {
@@ -175,7 +175,7 @@ fn census_of_a_drained_node_spares_its_connections_on_other_targets() {
 }
 
 #[test]
-fn census_of_a_drained_node_spares_the_connections_that_it_takes_afterwards() {
+fn survivor_query_of_a_drained_node_spares_the_connections_that_it_takes_afterwards() {
     let mut scenario = create_unreachable_clients(millis(3000));
     let cut = Action::CutClients {
         clients: 4..20,
@@ -199,7 +199,7 @@ fn census_of_a_drained_node_spares_the_connections_that_it_takes_afterwards() {
     assert_eq!(clients[0].outcome, Lost("reset by peer".into()));
 }
 
-/// Adds the crash and restart of one more node to generated scenarios, so that a census runs among
+/// Adds the crash and restart of one more node to generated scenarios, so that a survivor query runs among
 /// their handoffs, pauses and partitions.
 fn check_added_crashes(seeds: std::ops::Range<u64>) {
     let mut failures = Vec::new();

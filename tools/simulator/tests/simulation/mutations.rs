@@ -207,7 +207,7 @@ fn saved_generation_that_outlasts_a_freeze_resets_moved_connections() {
 }
 
 #[test]
-fn census_that_skips_a_silent_node_resets_its_connections() {
+fn survivor_query_that_skips_a_silent_node_resets_its_connections() {
     let scenario = crate::crashes::create_crash_while_the_owner_is_paused();
     assert_mutation_is_caught(Mutation::CountSilenceAsDenial, Promise::P6, [scenario]);
 }

@@ -104,7 +104,7 @@ fn create_large_room_workload(member_count: u32) -> Workload {
 #[test]
 fn crash_of_a_large_rooms_former_node_resets_no_member() {
     let mut scenario = Scenario::new(1, create_large_room_workload(1_000), 1_000);
-    // These members receive no new IDs, and return after the census with those of node 1.
+    // These members receive no new IDs, and return after the survivor query with those of node 1.
     let cut = Action::CutClients {
         clients: 0..20,
         direction: Direction::Both,

@@ -7,7 +7,7 @@ use quic_handoff_routing::{Endpoint, Incarnation, MemberState, Role};
 use quic_handoff_types::{Instant, ServerId};
 
 use super::message::{Kind, Message};
-use super::roster::Process;
+use super::registry::Process;
 use crate::{MemberInfo, Membership};
 
 /// Messages round the age of a process down to seconds, and it can be passed on twice.
@@ -22,7 +22,7 @@ impl Membership {
         now: Instant,
         server_id: ServerId,
     ) -> Result<Vec<Incarnation>, String> {
-        let own_processes = (self.deaths.roster.iter()).filter(|it| it.server_id == server_id);
+        let own_processes = (self.deaths.registry.iter()).filter(|it| it.server_id == server_id);
         let hosts: Vec<_> = (own_processes.map(|it| it.endpoint.site_address.ip())).collect();
         // An ordinary node on another machine may have the interim ID.
         let is_covered = |id: ServerId, endpoint: &Endpoint| {
@@ -34,7 +34,7 @@ impl Membership {
         let live: Vec<_> = (peers.map(|peer| &peer.info).chain([&self.local]))
             .filter(|it| (it.role.server_id()).is_some_and(|id| is_covered(id, &it.endpoint)))
             .collect();
-        let known = self.deaths.roster.iter().copied();
+        let known = self.deaths.registry.iter().copied();
         let processes: Vec<_> = known
             .filter(|it| is_covered(it.server_id, &it.endpoint))
             .filter(|it| live.is_empty() || is_replaced(it, &live))
@@ -50,13 +50,13 @@ impl Membership {
         }
         if self.is_cut_off_from_routers() {
             return Err(format!(
-                "the node that was asked hears no router and no other node, so its own link may be cut while node {server_id} is alive"
+                "the node that was asked receives no heartbeat from any router or other node, so its own link may be cut while node {server_id} is alive"
             ));
         }
         self.deaths.pending_declarations.extend(&incarnations);
         if let Some(silent_ids) = self.find_silent_majority() {
             return Err(format!(
-                "the node that was asked hears no router and only a minority of the nodes, so it may be cut off while node {server_id} is alive; if these are off too, declare each of them, and this declaration then takes effect with theirs: {}",
+                "the node that was asked receives no heartbeat from any router, and from only a minority of the nodes, so it may be cut off while node {server_id} is alive; if these are off too, declare each of them, and this declaration then takes effect with theirs: {}",
                 silent_ids
                     .iter()
                     .map(ServerId::to_string)
@@ -65,7 +65,7 @@ impl Membership {
             ));
         }
         for incarnation in std::mem::take(&mut self.deaths.pending_declarations) {
-            if let Some(&process) = self.deaths.roster.get(incarnation) {
+            if let Some(&process) = self.deaths.registry.get(incarnation) {
                 let is_dead = true;
                 self.merge_process(now, Process { is_dead, ..process });
             }
@@ -82,7 +82,7 @@ impl Membership {
     /// The silent nodes that no operator has declared dead, if they outnumber the other live members,
     /// and none of those is a router. The local node may then be on the smaller side of a partition.
     fn find_silent_majority(&self) -> Option<Vec<ServerId>> {
-        let silent = self.deaths.roster.iter().filter(|it| {
+        let silent = self.deaths.registry.iter().filter(|it| {
             self.is_silent(it) && !self.deaths.pending_declarations.contains(&it.incarnation())
         });
         let mut server_ids: Vec<_> = silent.map(|process| process.server_id).collect();
@@ -96,7 +96,7 @@ impl Membership {
         let mut pending = std::mem::take(&mut self.deaths.pending_declarations);
         pending.retain(|&it| {
             self.deaths
-                .roster
+                .registry
                 .get(it)
                 .is_some_and(|it| self.is_silent(it))
         });
@@ -106,7 +106,7 @@ impl Membership {
     /// Tells every peer that the local process is about to exit with its connections.
     pub(crate) fn announce_own_death(&mut self, now: Instant) {
         self.observe_members(now);
-        if let Some(&local) = self.deaths.roster.get(self.local.endpoint.incarnation) {
+        if let Some(&local) = self.deaths.registry.get(self.local.endpoint.incarnation) {
             let is_dead = true;
             let dead = [Process { is_dead, ..local }];
             let notice = Message::new(Kind::Notice, Incarnation::UNKNOWN, &dead, now);
@@ -118,7 +118,7 @@ impl Membership {
 
     /// The site address of an older process with the local server ID, which may hold connections.
     pub(crate) fn find_silent_duplicate(&self, now: Instant) -> Option<SocketAddr> {
-        let duplicate = self.deaths.roster.iter().find(|it| {
+        let duplicate = self.deaths.registry.iter().find(|it| {
             Role::Node(it.server_id) == self.local.role
                 && it.endpoint.site_address != self.local.endpoint.site_address
                 && it.compute_age(now) + AGE_PRECISION > now - self.start_time

@@ -8,10 +8,10 @@ use super::message::Message;
 use crate::Membership;
 
 impl Membership {
-    pub(crate) fn handle_census_record(&mut self, now: Instant, payload: &[u8]) -> Option<()> {
+    pub(crate) fn handle_death_record(&mut self, now: Instant, payload: &[u8]) -> Option<()> {
         let message = Message::decode(payload).ok()?;
         if let Some(relayed) = &message.relayed {
-            self.push_census_record(&relayed.decode_recipient()?, &relayed.payload);
+            self.push_death_record(&relayed.decode_recipient()?, &relayed.payload);
             return Some(());
         }
         self.handle_death_message(now, message)
@@ -26,19 +26,19 @@ impl Membership {
                     self.handle_death_message(now, message.clone());
                     continue;
                 }
-                self.push_census_record(&recipient, &payload);
+                self.push_death_record(&recipient, &payload);
                 let peer = self.peers.get(&recipient.site_address);
                 if let Some(relay) = peer.and_then(|it| Some(self.find_relay(it)?.endpoint)) {
                     let mut envelope = Message::new_relayed(&recipient, payload.clone());
                     envelope.set_sender(&self.local.endpoint);
-                    self.push_census_record(&relay, &envelope.encode_to_vec());
+                    self.push_death_record(&relay, &envelope.encode_to_vec());
                 }
             }
         }
     }
 
-    fn push_census_record(&mut self, recipient: &Endpoint, payload: &[u8]) {
+    fn push_death_record(&mut self, recipient: &Endpoint, payload: &[u8]) {
         let destination = recipient.get_destination(0, Channel::Control);
-        self.sender.push(&destination, RecordKind::Census, payload);
+        self.sender.push(&destination, RecordKind::Death, payload);
     }
 }

@@ -1,13 +1,13 @@
 //! The clients of a crashed node can still have the IDs of an earlier owner that has drained.
 //!
-//! A census of every drained process would cost too much, so one starts only when lookups of its IDs
+//! A survivor query of every drained process would cost too much, so one starts only when lookups of its IDs
 //! fail after a crash. The site's oldest serving member keeps the list of those processes.
 
 use quic_handoff_routing::{Incarnation, MemberState, compute_serial_index};
 use quic_handoff_types::{Instant, WorkerId};
 
 use super::message::{Kind, Message};
-use super::{CensusRecord, Deaths, Subject};
+use super::{Deaths, QueryRecord, QuerySubject};
 use crate::{MemberInfo, Membership};
 
 /// This many processes fit in one datagram.
@@ -35,7 +35,7 @@ impl Membership {
             && let Some(oldest) = self.find_oldest_serving()
             && oldest.uptime < self.local.uptime
         {
-            let (recipient, known) = (oldest.endpoint, self.deaths.roster.iter().copied());
+            let (recipient, known) = (oldest.endpoint, self.deaths.registry.iter().copied());
             let drained: Vec<_> = known.filter(|it| it.is_drained).collect();
             for processes in drained.chunks(PROCESSES_PER_MESSAGE) {
                 let message = Message::new(Kind::Notice, Incarnation::UNKNOWN, processes, now);
@@ -53,23 +53,23 @@ impl Membership {
 }
 
 impl Deaths {
-    pub(super) fn start_census_of_issuer(&mut self, worker: WorkerId, serial: u32) -> Option<()> {
+    pub(super) fn start_query_of_issuer(&mut self, worker: WorkerId, serial: u32) -> Option<()> {
         let crash = self
             .iter_crashes()
             .min_by_key(|it| it.age_ticks)?
             .subject
             .id;
-        let issuer = self.roster.iter().find(|it| {
+        let issuer = self.registry.iter().find(|it| {
             it.server_id == worker.server_id
                 && compute_serial_index(it.incarnation(), worker, serial) < it.drained_id_limit
         })?;
         let mut unfinished = self
-            .censuses
+            .queries
             .values()
-            .filter(|it| it.verdict.is_none() && it.subject.id_limit.is_some());
+            .filter(|it| it.result.is_none() && it.subject.id_limit.is_some());
         if unfinished.all(|it| it.subject.process.incarnation() != issuer.incarnation()) {
-            let subject = Subject::new_drained(*issuer, crash);
-            (self.censuses.entry(subject.id)).or_insert_with(|| CensusRecord::new(subject));
+            let subject = QuerySubject::new_drained(*issuer, crash);
+            (self.queries.entry(subject.id)).or_insert_with(|| QueryRecord::new(subject));
         }
         Some(())
     }

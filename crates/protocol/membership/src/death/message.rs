@@ -1,29 +1,29 @@
-//! The payload of a [`RecordKind::Census`](quic_handoff_routing::RecordKind::Census), in Protocol Buffers.
+//! The payload of a [`RecordKind::Death`](quic_handoff_routing::RecordKind::Death), in Protocol Buffers.
 
 use std::time::Duration;
 
 use quic_handoff_routing::{
-    Endpoint, Findings, Incarnation, KeyFilter, decode_address, encode_address,
+    Endpoint, Incarnation, KeyFilter, SurvivorSet, decode_address, encode_address,
 };
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
-use super::roster::Process;
+use super::registry::Process;
 use crate::message::Announcement;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 pub(super) enum Kind {
-    /// Tells the receiver about `processes`. With a `subject`, it also asks for a census or a verdict.
+    /// Tells the receiver about `processes`. With a `subject`, it also asks for a query or a result.
     Notice = 0,
     /// `processes` have had the receiver's address. It answers with a notice of their death.
     Predecessors = 1,
     /// Asks for a report about `subject`.
-    Survey = 2,
-    /// `processes` are those on which the sender disagrees with the survey's `active`.
+    ReportRequest = 2,
+    /// `processes` are those on which the sender disagrees with the report request's `active`.
     Report = 3,
-    /// The findings of a complete census.
-    Verdict = 4,
-    VerdictAck = 5,
-    /// Asks for a census of the drained process that issued each of `unresolved_ids`.
+    /// The survivors of a complete query.
+    Result = 4,
+    ResultAck = 5,
+    /// Asks for a query of the drained process that issued each of `unresolved_ids`.
     UnresolvedIds = 6,
 }
 
@@ -35,10 +35,10 @@ pub(super) struct Message {
     pub sender_address: Vec<u8>,
     #[prost(fixed64, tag = "3")]
     pub sender_incarnation: u64,
-    /// Entries for the receiver's roster.
+    /// Entries for the receiver's registry.
     #[prost(message, repeated, tag = "4")]
     pub processes: Vec<ProcessEntry>,
-    /// Identifies the census: see [`Subject::id`](super::Subject::id).
+    /// Identifies the query: see [`QuerySubject::id`](super::QuerySubject::id).
     #[prost(fixed64, tag = "5")]
     pub subject: u64,
     #[prost(uint32, tag = "6")]
@@ -59,10 +59,10 @@ pub(super) struct Message {
     /// Each has a server ID, a worker index and a serial, from the high bits to the low.
     #[prost(fixed64, repeated, tag = "13")]
     pub unresolved_ids: Vec<u64>,
-    /// The subject of a census with an `id_limit`.
+    /// The subject of a query with an `id_limit`.
     #[prost(message, optional, tag = "14")]
     pub drained_subject: Option<ProcessEntry>,
-    /// In a verdict, the age of the census, so that it expires on all members together.
+    /// In a result, the age of the query, so that it expires on all members together.
     #[prost(uint32, tag = "15")]
     pub age_ticks: u32,
     /// If set, the receiver only passes this on.
@@ -161,9 +161,9 @@ impl Message {
         }
     }
 
-    pub(super) fn with_findings(mut self, findings: &Findings) -> Self {
-        (self.survivor_shift, self.survivor_differences) = findings.survivors.encode();
-        self.committed_keys = (findings.committed_keys.iter().map(|key| key.to_bits())).collect();
+    pub(super) fn with_survivors(mut self, survivors: &SurvivorSet) -> Self {
+        (self.survivor_shift, self.survivor_differences) = survivors.held_keys.encode();
+        self.committed_keys = (survivors.committed_keys.iter().map(|key| key.to_bits())).collect();
         self
     }
 
@@ -209,10 +209,10 @@ impl Message {
         entries.map(decode).collect()
     }
 
-    pub(super) fn decode_findings(&self) -> Option<Findings> {
+    pub(super) fn decode_survivors(&self) -> Option<SurvivorSet> {
         let keys = self.committed_keys.iter().copied();
-        Some(Findings {
-            survivors: KeyFilter::decode(self.survivor_shift, &self.survivor_differences)?,
+        Some(SurvivorSet {
+            held_keys: KeyFilter::decode(self.survivor_shift, &self.survivor_differences)?,
             committed_keys: keys.map(ConnectionKey::from_bits).collect(),
         })
     }

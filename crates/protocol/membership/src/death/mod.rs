@@ -1,19 +1,19 @@
-//! Proofs of death, and the census that finds which connections have ended with a crashed node.
+//! Proofs of death, and the survivor query that finds which connections have ended with a crashed node.
 //!
 //! A process is dead when a later one holds its site address, or when an operator declares it dead.
 //! The later process draws that conclusion itself: it cannot have heard of its own successor, so a
-//! delayed message proves nothing false. One node then coordinates a [`Census`], and sends every
-//! member the verdict. Its cost is a few messages for each member, whatever the number of connections.
+//! delayed message proves nothing false. One node then coordinates a [`SurvivorQuery`], and sends every
+//! member the result. Its cost is a few messages for each member, whatever the number of connections.
 
 mod agreement;
-mod census;
 mod coordinator;
 mod declaration;
 mod delivery;
 mod drained;
 mod message;
-mod newcomers;
-mod roster;
+mod propagation;
+mod query;
+mod registry;
 mod silent_routers;
 mod subject;
 
@@ -22,17 +22,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use quic_handoff_routing::{
-    DeathTable, Endpoint, Incarnation, MemberState, QueryResult, Report, Role,
+    DeathTable, Endpoint, Incarnation, MemberState, QueryResult, Role, SurvivorReport,
 };
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{Instant, ServerId};
 
-pub use census::{Census, CensusProgress};
 use coordinator::Coordinator;
 use message::{Kind, Message};
-use newcomers::iter_listed_processes;
-use roster::{Process, Roster};
-use subject::{CensusRecord, Subject, Survey, select_coordinator};
+use propagation::iter_listed_processes;
+pub use query::{QueryProgress, SurvivorQuery};
+use registry::{Process, ProcessRegistry};
+use subject::{QueryRecord, QuerySubject, ReportRequest, select_coordinator};
 
 use super::peer::Peer;
 use super::{MemberInfo, Membership, TICK};
@@ -50,9 +50,9 @@ type Outbox = Vec<(Vec<Endpoint>, Message)>;
 pub(super) struct Deaths {
     /// Whether the local process never joins, and only proves its predecessors dead.
     pub is_reporter: bool,
-    roster: Roster,
+    registry: ProcessRegistry,
     reported_routers: silent_routers::ReportedRouters,
-    censuses: BTreeMap<Incarnation, CensusRecord>,
+    queries: BTreeMap<Incarnation, QueryRecord>,
     /// The processes whose successors were told of them since the latest tick.
     notified_predecessors: Vec<Incarnation>,
     /// The site addresses at which a peer may be the successor of an active process.
@@ -66,7 +66,7 @@ pub(super) struct Deaths {
     passed_version: u32,
     outbox: Outbox,
     has_work: bool,
-    has_survey_change: bool,
+    has_report_request_change: bool,
     last_tick: u64,
     is_table_stale: bool,
     table: Arc<DeathTable>,
@@ -80,7 +80,8 @@ impl Membership {
 
     /// Whether an operator has declared the local process dead. It must then stop.
     pub fn is_declared_dead(&self) -> bool {
-        (self.deaths.roster.get(self.local.endpoint.incarnation)).is_some_and(|local| local.is_dead)
+        (self.deaths.registry.get(self.local.endpoint.incarnation))
+            .is_some_and(|local| local.is_dead)
     }
 
     /// Keeps the local member from joining. By holding the site address, it still proves the earlier
@@ -92,14 +93,18 @@ impl Membership {
     /// The earlier processes of the local site address that are proven dead.
     pub fn list_predecessors(&self) -> Vec<Incarnation> {
         let address = self.local.endpoint.site_address;
-        let dead = self.deaths.roster.iter().filter(|process| process.is_dead);
+        let dead = self
+            .deaths
+            .registry
+            .iter()
+            .filter(|process| process.is_dead);
         let predecessors = dead.filter(|process| process.endpoint.site_address == address);
         predecessors.map(Process::incarnation).collect()
     }
 
-    /// How many nodes are silent, and neither drained nor proven dead. Each would delay a census.
+    /// How many nodes are silent, and neither drained nor proven dead. Each would delay a query.
     pub fn count_silent_nodes(&self) -> usize {
-        let processes = self.deaths.roster.iter();
+        let processes = self.deaths.registry.iter();
         processes.filter(|process| self.is_silent(process)).count()
     }
 
@@ -109,10 +114,10 @@ impl Membership {
             && !is_answering(&self.peers, &process.endpoint)
     }
 
-    /// Whether a node is silent, or a census is unfinished.
-    pub(super) fn may_await_verdict(&self) -> bool {
-        let mut censuses = self.deaths.censuses.values();
-        censuses.any(|record| record.verdict.is_none()) || self.count_silent_nodes() > 0
+    /// Whether a node is silent, or a query is unfinished.
+    pub(super) fn may_await_query_result(&self) -> bool {
+        let mut queries = self.deaths.queries.values();
+        queries.any(|record| record.result.is_none()) || self.count_silent_nodes() > 0
     }
 
     /// Whether the local node's interim node was silent at the latest tick, and neither drained nor
@@ -124,7 +129,7 @@ impl Membership {
     /// Tells each node about its silent interim node, which only its machine can prove dead. After
     /// a restart it may never have heard of that process.
     fn report_silent_interim_nodes(&mut self, now: Instant) {
-        let processes: Vec<_> = (self.deaths.roster.iter().copied())
+        let processes: Vec<_> = (self.deaths.registry.iter().copied())
             .filter(|process| process.server_id.is_interim() && self.is_silent(process))
             .collect();
         self.deaths.has_silent_interim_node = false;
@@ -150,7 +155,7 @@ impl Membership {
         ) {
             return;
         }
-        let processes = self.deaths.roster.iter().copied();
+        let processes = self.deaths.registry.iter().copied();
         let processes: Vec<_> = processes.filter(|it| self.is_silent(it)).collect();
         if !processes.is_empty() {
             let peers = self.peers.values().filter(|peer| peer.is_heard());
@@ -161,48 +166,60 @@ impl Membership {
 
     /// The dead processes that the workers must report on, whenever a new report is needed or the
     /// list shrinks. Pass reports that are made after this call to
-    /// [`answer_survey`](Self::answer_survey).
-    pub fn poll_surveys(&mut self) -> Option<Vec<(ServerId, Incarnation)>> {
-        std::mem::take(&mut self.deaths.has_survey_change).then(|| {
-            let censuses = self.deaths.censuses.values_mut();
-            let subjects = censuses.filter(|it| !it.surveys.is_empty()).map(|record| {
-                (record.surveys.values_mut()).for_each(|survey| survey.is_dispatched = true);
-                let process = record.subject.process;
-                (process.server_id, process.incarnation())
-            });
+    /// [`answer_report_request`](Self::answer_report_request).
+    pub fn poll_report_requests(&mut self) -> Option<Vec<(ServerId, Incarnation)>> {
+        std::mem::take(&mut self.deaths.has_report_request_change).then(|| {
+            let queries = self.deaths.queries.values_mut();
+            let subjects = queries
+                .filter(|it| !it.report_requests.is_empty())
+                .map(|record| {
+                    (record.report_requests.values_mut())
+                        .for_each(|report_request| report_request.is_dispatched = true);
+                    let process = record.subject.process;
+                    (process.server_id, process.incarnation())
+                });
             subjects.collect()
         })
     }
 
-    /// The dead processes for which [`answer_survey`](Self::answer_survey) is due.
-    pub fn list_open_surveys(&self) -> Vec<Incarnation> {
-        let censuses = self.deaths.censuses.iter();
-        let open =
-            censuses.filter(|(_, record)| record.surveys.values().any(|it| it.is_dispatched));
+    /// The dead processes for which [`answer_report_request`](Self::answer_report_request) is due.
+    pub fn list_open_report_requests(&self) -> Vec<Incarnation> {
+        let queries = self.deaths.queries.iter();
+        let open = queries
+            .filter(|(_, record)| record.report_requests.values().any(|it| it.is_dispatched));
         open.map(|(_, record)| record.subject.process.incarnation())
             .collect()
     }
 
     /// Sends the local node's report about `subject` to the coordinators that have asked for it.
-    pub fn answer_survey(&mut self, now: Instant, subject: Incarnation, report: &Report) {
+    pub fn answer_report_request(
+        &mut self,
+        now: Instant,
+        subject: Incarnation,
+        report: &SurvivorReport,
+    ) {
         self.observe_members(now);
         let mut due = Vec::new();
-        for record in self.deaths.censuses.values_mut() {
+        for record in self.deaths.queries.values_mut() {
             if record.subject.process.incarnation() == subject {
-                let surveys = record.surveys.extract_if(.., |_, it| it.is_dispatched);
-                due.extend(surveys.map(|(_, survey)| (record.subject.id, survey)));
+                let report_requests = record
+                    .report_requests
+                    .extract_if(.., |_, it| it.is_dispatched);
+                due.extend(
+                    report_requests.map(|(_, report_request)| (record.subject.id, report_request)),
+                );
             }
         }
-        for (id, survey) in due {
+        for (id, report_request) in due {
             self.deaths
-                .send_report(now, id, &survey, report, &self.peers);
+                .send_report(now, id, &report_request, report, &self.peers);
         }
-        (self.deaths.has_work, self.deaths.has_survey_change) = (true, true);
+        (self.deaths.has_work, self.deaths.has_report_request_change) = (true, true);
     }
 
     /// Whether `info` is from a dead process, which is then told so.
     pub(super) fn reject_dead_sender(&mut self, now: Instant, info: &MemberInfo) -> bool {
-        let sender = self.deaths.roster.get(info.endpoint.incarnation);
+        let sender = self.deaths.registry.get(info.endpoint.incarnation);
         let Some(&sender) = sender.filter(|sender| sender.is_dead) else {
             return false;
         };
@@ -235,7 +252,7 @@ impl Membership {
             self.deaths.has_work = true;
         }
         while std::mem::take(&mut self.deaths.has_work) {
-            self.advance_censuses(now, std::mem::take(&mut is_tick));
+            self.advance_queries(now, std::mem::take(&mut is_tick));
             self.send_death_messages(now);
         }
         if std::mem::take(&mut self.deaths.is_table_stale) || self.deaths.has_unlisted_issuer() {
@@ -246,8 +263,8 @@ impl Membership {
 
     fn handle_death_message(&mut self, now: Instant, message: Message) -> Option<()> {
         let (sender, subject) = (message.decode_sender()?, Incarnation(message.subject));
-        let (mut processes, findings) =
-            (message.decode_processes(now)?, message.decode_findings()?);
+        let (mut processes, survivors) =
+            (message.decode_processes(now)?, message.decode_survivors()?);
         let kind = Kind::try_from(message.kind).ok()?;
         if kind == Kind::Report && Mutation::IgnoreUnknownProcesses.is_active() {
             processes.clear();
@@ -263,27 +280,28 @@ impl Membership {
             deaths.outbox.push((vec![sender], notice));
         }
         for (worker, serial) in message.decode_unresolved_ids() {
-            deaths.start_census_of_issuer(worker, serial);
+            deaths.start_query_of_issuer(worker, serial);
         }
-        if let (Kind::Notice | Kind::Survey | Kind::Verdict, &[process]) = (kind, &processes[..])
+        if let (Kind::Notice | Kind::ReportRequest | Kind::Result, &[process]) =
+            (kind, &processes[..])
             && subject != Incarnation::UNKNOWN
         {
             let (id, id_limit) = (subject, message.id_limit);
             let create_record = || {
-                CensusRecord::new(Subject {
+                QueryRecord::new(QuerySubject {
                     id,
                     process,
                     id_limit,
                 })
             };
-            deaths.censuses.entry(id).or_insert_with(create_record);
+            deaths.queries.entry(id).or_insert_with(create_record);
         }
-        let Some(record) = deaths.censuses.get_mut(&subject) else {
+        let Some(record) = deaths.queries.get_mut(&subject) else {
             return Some(());
         };
         match (kind, &mut record.coordinator) {
-            (Kind::Survey, _) => {
-                let survey = Survey {
+            (Kind::ReportRequest, _) => {
+                let report_request = ReportRequest {
                     coordinator: sender,
                     round: message.round,
                     active: message.active,
@@ -294,70 +312,74 @@ impl Membership {
                     (self.deaths).send_report(
                         now,
                         subject,
-                        &survey,
-                        &Report::default(),
+                        &report_request,
+                        &SurvivorReport::default(),
                         &self.peers,
                     );
                 } else {
-                    deaths.has_survey_change |= record.record_survey(survey);
+                    deaths.has_report_request_change |=
+                        record.record_report_request(report_request);
                 }
             }
             (Kind::Report, Some(coordinator)) => {
                 let version = message.version;
-                let report = Report { version, findings };
-                (coordinator.census).record_report(message.round, sender.incarnation, &report);
+                let report = SurvivorReport { version, survivors };
+                (coordinator.query).record_report(message.round, sender.incarnation, &report);
             }
-            (Kind::Verdict, _) => {
-                if record.verdict.is_none() {
-                    (record.verdict, deaths.is_table_stale) = (Some(Arc::new(findings)), true);
+            (Kind::Result, _) => {
+                if record.result.is_none() {
+                    (record.result, deaths.is_table_stale) = (Some(Arc::new(survivors)), true);
                 }
                 record.age_ticks = record
                     .age_ticks
                     .max(message.age_ticks.min(CRASH_LIFETIME_TICKS));
-                record.record_verdict_ack(sender.incarnation);
-                let ack = Message::new(Kind::VerdictAck, subject, &[], now);
+                record.record_result_ack(sender.incarnation);
+                let ack = Message::new(Kind::ResultAck, subject, &[], now);
                 deaths.outbox.push((vec![sender], ack));
             }
             (Kind::Notice, _) => {
-                if let Some(verdict) = record.build_verdict(now) {
-                    deaths.outbox.push((vec![sender], verdict));
+                if let Some(result) = record.build_result(now) {
+                    deaths.outbox.push((vec![sender], result));
                 }
             }
-            (Kind::VerdictAck, _) => record.record_verdict_ack(sender.incarnation),
+            (Kind::ResultAck, _) => record.record_result_ack(sender.incarnation),
             _ => {}
         }
         Some(())
     }
 
-    /// Adds `process` to the roster, and returns what is now known about it.
+    /// Adds `process` to the registry, and returns what is now known about it.
     fn merge_process(&mut self, now: Instant, mut process: Process) -> Process {
         let (local, endpoint) = (&self.local.endpoint, process.endpoint);
         process.is_dead |= endpoint.site_address == local.site_address
             && endpoint.incarnation != local.incarnation;
         let deaths = &mut self.deaths;
         deaths.contested_addresses.insert(endpoint.site_address);
-        if let Some(dead) = deaths.roster.merge(now, process) {
+        if let Some(dead) = deaths.registry.merge(now, process) {
             tracing::info!(node = %dead.server_id, incarnation = %dead.incarnation(), "a process is proven dead");
             (deaths.has_work, deaths.is_table_stale) = (true, true);
             if !dead.is_drained && dead.compute_proof_age(now) < TICK * CRASH_LIFETIME_TICKS {
-                deaths.censuses.insert(
+                deaths.queries.insert(
                     dead.incarnation(),
-                    CensusRecord::new(Subject::new_crashed(dead)),
+                    QueryRecord::new(QuerySubject::new_crashed(dead)),
                 );
             }
             (self.peers).retain(|_, peer| peer.info.endpoint.incarnation != endpoint.incarnation);
         }
-        *deaths.roster.get(endpoint.incarnation).unwrap_or(&process)
+        *deaths
+            .registry
+            .get(endpoint.incarnation)
+            .unwrap_or(&process)
     }
 
     fn observe_members(&mut self, now: Instant) {
-        let roster = &self.deaths.roster;
+        let registry = &self.deaths.registry;
         let recorded_peers = self.peers.values_mut().filter(|peer| {
-            !peer.awaits_listing() || roster.get(peer.info.endpoint.incarnation).is_some()
+            !peer.awaits_listing() || registry.get(peer.info.endpoint.incarnation).is_some()
         });
         let changed_peers = recorded_peers.filter_map(|peer| {
             let version = peer.state_version;
-            (std::mem::replace(&mut peer.roster_version, version) != version)
+            (std::mem::replace(&mut peer.registry_version, version) != version)
                 .then_some((&peer.info, version))
         });
         let members = changed_peers.chain([(&self.local, self.state_version)]);
@@ -365,7 +387,7 @@ impl Membership {
             .filter_map(|(info, state_version)| Process::from_member(now, info, state_version))
             .collect();
         for process in processes {
-            self.deaths.roster.merge(now, process);
+            self.deaths.registry.merge(now, process);
         }
     }
 
@@ -376,7 +398,7 @@ impl Membership {
         if addresses.is_empty() {
             return;
         }
-        for &process in deaths.roster.iter().filter(|process| process.is_active()) {
+        for &process in deaths.registry.iter().filter(|process| process.is_active()) {
             let address = process.endpoint.site_address;
             let peer = addresses.get(&address).and_then(|it| self.peers.get(it));
             let Some(peer) =
@@ -398,24 +420,24 @@ impl Membership {
         }
     }
 
-    fn advance_censuses(&mut self, now: Instant, is_tick: bool) {
+    fn advance_queries(&mut self, now: Instant, is_tick: bool) {
         let Deaths {
-            roster,
-            censuses,
+            registry,
+            queries,
             outbox,
             is_table_stale,
             ..
         } = &mut self.deaths;
         let (local, peers) = (self.local.endpoint, &self.peers);
-        for record in censuses.values_mut() {
+        for record in queries.values_mut() {
             let subject = record.subject;
             // A member that has missed a drain takes the restart for a crash.
-            if record.verdict.is_none() && roster.get(subject.id).is_some_and(|it| it.is_drained) {
+            if record.result.is_none() && registry.get(subject.id).is_some_and(|it| it.is_drained) {
                 continue;
             }
-            if record.verdict.is_none()
+            if record.result.is_none()
                 && record.coordinator.is_none()
-                && let Some(node) = select_coordinator(record, &local, roster, peers)
+                && let Some(node) = select_coordinator(record, &local, registry, peers)
             {
                 if node.incarnation == local.incarnation {
                     record.coordinator = Some(Coordinator::new(subject));
@@ -424,42 +446,42 @@ impl Membership {
                     outbox.push((vec![node], notice));
                 }
             }
-            if record.verdict.is_none()
+            if record.result.is_none()
                 && let Some(coordinator) = &mut record.coordinator
             {
-                record.verdict = coordinator.advance_census((now, is_tick), roster, peers, outbox);
-                if record.verdict.is_some() {
+                record.result = coordinator.advance_query((now, is_tick), registry, peers, outbox);
+                if record.result.is_some() {
                     tracing::info!(node = %subject.process.server_id, "every node has reported; the node's ended connections are reset");
                     *is_table_stale = true;
                 }
             }
-            outbox.extend(record.distribute_verdict((now, is_tick), peers));
+            outbox.extend(record.distribute_result((now, is_tick), peers));
         }
     }
 }
 
 impl Deaths {
-    /// The crashed processes that have a verdict.
-    fn iter_crashes(&self) -> impl Iterator<Item = &CensusRecord> {
-        (self.censuses.values()).filter(|it| it.verdict.is_some() && it.subject.id_limit.is_none())
+    /// The crashed processes that have a result.
+    fn iter_crashes(&self) -> impl Iterator<Item = &QueryRecord> {
+        (self.queries.values()).filter(|it| it.result.is_some() && it.subject.id_limit.is_none())
     }
 
-    /// Whether the table lacks a process whose IDs could be taken for those of a verdict's subject.
+    /// Whether the table lacks a process whose IDs could be taken for those of a result's subject.
     fn has_unlisted_issuer(&self) -> bool {
-        (self.table.count_issuers()).is_some_and(|count| count != self.roster.count_processes())
+        (self.table.count_issuers()).is_some_and(|count| count != self.registry.count_processes())
     }
 
     fn advance_tick(&mut self, now: Instant) {
         self.notified_predecessors.clear();
         self.has_reported_ids = false;
         if self.last_tick.is_multiple_of(CRASH_LIFETIME_TICKS.into()) {
-            self.roster.remove_expired(now);
+            self.registry.remove_expired(now);
             self.is_table_stale |= !self.table.list_dead().is_empty();
         }
-        self.censuses.retain(|_, record| {
+        self.queries.retain(|_, record| {
             record.age_ticks += 1;
             let is_expired = record.age_ticks >= CRASH_LIFETIME_TICKS;
-            self.has_survey_change |= is_expired;
+            self.has_report_request_change |= is_expired;
             self.is_table_stale |= is_expired;
             !is_expired
         });
@@ -469,50 +491,56 @@ impl Deaths {
         &mut self,
         now: Instant,
         subject: Incarnation,
-        survey: &Survey,
-        report: &Report,
+        report_request: &ReportRequest,
+        report: &SurvivorReport,
         peers: &Peers,
     ) {
-        let is_listed = |it: &Process| survey.active.binary_search(&it.incarnation().0).is_ok();
-        let disputed = self.roster.iter().filter(|it| {
+        let is_listed = |it: &Process| {
+            report_request
+                .active
+                .binary_search(&it.incarnation().0)
+                .is_ok()
+        };
+        let disputed = self.registry.iter().filter(|it| {
             it.is_active() != is_listed(it) || it.is_drained && it.incarnation() == subject
         });
         let unlisted = (peers.values().filter(|peer| peer.awaits_listing()))
             .filter_map(|peer| Process::from_member(now, &peer.info, peer.state_version));
         let unrecorded = (iter_listed_processes(peers).map(|(_, process)| process))
             .chain(unlisted)
-            .filter(|it| !is_listed(it) && self.roster.get(it.incarnation()).is_none());
+            .filter(|it| !is_listed(it) && self.registry.get(it.incarnation()).is_none());
         let disputed: Vec<_> = disputed.copied().chain(unrecorded).collect();
         let message = Message {
-            round: survey.round,
+            round: report_request.round,
             version: report.version,
-            ..Message::new(Kind::Report, subject, &disputed, now).with_findings(&report.findings)
+            ..Message::new(Kind::Report, subject, &disputed, now).with_survivors(&report.survivors)
         };
-        self.outbox.push((vec![survey.coordinator], message));
+        self.outbox
+            .push((vec![report_request.coordinator], message));
     }
 
     fn build_table(&self, now: Instant, local: &Endpoint) -> DeathTable {
-        let verdicts: Vec<_> = (self.censuses.values())
+        let results: Vec<_> = (self.queries.values())
             .filter_map(|record| {
                 Some(QueryResult {
                     query_id: record.subject.id,
                     process: record.subject.process.incarnation(),
                     id_limit: record.subject.id_limit,
-                    findings: record.verdict.clone()?,
+                    survivors: record.result.clone()?,
                 })
             })
             .collect();
-        let issuers: Vec<_> = (self.roster.iter().filter(|_| !verdicts.is_empty()))
+        let issuers: Vec<_> = (self.registry.iter().filter(|_| !results.is_empty()))
             .map(|it| (it.server_id, it.incarnation(), it.compute_age(now)))
             .collect();
 
-        let dead = self.roster.iter().filter(|process| process.is_dead);
+        let dead = self.registry.iter().filter(|process| process.is_dead);
         let predecessor = (self.iter_crashes().map(|record| record.subject.process))
             .filter(|process| process.endpoint.site_address == local.site_address)
             .min_by_key(|process| process.compute_age(now));
         DeathTable::new(
             dead.map(Process::incarnation).collect(),
-            verdicts,
+            results,
             predecessor.map(|process| process.incarnation()),
             issuers,
         )

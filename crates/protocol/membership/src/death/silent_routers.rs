@@ -11,7 +11,7 @@ use crate::{MemberInfo, Membership};
 
 use quic_handoff_routing::{MemberState, Role};
 
-/// The most routers that are taken on another member's word.
+/// The most routers that are accepted from other members' messages.
 const MAX_REPORTED_COUNT: usize = 64;
 /// Each sender shortens a lifetime by this much, so that a message's delay cannot extend it.
 const HOP_TICKS: u32 = 10;

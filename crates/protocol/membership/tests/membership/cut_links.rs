@@ -5,7 +5,7 @@ use std::time::Duration;
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::ServerId;
 
-use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_verdicts};
+use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_results};
 use crate::virtual_site::VirtualSite;
 
 fn get_relay(site: &VirtualSite, observer: usize, node: u16) -> Option<u16> {
@@ -74,7 +74,7 @@ fn two_quick_restarts_of_a_node_are_no_cut_link() {
 }
 
 #[test]
-fn census_crosses_a_cut_link_between_the_only_survivors() {
+fn query_crosses_a_cut_link_between_the_only_survivors() {
     for links in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
         let mut site = VirtualSite::start(3, 1, Duration::ZERO);
         site.cut_links.extend(links);
@@ -83,7 +83,7 @@ fn census_crosses_a_cut_link_between_the_only_survivors() {
         site.members[2].become_reporter();
         site.run_until(SECOND, |site| site.members[3].deaths().is_proven_dead(dead));
         site.stopped.insert(2);
-        wait_for_verdicts(&mut site, dead, SECOND);
+        wait_for_results(&mut site, dead, SECOND);
         assert_eq!(site.members[0].count_silent_nodes(), 0);
     }
 }
@@ -96,7 +96,10 @@ fn isolated_node_declares_no_death() {
     let error = site.members[0]
         .declare_dead(site.now, ServerId(2))
         .unwrap_err();
-    assert!(error.contains("hears no router"), "{error}");
+    assert!(
+        error.contains("receives no heartbeat from any router"),
+        "{error}"
+    );
     site.cut_links.clear();
     site.run_for(2 * SECOND);
     assert!(
@@ -163,7 +166,7 @@ fn last_node_accepts_the_declarations_of_all_others_unless_one_has_answered_sinc
         assert_eq!(result.is_err(), has_answered, "{result:?}");
         site.run_for(SECOND);
         assert_eq!(
-            dead.map(|it| site.members[0].deaths().has_verdict(it)),
+            dead.map(|it| site.members[0].deaths().has_query_result(it)),
             [!has_answered; 2]
         );
     }

@@ -1,4 +1,4 @@
-//! Proofs of death, and the census that follows one.
+//! Proofs of death, and the survivor query that follows one.
 
 use std::time::Duration;
 
@@ -21,49 +21,49 @@ pub fn restart_node(site: &mut VirtualSite, index: usize) -> Incarnation {
     incarnation
 }
 
-/// How many running nodes have the verdict on `dead`, and how many are running.
-pub fn count_verdicts(site: &VirtualSite, dead: Incarnation) -> (usize, usize) {
+/// How many running nodes have the result on `dead`, and how many are running.
+pub fn count_results(site: &VirtualSite, dead: Incarnation) -> (usize, usize) {
     let nodes = (site.members.iter().enumerate())
         .filter(|(index, it)| !site.stopped.contains(index) && it.local().role != Role::Router)
-        .map(|(_, node)| node.table().deaths().has_verdict(dead));
+        .map(|(_, node)| node.table().deaths().has_query_result(dead));
     (nodes.clone().filter(|&has| has).count(), nodes.count())
 }
 
 #[track_caller]
-pub fn wait_for_verdicts(site: &mut VirtualSite, dead: Incarnation, timeout: Duration) {
+pub fn wait_for_results(site: &mut VirtualSite, dead: Incarnation, timeout: Duration) {
     site.run_until(timeout, |site| {
-        let (verdict_count, node_count) = count_verdicts(site, dead);
-        verdict_count == node_count
+        let (result_count, node_count) = count_results(site, dead);
+        result_count == node_count
     });
 }
 
 #[test]
-fn restart_gives_every_node_the_verdict_within_milliseconds() {
+fn restart_gives_every_node_the_result_within_milliseconds() {
     for node_count in [2, 4, 40] {
         let mut site = VirtualSite::start(node_count, 1, Duration::ZERO);
         let dead = restart_node(&mut site, 1);
-        wait_for_verdicts(&mut site, dead, SECOND / 20);
+        wait_for_results(&mut site, dead, SECOND / 20);
         assert!(site.members.iter().all(|it| !it.is_declared_dead()));
     }
 }
 
 #[test]
-fn verdict_arrives_despite_loss() {
+fn result_arrives_despite_loss() {
     let mut site = VirtualSite::start(12, 2, Duration::ZERO);
     site.loss_rate = 0.1;
     let dead = restart_node(&mut site, 5);
-    wait_for_verdicts(&mut site, dead, 5 * SECOND);
+    wait_for_results(&mut site, dead, 5 * SECOND);
 }
 
 #[test]
-fn silence_proves_no_death_and_blocks_a_verdict_until_the_operator_declares_it() {
+fn silence_proves_no_death_and_blocks_a_result_until_the_operator_declares_it() {
     let mut site = VirtualSite::start(4, 1, Duration::ZERO);
     let silent = get_incarnation(&site, 3);
     site.stopped.insert(3);
     assert!(site.members[0].declare_dead(site.now, ServerId(3)).is_err());
     let dead = restart_node(&mut site, 1);
     site.run_while_asserting(30 * SECOND, |site| {
-        count_verdicts(site, dead).0 == 0
+        count_results(site, dead).0 == 0
             && (site.members.iter()).all(|member| !member.table().is_proven_dead(silent))
     });
     assert_eq!(
@@ -72,8 +72,8 @@ fn silence_proves_no_death_and_blocks_a_verdict_until_the_operator_declares_it()
     );
     let declared = site.members[0].declare_dead(site.now, ServerId(3));
     assert_eq!(declared, Ok(vec![silent]));
-    wait_for_verdicts(&mut site, silent, SECOND / 20);
-    wait_for_verdicts(&mut site, dead, SECOND / 20);
+    wait_for_results(&mut site, silent, SECOND / 20);
+    wait_for_results(&mut site, dead, SECOND / 20);
 
     site.stopped.remove(&3);
     site.run_until(SECOND, |site| site.members[3].is_declared_dead());
@@ -81,17 +81,17 @@ fn silence_proves_no_death_and_blocks_a_verdict_until_the_operator_declares_it()
 }
 
 #[test]
-fn paused_node_delays_the_verdict_until_it_resumes() {
+fn paused_node_delays_the_result_until_it_resumes() {
     let mut site = VirtualSite::start(4, 1, Duration::ZERO);
     site.stopped.insert(2);
     let dead = restart_node(&mut site, 1);
-    site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+    site.run_while_asserting(3 * SECOND, |site| count_results(site, dead).0 == 0);
     site.stopped.remove(&2);
-    wait_for_verdicts(&mut site, dead, 2 * SECOND);
+    wait_for_results(&mut site, dead, 2 * SECOND);
 }
 
 #[test]
-fn node_that_only_a_router_has_heard_blocks_the_verdict() {
+fn node_that_only_a_router_has_heard_blocks_the_result() {
     let mut site = VirtualSite::start(3, 1, Duration::ZERO);
     site.cut_links.extend([(4, 1), (1, 4), (4, 2), (2, 4)]);
     site.stopped.extend([1, 2]);
@@ -101,36 +101,36 @@ fn node_that_only_a_router_has_heard_blocks_the_verdict() {
     site.stopped = [0, 4].into();
     site.run_while_asserting(2 * SECOND, |_| true);
     let dead = restart_node(&mut site, 0);
-    site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+    site.run_while_asserting(3 * SECOND, |site| count_results(site, dead).0 == 0);
     assert!(site.members[1].table().is_proven_dead(dead));
     site.cut_links.clear();
     site.stopped.clear();
-    wait_for_verdicts(&mut site, dead, 3 * SECOND);
+    wait_for_results(&mut site, dead, 3 * SECOND);
 }
 
 #[test]
-fn drained_node_that_is_powered_off_blocks_nothing_and_needs_no_census() {
+fn drained_node_that_is_powered_off_blocks_nothing_and_needs_no_query() {
     let mut site = VirtualSite::start(4, 1, Duration::ZERO);
     site.members[3].set_state(MemberState::Drained);
     site.run_until(SECOND, |site| site.members[3].is_state_applied_by_nodes());
     site.stopped.insert(3);
     site.run_while_asserting(2 * SECOND, |_| true);
     let dead = restart_node(&mut site, 1);
-    wait_for_verdicts(&mut site, dead, SECOND / 20);
+    wait_for_results(&mut site, dead, SECOND / 20);
     let drained = restart_node(&mut site, 3);
-    site.run_while_asserting(SECOND, |site| count_verdicts(site, drained).0 == 0);
+    site.run_while_asserting(SECOND, |site| count_results(site, drained).0 == 0);
 }
 
 #[test]
-fn reporter_proves_the_death_without_joining_and_a_later_process_gets_the_verdict() {
+fn reporter_proves_the_death_without_joining_and_a_later_process_gets_the_result() {
     let mut site = VirtualSite::start(4, 1, Duration::ZERO);
     let dead = restart_node(&mut site, 2);
     site.members[2].become_reporter();
-    wait_for_verdicts(&mut site, dead, SECOND / 20);
+    wait_for_results(&mut site, dead, SECOND / 20);
     assert_eq!(site.members[2].list_predecessors(), [dead]);
     site.run_while_asserting(SECOND, |site| site.get_entry(4, 2).is_none());
     restart_node(&mut site, 2);
-    wait_for_verdicts(&mut site, dead, SECOND / 20);
+    wait_for_results(&mut site, dead, SECOND / 20);
 }
 
 #[test]
@@ -150,12 +150,12 @@ fn delayed_heartbeat_of_the_predecessor_does_not_kill_its_successor() {
     site.run_while_asserting(2 * SECOND, |site| {
         (site.members.iter()).all(|member| !member.table().is_proven_dead(successor))
     });
-    assert_eq!(count_verdicts(&site, dead), (3, 3));
+    assert_eq!(count_results(&site, dead), (3, 3));
 }
 
 /// The datagrams that the restart of a crashed node costs beyond that of a drained one, for each
 /// member.
-fn measure_census_cost(node_count: usize) -> f64 {
+fn measure_query_cost(node_count: usize) -> f64 {
     let count_datagrams = |state| {
         let mut site = VirtualSite::start(node_count, 1, Duration::ZERO);
         site.members[1].set_state(state);
@@ -170,7 +170,7 @@ fn measure_census_cost(node_count: usize) -> f64 {
         let initial_count = sum_counters(&site);
         site.run_while_asserting(SECOND, |_| true);
         assert_eq!(
-            count_verdicts(&site, dead).0 == node_count,
+            count_results(&site, dead).0 == node_count,
             state != MemberState::Drained
         );
         (sum_counters(&site) - initial_count) as f64
@@ -181,43 +181,43 @@ fn measure_census_cost(node_count: usize) -> f64 {
 }
 
 #[test]
-fn census_costs_each_member_a_few_datagrams() {
+fn query_costs_each_member_a_few_datagrams() {
     for node_count in [4, 40] {
-        assert!(measure_census_cost(node_count) < 16.0);
+        assert!(measure_query_cost(node_count) < 16.0);
     }
 }
 
 #[test]
 #[ignore = "needs a release build to be quick"]
-fn census_costs_each_member_a_few_datagrams_at_400_nodes() {
-    assert!(measure_census_cost(400) < 16.0);
+fn query_costs_each_member_a_few_datagrams_at_400_nodes() {
+    assert!(measure_query_cost(400) < 16.0);
 }
 
 #[test]
-fn any_cut_link_between_two_nodes_only_delays_the_verdict() {
+fn any_cut_link_between_two_nodes_only_delays_the_result() {
     for (first, second) in (1..5).flat_map(|first| (first + 1..5).map(move |it| (first, it))) {
         let mut site = VirtualSite::start(5, 1, Duration::ZERO);
         site.cut_links.extend([(first, second), (second, first)]);
         let dead = restart_node(&mut site, 2);
-        wait_for_verdicts(&mut site, dead, 2 * SECOND);
+        wait_for_results(&mut site, dead, 2 * SECOND);
     }
 }
 
 #[test]
-fn silent_node_is_counted_and_is_surveyed_as_soon_as_it_returns() {
+fn silent_node_is_counted_and_is_report_requested_as_soon_as_it_returns() {
     let mut site = VirtualSite::start(4, 1, Duration::ZERO);
     site.stopped.insert(2);
     let dead = restart_node(&mut site, 1);
     site.run_while_asserting(Duration::from_millis(3100), |_| true);
     assert_eq!(site.members[0].count_silent_nodes(), 1);
     site.stopped.remove(&2);
-    wait_for_verdicts(&mut site, dead, SECOND / 20);
+    wait_for_results(&mut site, dead, SECOND / 20);
     assert_eq!(site.members[0].count_silent_nodes(), 0);
 }
 
 /// Every 150 ms one node drains, an earlier one stops, and a still earlier one starts again.
 #[test]
-fn census_ends_during_a_fast_rollout() {
+fn query_ends_during_a_fast_rollout() {
     let mut site = VirtualSite::start(100, 2, Duration::ZERO);
     site.run_while_asserting(3 * SECOND, |_| true);
     site.loss_rate = 0.01;
@@ -236,7 +236,7 @@ fn census_ends_during_a_fast_rollout() {
     assert!(
         site.members[30..]
             .iter()
-            .all(|it| it.deaths().has_verdict(dead))
+            .all(|it| it.deaths().has_query_result(dead))
     );
 }
 
@@ -257,12 +257,12 @@ fn start_site_with_a_stale_node() -> (VirtualSite, Incarnation) {
 }
 
 #[test]
-fn stopped_node_whose_drain_one_member_has_missed_blocks_no_verdict() {
+fn stopped_node_whose_drain_one_member_has_missed_blocks_no_result() {
     for index in [1, 2, 5, 6, 7] {
         let (mut site, _) = start_site_with_a_stale_node();
         let dead = restart_node(&mut site, index);
         site.run_until(SECOND, |site| site.members[4].deaths().is_proven_dead(dead));
-        wait_for_verdicts(&mut site, dead, SECOND / 3);
+        wait_for_results(&mut site, dead, SECOND / 3);
     }
 }
 
@@ -270,11 +270,11 @@ fn stopped_node_whose_drain_one_member_has_missed_blocks_no_verdict() {
 fn restart_of_a_node_whose_drain_one_member_has_missed_is_no_crash() {
     let (mut site, drained) = start_site_with_a_stale_node();
     restart_node(&mut site, 3);
-    site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, drained).0 == 0);
+    site.run_while_asserting(3 * SECOND, |site| count_results(site, drained).0 == 0);
 }
 
 #[test]
-fn census_of_a_drained_node_covers_no_id_that_it_issues_later() {
+fn query_of_a_drained_node_covers_no_id_that_it_issues_later() {
     let mut site = VirtualSite::start(4, 0, Duration::ZERO);
     let (worker, drained) = (create_worker_id(3, 0), get_incarnation(&site, 3));
     let mut issuer = IdIssuer::new(create_id_keyring(IdFormat::Encrypted), worker, drained);
@@ -301,7 +301,7 @@ fn census_of_a_drained_node_covers_no_id_that_it_issues_later() {
         site.run_while_asserting(SECOND, |_| true);
     }
     let dead = restart_node(&mut site, 1);
-    wait_for_verdicts(&mut site, dead, SECOND);
+    wait_for_results(&mut site, dead, SECOND);
     site.members[2].report_unresolved_ids(site.now, &ids);
     site.run_until(SECOND / 20, |site| has_ended(site, &earlier));
     assert!(!has_ended(&site, &later));
@@ -319,7 +319,7 @@ fn declaration_covers_the_interim_node() {
         assert_eq!(declared.ok().map(|it| it.len()), expected_count);
     }
     let interim = get_incarnation(&site, 4);
-    wait_for_verdicts(&mut site, interim, SECOND / 20);
+    wait_for_results(&mut site, interim, SECOND / 20);
 }
 
 #[test]
@@ -352,7 +352,7 @@ fn ids_of_a_successor_are_not_taken_for_those_of_the_crashed_process() {
         site.stopped.insert(1);
         site.run_while_asserting(2 * SECOND, |_| true);
         site.members[0].declare_dead(site.now, ServerId(1)).unwrap();
-        wait_for_verdicts(&mut site, dead, SECOND);
+        wait_for_results(&mut site, dead, SECOND);
         restart_node(&mut site, 1);
         site.run_while_asserting(SECOND, |_| true);
 

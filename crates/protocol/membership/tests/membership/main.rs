@@ -1,14 +1,14 @@
 //! Tests of the public API.
 
 mod altered_heartbeats;
-mod census_model;
 mod cut_links;
 mod deaths;
+mod join_validation;
 mod large_sites;
 mod load;
 mod membership;
+mod query_model;
 mod restarts;
-mod unfit_nodes;
 mod virtual_site;
 
 use std::sync::Arc;

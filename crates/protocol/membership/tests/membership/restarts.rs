@@ -5,7 +5,7 @@ use std::time::Duration;
 use quic_handoff_routing::{MemberState, Role};
 use quic_handoff_types::ServerId;
 
-use crate::deaths::{SECOND, count_verdicts, get_incarnation, restart_node, wait_for_verdicts};
+use crate::deaths::{SECOND, count_results, get_incarnation, restart_node, wait_for_results};
 use crate::virtual_site::{VirtualSite, get_address};
 
 fn restart_in_turn(site: &mut VirtualSite, indexes: &[usize]) {
@@ -18,7 +18,7 @@ fn restart_in_turn(site: &mut VirtualSite, indexes: &[usize]) {
 }
 
 #[test]
-fn paused_node_blocks_the_verdict_after_every_other_member_has_crashed_in_turn() {
+fn paused_node_blocks_the_result_after_every_other_member_has_crashed_in_turn() {
     for delay in [Duration::ZERO, SECOND] {
         let mut site = VirtualSite::start(2, 1, Duration::ZERO);
         site.stopped.insert(1);
@@ -26,41 +26,41 @@ fn paused_node_blocks_the_verdict_after_every_other_member_has_crashed_in_turn()
         site.start_member(2, Role::Router);
         site.run_for(SECOND);
         let dead = restart_node(&mut site, 0);
-        site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+        site.run_while_asserting(3 * SECOND, |site| count_results(site, dead).0 == 0);
         site.stopped.clear();
-        wait_for_verdicts(&mut site, dead, 2 * SECOND);
+        wait_for_results(&mut site, dead, 2 * SECOND);
     }
 }
 
 #[test]
-fn paused_node_blocks_the_verdict_if_every_other_member_crashes_before_it_is_suspect() {
+fn paused_node_blocks_the_result_if_every_other_member_crashes_before_it_is_suspect() {
     for interval_ms in [6, 20, 100, 300] {
         let mut site = VirtualSite::start(2, 1, Duration::ZERO);
         site.stopped.insert(1);
         site.start_member(2, Role::Router);
         site.run_for(Duration::from_millis(interval_ms));
         let dead = restart_node(&mut site, 0);
-        site.run_while_asserting(3 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+        site.run_while_asserting(3 * SECOND, |site| count_results(site, dead).0 == 0);
         site.stopped.clear();
-        wait_for_verdicts(&mut site, dead, 2 * SECOND);
+        wait_for_results(&mut site, dead, 2 * SECOND);
     }
 }
 
 #[test]
-fn verdict_outlives_a_rolling_restart_and_expires_on_time() {
+fn result_outlives_a_rolling_restart_and_expires_on_time() {
     let mut site = VirtualSite::start(3, 0, Duration::ZERO);
     let dead = restart_node(&mut site, 1);
-    wait_for_verdicts(&mut site, dead, SECOND);
+    wait_for_results(&mut site, dead, SECOND);
     site.run_for(60 * SECOND);
     restart_in_turn(&mut site, &[0, 1, 2, 0]);
-    assert_eq!(count_verdicts(&site, dead), (3, 3));
-    let elapsed = site.run_until(540 * SECOND, |site| count_verdicts(site, dead).0 == 0);
+    assert_eq!(count_results(&site, dead), (3, 3));
+    let elapsed = site.run_until(540 * SECOND, |site| count_results(site, dead).0 == 0);
     assert!(elapsed > 530 * SECOND, "{elapsed:?}");
 }
 
 #[test]
 fn declared_node_is_told_of_its_death_after_a_rolling_restart() {
-    // The second delay outlasts the verdict.
+    // The second delay outlasts the result.
     for delay in [SECOND, 610 * SECOND] {
         let mut site = VirtualSite::start(3, 0, Duration::ZERO);
         let dead = get_incarnation(&site, 2);
@@ -69,7 +69,7 @@ fn declared_node_is_told_of_its_death_after_a_rolling_restart() {
         site.members[0].declare_dead(site.now, ServerId(2)).unwrap();
         site.run_for(delay);
         restart_in_turn(&mut site, &[0, 1, 0]);
-        assert_eq!(count_verdicts(&site, dead).0 > 0, delay == SECOND);
+        assert_eq!(count_results(&site, dead).0 > 0, delay == SECOND);
         site.stopped.clear();
         site.run_until(2 * SECOND, |site| site.members[2].is_declared_dead());
     }
@@ -86,8 +86,8 @@ fn process_that_was_replaced_from_another_address_can_be_declared_dead() {
         site.run_for(SECOND);
         let declared = site.members[declarer].declare_dead(site.now, ServerId(2));
         assert_eq!(declared, Ok(vec![dead]));
-        wait_for_verdicts(&mut site, dead, SECOND);
-        site.run_until(SECOND, |site| !site.members[4].local().is_withheld);
+        wait_for_results(&mut site, dead, SECOND);
+        site.run_until(SECOND, |site| !site.members[4].local().is_traffic_disabled);
         assert!(
             site.members[declarer]
                 .declare_dead(site.now, ServerId(2))
@@ -99,7 +99,7 @@ fn process_that_was_replaced_from_another_address_can_be_declared_dead() {
 
 /// The new router has the first heartbeat of node 0, but not yet its member list.
 #[test]
-fn census_spares_a_paused_node_whose_last_peer_crashes_before_it_sends_its_member_list() {
+fn query_spares_a_paused_node_whose_last_peer_crashes_before_it_sends_its_member_list() {
     for interval_ms in 1..10 {
         let mut site = VirtualSite::start(2, 1, Duration::ZERO);
         site.stopped.insert(1);
@@ -108,19 +108,19 @@ fn census_spares_a_paused_node_whose_last_peer_crashes_before_it_sends_its_membe
         let dead = restart_node(&mut site, 0);
         site.run_for(3 * SECOND);
         assert_eq!(
-            count_verdicts(&site, dead).0,
+            count_results(&site, dead).0,
             0,
-            "the census ended without the paused node"
+            "the survivor query ended without the paused node"
         );
         site.stopped.clear();
-        wait_for_verdicts(&mut site, dead, 2 * SECOND);
+        wait_for_results(&mut site, dead, 2 * SECOND);
     }
 }
 
 /// The router has the same inputs as after a crash of a site's only node, whose clients must be reset.
 #[test]
-#[should_panic(expected = "the census ended without the paused node")]
-fn known_issue_census_misses_a_paused_node_that_no_survivor_could_hear_of() {
+#[should_panic(expected = "the survivor query ended without the paused node")]
+fn known_issue_query_misses_a_paused_node_that_no_survivor_could_hear_of() {
     let mut site = VirtualSite::start(1, 1, Duration::ZERO);
     site.stopped.insert(1);
     site.start_member(2, Role::Node(ServerId(2)));
@@ -129,9 +129,9 @@ fn known_issue_census_misses_a_paused_node_that_no_survivor_could_hear_of() {
     let dead = restart_node(&mut site, 0);
     site.run_for(3 * SECOND);
     assert_eq!(
-        count_verdicts(&site, dead).0,
+        count_results(&site, dead).0,
         0,
-        "the census ended without the paused node"
+        "the survivor query ended without the paused node"
     );
 }
 
@@ -199,7 +199,7 @@ fn router_hashes_the_ids_of_a_paused_node_past_its_duplicate() {
     };
     assert_eq!(get_issuer_address(&site), None);
     let table = site.members[0].table();
-    assert!(table.is_withheld(table.get_node(ServerId(2)).unwrap()));
+    assert!(table.is_traffic_disabled(table.get_node(ServerId(2)).unwrap()));
     site.stopped.clear();
     site.run_until(SECOND, |site| {
         get_issuer_address(site) == Some(get_address(2))

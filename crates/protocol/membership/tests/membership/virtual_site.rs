@@ -191,9 +191,9 @@ impl VirtualSite {
                 continue;
             }
             member.handle_timeout(self.now);
-            if member.poll_surveys().is_some() {
-                for subject in member.list_open_surveys() {
-                    member.answer_survey(self.now, subject, &Default::default());
+            if member.poll_report_requests().is_some() {
+                for subject in member.list_open_report_requests() {
+                    member.answer_report_request(self.now, subject, &Default::default());
                 }
             }
             member.poll_table(self.now);

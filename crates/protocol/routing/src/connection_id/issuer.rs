@@ -25,7 +25,7 @@ pub struct Generation {
 }
 
 /// Passes each worker's [`Generation`] to the node's next process, which can then reset those
-/// connections without a census.
+/// connections without a survivor query.
 pub trait GenerationStore: Send + Sync {
     /// The latest generation that was saved, by a process that has stopped. It may be lost, but an
     /// earlier one must never take its place.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use quic_handoff_types::ServerId;
 
 pub use self::filter::KeyFilter;
-pub use self::survivors::{Findings, MAX_COMMITTED_KEYS, Report};
+pub use self::survivors::{MAX_COMMITTED_KEYS, SurvivorReport, SurvivorSet};
 use crate::serial::compute_serial_index;
 use crate::{DecodedId, Incarnation};
 
@@ -23,9 +23,9 @@ const AGE_MARGIN_SECONDS: u64 = 4;
 pub struct DeathTable {
     /// Sorted.
     dead: Vec<Incarnation>,
-    verdicts: Vec<QueryResult>,
+    results: Vec<QueryResult>,
     predecessor: Option<Incarnation>,
-    /// Every known process and its age, sorted by server ID. It is empty without verdicts.
+    /// Every known process and its age, sorted by server ID. It is empty without results.
     issuers: Vec<(ServerId, Incarnation, Duration)>,
 }
 
@@ -39,7 +39,7 @@ pub struct QueryResult {
     /// For a drained process, the query covers only the connection IDs with a lower index.
     pub id_limit: Option<u32>,
     /// The connections of `process` that other processes hold.
-    pub findings: Arc<Findings>,
+    pub survivors: Arc<SurvivorSet>,
 }
 
 impl QueryResult {
@@ -51,10 +51,10 @@ impl QueryResult {
 
 impl DeathTable {
     /// Builds a table. `issuers` has the server ID and the age of every known process, and may be
-    /// empty if `verdicts` is.
+    /// empty if `results` is.
     pub fn new(
         mut dead: Vec<Incarnation>,
-        verdicts: Vec<QueryResult>,
+        results: Vec<QueryResult>,
         predecessor: Option<Incarnation>,
         mut issuers: Vec<(ServerId, Incarnation, Duration)>,
     ) -> Self {
@@ -62,15 +62,15 @@ impl DeathTable {
         issuers.sort();
         Self {
             dead,
-            verdicts,
+            results,
             predecessor,
             issuers,
         }
     }
 
-    /// The number of processes among which an ID's issuer is inferred, if there is any verdict.
+    /// The number of processes among which an ID's issuer is inferred, if there is any result.
     pub fn count_issuers(&self) -> Option<usize> {
-        (!self.verdicts.is_empty()).then_some(self.issuers.len())
+        (!self.results.is_empty()).then_some(self.issuers.len())
     }
 
     /// Whether the process will never run again. Silence does not prove that. A process that had
@@ -86,18 +86,18 @@ impl DeathTable {
     }
 
     /// Whether every node has reported on the connections of the dead process `incarnation`.
-    pub fn has_verdict(&self, incarnation: Incarnation) -> bool {
-        self.verdicts
+    pub fn has_query_result(&self, incarnation: Incarnation) -> bool {
+        self.results
             .iter()
             .any(|result| result.query_id == incarnation)
     }
 
-    /// Whether it has a verdict that `earlier` lacks.
-    pub fn has_verdict_since(&self, earlier: &Self) -> bool {
-        (self.verdicts.iter()).any(|result| !earlier.has_verdict(result.query_id))
+    /// Whether it has a result that `earlier` lacks.
+    pub fn has_query_result_since(&self, earlier: &Self) -> bool {
+        (self.results.iter()).any(|result| !earlier.has_query_result(result.query_id))
     }
 
-    /// The latest crashed process of the local site address that has a verdict.
+    /// The latest crashed process of the local site address that has a result.
     pub fn predecessor(&self) -> Option<Incarnation> {
         self.predecessor
     }
@@ -126,12 +126,12 @@ impl DeathTable {
                 is_plausible || !self.is_proven_dead(incarnation)
             })
             .min()?;
-        let has_ended = self.verdicts.iter().any(|result| {
+        let has_ended = self.results.iter().any(|result| {
             (result.covers_id(issuer, index)
                 // A drained process may serve again, and hold what was committed to it.
                 || result.id_limit.is_none()
-                    && result.findings.committed_keys.binary_search(&id.key).is_ok())
-                && !result.findings.survivors.may_contain(id.key)
+                    && result.survivors.committed_keys.binary_search(&id.key).is_ok())
+                && !result.survivors.held_keys.may_contain(id.key)
         });
         (is_plausible && has_ended).then_some(issuer)
     }

@@ -26,7 +26,7 @@ const TYPE_TAGGED_CLIENT: u8 = 6;
 const TYPE_FORWARD_PROBE: u8 = 7;
 const TYPE_FORWARD_ACK: u8 = 8;
 const TYPE_PROBE_REQUEST: u8 = 9;
-const TYPE_CENSUS: u8 = 0x20;
+const TYPE_DEATH: u8 = 0x20;
 const TYPE_FLAG_RELAY: u8 = 0x80;
 
 const FLAG_IPV6: u8 = 0x04;
@@ -74,7 +74,7 @@ pub enum RecordKind {
     /// A membership message. Workers ignore it.
     Membership,
     /// A message about a dead process. Workers ignore it.
-    Census,
+    Death,
 }
 
 /// Identifies a forwarded packet or a probe, so that its loss can be detected.
@@ -179,7 +179,7 @@ impl EncodedHeader {
                 TYPE_PEER
             }
             RecordKind::Membership => TYPE_MEMBERSHIP,
-            RecordKind::Census => TYPE_CENSUS,
+            RecordKind::Death => TYPE_DEATH,
         };
         encoded.bytes[0] |= record_type;
         let body_length = (encoded.length - PREFIX_LENGTH + payload_length) as u16;
@@ -286,7 +286,7 @@ pub(super) fn decode_body(
             origin: take_worker(&mut body)?,
         },
         TYPE_MEMBERSHIP => RecordKind::Membership,
-        TYPE_CENSUS => RecordKind::Census,
+        TYPE_DEATH => RecordKind::Death,
         _ => return None,
     };
     Some((RecordHeader { kind, relay_to }, body))

@@ -27,7 +27,7 @@ fn count_frames_after_pause(is_sent_to_duplicate: bool) -> usize {
 
     let mut nodes = [1, 2].map(|id| create_node_entry(id, true));
     nodes[0].endpoint.incarnation = DUPLICATE;
-    let table = MemberTable::new(nodes.into(), Vec::new()).with_withheld_processes(vec![DUPLICATE]);
+    let table = MemberTable::new(nodes.into(), Vec::new()).with_disabled_processes(vec![DUPLICATE]);
     let table = Arc::new(table);
     for fixture in [&mut peer, &mut duplicate] {
         (fixture.worker).handle_command(fixture.network.now, Command::SetMembers(table.clone()));

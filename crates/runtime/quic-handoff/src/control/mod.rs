@@ -172,7 +172,7 @@ impl ControlThread {
             }
             self.expire_reservation(now);
             let previous_table = self.controller.membership().table().clone();
-            self.controller.make_due_decisions(now);
+            self.controller.handle_timeout(now);
             if let Some((file, nodes)) = known_nodes_file.zip(self.controller.poll_known_nodes()) {
                 file.save(nodes);
             }
@@ -212,7 +212,9 @@ impl ControlThread {
             }
             let membership = self.controller.membership();
             let table = membership.table();
-            if !Arc::ptr_eq(table, &previous_table) && membership.list_open_surveys().is_empty() {
+            if !Arc::ptr_eq(table, &previous_table)
+                && membership.list_open_report_requests().is_empty()
+            {
                 thread::sleep(TABLE_INTERVAL_PER_NODE * table.nodes().len() as u32);
             }
         }

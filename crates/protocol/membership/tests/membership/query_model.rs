@@ -1,14 +1,14 @@
-//! An exhaustive check of the reset rule against a connection that moves during the census.
+//! An exhaustive check of the reset rule against a connection that moves during the survivor query.
 //!
-//! The model runs the production [`Census`]. Around it are nodes 1 to 3, and one connection that
+//! The model runs the production [`SurvivorQuery`]. Around it are nodes 1 to 3, and one connection that
 //! began on node 0, which is dead. Any node can be silent for any time, and a report can arrive
 //! in any later round. The coordinator starts out knowing only nodes 1 and 2. If those have just
 //! started, the connection can be on node 3 before they know node 0.
 
 use std::collections::BTreeSet;
 
-use quic_handoff_membership::{Census, CensusProgress};
-use quic_handoff_routing::{Findings, Incarnation, Report};
+use quic_handoff_membership::{QueryProgress, SurvivorQuery};
+use quic_handoff_routing::{Incarnation, SurvivorReport, SurvivorSet};
 use quic_handoff_types::ConnectionKey;
 use quic_handoff_types::mutation::{Mutation, set_active_mutation};
 use stateright::{Checker, Model, Property};
@@ -39,13 +39,13 @@ struct State {
     knows_last_node: [bool; 4],
     /// Whether each node has seen node 3 in a member list, without having heard it.
     has_listed_last_node: [bool; 4],
-    /// Whether no member has node 0 on its roster, so that no census can start.
+    /// Whether no member has node 0 in its registry, so that no survivor query can start.
     is_subject_unknown: bool,
     dead_node: Option<usize>,
     /// Each node's report in flight: its round, its version, and whether it lists the connection
     /// and node 3.
     reports: BTreeSet<(usize, u32, u64, bool, bool)>,
-    census: Census,
+    query: SurvivorQuery,
     is_reset: bool,
     is_complete: bool,
 }
@@ -58,7 +58,7 @@ enum Action {
     Abort,
     /// The coordinator hears node 3.
     Hear,
-    /// Node 1 or 2 tells the other about node 3, as members do when their rosters differ.
+    /// Node 1 or 2 tells the other about node 3, as members do when their registrys differ.
     Tell(usize),
     /// Node 1 or 2 sends the other a member list with node 3, which may already be paused.
     List(usize),
@@ -131,9 +131,9 @@ impl State {
             Action::Kill(node) => {
                 self.dead_node.is_none().then_some(())?;
                 // The rule assumes that a node does not die before it has named node 3 to another.
-                let is_last_witness =
+                let is_last_observer =
                     node != 3 && self.reports_last_node(node) && !self.reports_last_node(3 - node);
-                (!is_last_witness).then_some(())?;
+                (!is_last_observer).then_some(())?;
                 self.dead_node = Some(node);
                 self.owner.take_if(|owner| *owner == node);
                 self.target.take_if(|target| target.0 == node);
@@ -142,7 +142,7 @@ impl State {
                 let is_asked = self.list_required().contains(&Incarnation(node as u64));
                 let is_sent = self.reports.iter().any(|report| report.0 == node);
                 (is_asked && !is_sent).then_some(())?;
-                let (round, version) = (self.census.round(), self.versions[node]);
+                let (round, version) = (self.query.round(), self.versions[node]);
                 let knows_last_node = self.reports_last_node(node);
                 (self.reports).insert((
                     node,
@@ -158,19 +158,19 @@ impl State {
                 let (_, round, version, is_held, knows_last_node) = report;
                 self.knows_last_node[0] |=
                     knows_last_node && !Mutation::IgnoreUnknownProcesses.is_active();
-                let findings = Findings {
-                    survivors: is_held.then_some(KEY).into_iter().collect(),
-                    ..Findings::default()
+                let survivors = SurvivorSet {
+                    held_keys: is_held.then_some(KEY).into_iter().collect(),
+                    ..SurvivorSet::default()
                 };
-                let report = Report { version, findings };
-                (self.census).record_report(round, Incarnation(node as u64), &report);
+                let report = SurvivorReport { version, survivors };
+                (self.query).record_report(round, Incarnation(node as u64), &report);
             }
-            Action::Advance => match self.census.finish_round(&self.list_required()) {
-                CensusProgress::Waiting => return None,
-                CensusProgress::NextRound => {}
-                CensusProgress::Complete(findings) => {
+            Action::Advance => match self.query.finish_round(&self.list_required()) {
+                QueryProgress::Waiting => return None,
+                QueryProgress::NextRound => {}
+                QueryProgress::Complete(survivors) => {
                     self.is_complete = true;
-                    self.is_reset = !findings.survivors.may_contain(KEY);
+                    self.is_reset = !survivors.held_keys.may_contain(KEY);
                 }
             },
         }
@@ -195,19 +195,19 @@ impl Model for Site {
             target,
             ..State::default()
         };
-        let newcomers = self.has_member_lists.then(|| State {
+        let new_members = self.has_member_lists.then(|| State {
             is_subject_unknown: true,
             move_count: 1,
             ..create_state((Some(3), None))
         });
-        (steps.map(create_state).into_iter().chain(newcomers)).collect()
+        (steps.map(create_state).into_iter().chain(new_members)).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         if state.is_subject_unknown {
             actions.extend([HearSubject, ListBySubject(1), ListBySubject(2)]);
-        } else if !state.is_complete && state.census.round() < MAX_ROUND {
+        } else if !state.is_complete && state.query.round() < MAX_ROUND {
             actions.extend([Commit, Activate, Abort, Hear, Advance]);
             for node in NODES {
                 actions.extend(self.has_member_lists.then_some(List(node)));
@@ -233,9 +233,14 @@ impl Model for Site {
                 Property::<Self>::sometimes("an ended connection is reset", |_, state| {
                     state.is_reset
                 }),
-                Property::<Self>::sometimes("a census outlasts every move", |site, state| {
-                    state.is_complete && state.is_alive() && state.move_count == site.max_move_count
-                }),
+                Property::<Self>::sometimes(
+                    "a survivor query outlasts every move",
+                    |site, state| {
+                        state.is_complete
+                            && state.is_alive()
+                            && state.move_count == site.max_move_count
+                    },
+                ),
             ]);
         }
         properties
@@ -275,13 +280,13 @@ fn no_interleaving_of_three_moves_resets_a_live_connection() {
 #[cfg(debug_assertions)]
 fn each_shortcut_resets_a_live_connection() {
     for mutation in [
-        Mutation::SingleCrashCensusRound,
+        Mutation::SingleSurvivorQueryRound,
         Mutation::IgnoreArrivals,
         Mutation::CountSilenceAsDenial,
         Mutation::IgnoreUnknownProcesses,
         Mutation::AcceptStaleReport,
         Mutation::IgnoreDepartures,
-        Mutation::IgnoreNewcomers,
+        Mutation::IgnoreNewMembers,
         Mutation::RecordUnlistedPeer,
     ] {
         let site = Site {

@@ -54,7 +54,7 @@ fn connections_that_move_after_the_deadline_do_not_count_as_closed() {
 #[test]
 fn drain_that_closes_uses_no_node_that_fails_check_dependency() {
     assert_eq!(
-        count_moves_to_an_unfit_node("no database", false),
+        count_moves_to_an_unusable_node("no database", false),
         0,
         "connections have moved to a node that lacks their dependency"
     );
@@ -62,14 +62,14 @@ fn drain_that_closes_uses_no_node_that_fails_check_dependency() {
 
 #[test]
 fn drain_that_closes_uses_a_node_that_itself_refuses_what_it_cannot_serve() {
-    assert_eq!(count_moves_to_an_unfit_node("no database", true), 10);
+    assert_eq!(count_moves_to_an_unusable_node("no database", true), 10);
     assert_eq!(
-        count_moves_to_an_unfit_node(quic_handoff_worker_messages::ENROLLMENT_ERROR, false),
+        count_moves_to_an_unusable_node(quic_handoff_worker_messages::REGISTRATION_ERROR, false),
         10
     );
 }
 
-fn count_moves_to_an_unfit_node(dependency_error: &str, checks_in_restore: bool) -> u64 {
+fn count_moves_to_an_unusable_node(dependency_error: &str, checks_in_restore: bool) -> u64 {
     let mut site = Site::create(&[10, 0], |_, _| {});
     site.nodes[0].status.dependencies = vec!["database".into()];
     site.nodes[0].status.usage.checks_dependencies_in_restore = checks_in_restore;

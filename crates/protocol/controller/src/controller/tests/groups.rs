@@ -106,7 +106,7 @@ fn node_in_relay_mode_founds_no_directory_without_a_router() {
         let controller = &mut site.nodes[0].controller;
         let mut has_all_nodes = None;
         for step in 0..10 {
-            controller.make_due_decisions(site.now + Duration::from_millis(100) * step);
+            controller.handle_timeout(site.now + Duration::from_millis(100) * step);
             while let Some(action) = controller.poll_action() {
                 if let Action::SendCommand {
                     command: Command::SetGroupSite(site),

@@ -7,8 +7,9 @@ use quic_handoff_admin_messages::{DrainOptions, DrainPhase};
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId};
 
-use super::stop_conditions::may_have_balancer;
-use super::{Controller, DrainPolicy};
+use super::Controller;
+use crate::config::DrainPolicy;
+use crate::stop_conditions::may_have_balancer;
 
 /// The site keeps its number of serving machines, and no balancer has to react: the process leaves
 /// the service address itself, and only waits for the packets that are already in its sockets.

@@ -177,7 +177,7 @@ impl Site {
             if self.nodes[index].is_paused {
                 continue;
             }
-            self.nodes[index].controller.make_due_decisions(now);
+            self.nodes[index].controller.handle_timeout(now);
             while let Some(action) = self.nodes[index].controller.poll_action() {
                 self.perform_action(index, action);
             }
@@ -584,15 +584,15 @@ fn drain_adds_targets_when_its_preferred_one_is_too_slow() {
 #[test]
 fn census_waits_for_no_command_after_its_own() {
     let mut workers = Workers::new(1);
-    workers.broadcast(&Command::SetCensusSubjects(Vec::new()));
+    workers.broadcast(&Command::SetQuerySubjects(Vec::new()));
     workers.broadcast(&Command::SetMembers(Arc::default()));
-    assert!(!workers.have_census_subjects());
+    assert!(!workers.have_query_subjects());
     let status = Status {
         command_count: 1,
         ..Status::default()
     };
     workers.record_status(0, Instant::default(), status);
-    assert!(workers.have_census_subjects());
+    assert!(workers.have_query_subjects());
 }
 
 #[test]

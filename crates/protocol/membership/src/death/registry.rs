@@ -66,12 +66,12 @@ impl Process {
 }
 
 #[derive(Default)]
-pub(super) struct Roster {
+pub(super) struct ProcessRegistry {
     /// Each process, and when its state last changed.
     entries: BTreeMap<Incarnation, (Process, Instant)>,
 }
 
-impl Roster {
+impl ProcessRegistry {
     pub(super) fn get(&self, incarnation: Incarnation) -> Option<&Process> {
         self.entries.get(&incarnation).map(|(process, _)| process)
     }

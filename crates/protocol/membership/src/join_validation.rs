@@ -1,6 +1,6 @@
 //! Keeps traffic from a node that has started with another node's server ID, or with old keys.
 //!
-//! Such a node joins, but is *withheld*: it accepts nothing, and announces that it is cordoned. One
+//! Such a node joins, but is *disabled*: it accepts nothing, and announces that it is cordoned. One
 //! with old keys then exits, because a socket that is bound gets packets whatever the node announces.
 
 use std::net::SocketAddr;
@@ -21,7 +21,7 @@ const DUPLICATE_WAIT_TICKS: u64 = 50;
 
 /// Why the local node takes no traffic.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Unfitness {
+pub(super) enum JoinError {
     IncompatibleKeys,
     /// The same, once every node has answered. It is final.
     RejectedKeys,
@@ -32,7 +32,7 @@ pub(super) enum Unfitness {
 
 /// What the other members say about the local connection ID keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum KeyVerdict {
+enum KeyCheckResult {
     Compatible,
     Incompatible,
     /// Half of the members have other keys, and that half serves until a majority exists.
@@ -43,13 +43,13 @@ impl Membership {
     /// Whether the local node has started with connection ID keys that the site cannot use. It holds
     /// no connection, and must exit.
     pub fn has_rejected_keys(&self) -> bool {
-        self.unfitness == Some(Unfitness::RejectedKeys)
+        self.join_error == Some(JoinError::RejectedKeys)
     }
 
     /// Whether the local node has started, but takes no connections until a silent process with its
     /// server ID is proven dead, and has a serving node to which it passes the packets that it gets.
     pub fn awaits_death_of_duplicate(&self) -> bool {
-        matches!(self.unfitness, Some(Unfitness::PossibleDuplicate(_)))
+        matches!(self.join_error, Some(JoinError::PossibleDuplicate(_)))
             && self.tick_count > DUPLICATE_WAIT_TICKS
             && self.join_status == JoinStatus::Joined
             && self.local.state == MemberState::Serving
@@ -60,8 +60,8 @@ impl Membership {
         (self.members()).any(|it| it.role != Role::Router && it.state == state)
     }
 
-    /// Withholds the local node, or ends that.
-    pub(super) fn check_fitness(&mut self, now: Instant) {
+    /// Disables or enables the traffic of the local node.
+    pub(super) fn validate_join(&mut self, now: Instant) {
         if self.local.role == Role::Router || self.has_rejected_keys() {
             return;
         }
@@ -69,41 +69,41 @@ impl Membership {
             self.last_isolated_tick = self.tick_count;
         }
         let is_checking =
-            self.tick_count <= self.last_isolated_tick + CHECK_TICKS || self.unfitness.is_some();
+            self.tick_count <= self.last_isolated_tick + CHECK_TICKS || self.join_error.is_some();
         let duplicate = (is_checking
             .then(|| self.find_silent_duplicate(now))
             .flatten())
         .filter(|_| self.tick_count <= DUPLICATE_WAIT_TICKS || self.can_wait_for_proof())
-        .map(Unfitness::PossibleDuplicate);
+        .map(JoinError::PossibleDuplicate);
         let keys = self.check_keys(now);
-        // One newcomer with foreign keys must not take an established node out of service.
-        let has_foreign_keys = match self.tick_count <= CHECK_TICKS || self.unfitness.is_some() {
+        // One new member with foreign keys must not take an established node out of service.
+        let has_foreign_keys = match self.tick_count <= CHECK_TICKS || self.join_error.is_some() {
             true => self.count_excess_foreign_seeds() > 0,
             false => {
                 is_checking
-                    && (self.local.load == 0 || self.rejections.was_withheld)
+                    && (self.local.load == 0 || self.rejections.was_traffic_disabled)
                     && self.count_excess_foreign_seeds() > 1
             }
         };
-        self.rejections.was_withheld |= has_foreign_keys;
-        let unfitness =
-            (keys.or(has_foreign_keys.then_some(Unfitness::ForeignSiteKeys))).or(duplicate);
-        if std::mem::replace(&mut self.unfitness, unfitness) == unfitness {
+        self.rejections.was_traffic_disabled |= has_foreign_keys;
+        let join_error =
+            (keys.or(has_foreign_keys.then_some(JoinError::ForeignSiteKeys))).or(duplicate);
+        if std::mem::replace(&mut self.join_error, join_error) == join_error {
             return;
         }
-        match unfitness {
-            Some(Unfitness::IncompatibleKeys) => tracing::error!(
+        match join_error {
+            Some(JoinError::IncompatibleKeys) => tracing::error!(
                 "the connection ID keys of this node and of the site cannot decode each other's IDs, so it takes no traffic"
             ),
-            Some(Unfitness::ForeignSiteKeys) => self.log_foreign_seeds(),
-            Some(Unfitness::RejectedKeys) => self.announce_own_death(now),
-            Some(Unfitness::PossibleDuplicate(site_address)) => tracing::warn!(
+            Some(JoinError::ForeignSiteKeys) => self.log_foreign_seeds(),
+            Some(JoinError::RejectedKeys) => self.announce_own_death(now),
+            Some(JoinError::PossibleDuplicate(site_address)) => tracing::warn!(
                 %site_address,
                 "a silent process has this node's server ID and may only be paused, so this node takes no connections; if that machine is off, run `quic-handoff declare-dead`"
             ),
             None => tracing::info!("this node takes traffic again"),
         }
-        self.local.is_withheld = unfitness.is_some();
+        self.local.is_traffic_disabled = join_error.is_some();
         self.announce_change();
     }
 
@@ -120,29 +120,31 @@ impl Membership {
                 || !self.has_node_in_state(MemberState::Draining))
     }
 
-    /// Without a verdict, as during an outage, the check stays open.
-    fn check_keys(&mut self, now: Instant) -> Option<Unfitness> {
+    /// Without a result, as during an outage, the check stays open.
+    fn check_keys(&mut self, now: Instant) -> Option<JoinError> {
         if self.has_accepted_keys {
             return None;
         }
         let has_all_votes =
             self.join_status == JoinStatus::Joined && self.has_member_list && !self.awaits_node();
-        match self.judge_keys(now)? {
-            KeyVerdict::Compatible => {
+        match self.compare_keys(now)? {
+            KeyCheckResult::Compatible => {
                 self.has_accepted_keys = has_all_votes;
                 None
             }
-            KeyVerdict::Incompatible if has_all_votes && self.local.load == 0 => {
-                Some(Unfitness::RejectedKeys)
+            KeyCheckResult::Incompatible if has_all_votes && self.local.load == 0 => {
+                Some(JoinError::RejectedKeys)
             }
-            KeyVerdict::Incompatible | KeyVerdict::LostTie => Some(Unfitness::IncompatibleKeys),
+            KeyCheckResult::Incompatible | KeyCheckResult::LostTie => {
+                Some(JoinError::IncompatibleKeys)
+            }
         }
     }
 
     /// Whether the local connection ID keys are compatible with the site's, if that is known. The senior
     /// nodes that take traffic decide by majority, and until one has answered, the senior routers do.
     /// Without those, all members do.
-    fn judge_keys(&self, now: Instant) -> Option<KeyVerdict> {
+    fn compare_keys(&self, now: Instant) -> Option<KeyCheckResult> {
         let local = (now - self.start_time, self.local.load);
         let peers = self.peers.values();
         let votes: Vec<_> = (peers.filter(|it| it.has_joined() && (it.is_heard() || it.is_live())))
@@ -161,7 +163,7 @@ impl Membership {
         let sum_senior_votes = |is_router: bool| {
             sum_votes(&|it| {
                 (it.role == Role::Router) == is_router
-                    && !it.is_withheld
+                    && !it.is_traffic_disabled
                     && is_senior((it.uptime, it.load), local)
             })
         };
@@ -169,28 +171,28 @@ impl Membership {
             .or_else(|| sum_senior_votes(true).filter(|_| self.awaits_node()))
         {
             return Some(match sum >= 0 {
-                true => KeyVerdict::Compatible,
-                false => KeyVerdict::Incompatible,
+                true => KeyCheckResult::Compatible,
+                false => KeyCheckResult::Incompatible,
             });
         }
         let nodes = || votes.iter().filter(|vote| vote.0.role != Role::Router);
-        nodes().find(|vote| !vote.0.is_withheld)?;
+        nodes().find(|vote| !vote.0.is_traffic_disabled)?;
         if votes.iter().all(|vote| vote.1) {
-            return Some(KeyVerdict::Compatible);
+            return Some(KeyCheckResult::Compatible);
         }
         // The local node counts too, and no junior takes it out of service.
         let is_voter = |it: &MemberInfo| !is_senior(local, (it.uptime, it.load));
         let voting_nodes = || nodes().filter(|vote| is_voter(vote.0));
         voting_nodes().find(|vote| !vote.1)?;
         match 1 + sum_votes(&is_voter)? {
-            ..0 => Some(KeyVerdict::Incompatible),
+            ..0 => Some(KeyCheckResult::Incompatible),
             // Both halves must choose the same one, and their clocks differ.
             0 => (voting_nodes().map(|vote| (vote.0.endpoint.site_address, vote.1)))
                 .min()
                 .filter(|&(address, is_compatible)| {
                     !is_compatible && address < self.local.endpoint.site_address
                 })
-                .map(|_| KeyVerdict::LostTie),
+                .map(|_| KeyCheckResult::LostTie),
             1.. => None,
         }
     }

@@ -8,33 +8,33 @@
 
 use std::collections::BTreeMap;
 
-use quic_handoff_routing::{Findings, Incarnation, Report};
+use quic_handoff_routing::{Incarnation, SurvivorReport, SurvivorSet};
 
 use quic_handoff_types::mutation::Mutation;
 
 /// The coordinator's state for one dead process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Census {
+pub struct SurvivorQuery {
     round: u32,
     versions: BTreeMap<Incarnation, u64>,
-    findings: Findings,
-    /// The versions of the processes that the previous round required, and its findings.
-    previous: Option<(BTreeMap<Incarnation, u64>, Findings)>,
+    survivors: SurvivorSet,
+    /// The versions of the processes that the previous round required, and its survivors.
+    previous: Option<(BTreeMap<Incarnation, u64>, SurvivorSet)>,
 }
 
-/// The result of [`Census::finish_round`].
+/// The result of [`SurvivorQuery::finish_round`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum CensusProgress {
+pub enum QueryProgress {
     /// A process has not reported in this round.
     Waiting,
     /// Another round has begun, and every process must be asked again.
     NextRound,
     /// A connection that the dead process once owned, and that is not among these survivors, has
     /// ended.
-    Complete(Findings),
+    Complete(SurvivorSet),
 }
 
-impl Census {
+impl SurvivorQuery {
     /// The number of the current round.
     pub fn round(&self) -> u32 {
         self.round
@@ -46,48 +46,50 @@ impl Census {
     }
 
     /// Records a report that `process` made after it was asked in `round`.
-    pub fn record_report(&mut self, round: u32, process: Incarnation, report: &Report) {
+    pub fn record_report(&mut self, round: u32, process: Incarnation, report: &SurvivorReport) {
         let is_current = round == self.round || Mutation::AcceptStaleReport.is_active();
         if is_current && !self.has_reported(process) {
             self.versions.insert(process, report.version);
-            self.findings.merge(&report.findings);
+            self.survivors.merge(&report.survivors);
         }
     }
 
     /// Ends the round if all of `required` have reported. These must be the processes that the
     /// coordinator or any reporter knows, except those that are drained or proven dead.
-    pub fn finish_round(&mut self, required: &[Incarnation]) -> CensusProgress {
+    pub fn finish_round(&mut self, required: &[Incarnation]) -> QueryProgress {
         let missing_count = (required.iter()).filter(|&&process| !self.has_reported(process));
         if missing_count.count() > usize::from(Mutation::CountSilenceAsDenial.is_active()) {
-            return CensusProgress::Waiting;
+            return QueryProgress::Waiting;
         }
         let mut versions = std::mem::take(&mut self.versions);
         if Mutation::IgnoreArrivals.is_active() {
             versions.values_mut().for_each(|version| *version = 0);
         }
         let is_unchanged = |earlier: &BTreeMap<_, _>| {
-            let mut newcomers = required.iter().filter(|it| !earlier.contains_key(*it));
+            let mut new_members = required.iter().filter(|it| !earlier.contains_key(*it));
             earlier
                 .iter()
                 .all(|(process, version)| match versions.get(process) {
                     None => Mutation::IgnoreDepartures.is_active(),
                     Some(latest) => latest == version,
                 })
-                && (newcomers.all(|it| versions.get(it).is_none_or(|&version| version == 0))
-                    || Mutation::IgnoreNewcomers.is_active())
+                && (new_members.all(|it| versions.get(it).is_none_or(|&version| version == 0))
+                    || Mutation::IgnoreNewMembers.is_active())
         };
-        let mut findings = std::mem::take(&mut self.findings);
+        let mut survivors = std::mem::take(&mut self.survivors);
         self.round += 1;
         match self.previous.take() {
             Some((earlier_versions, earlier)) if is_unchanged(&earlier_versions) => {
-                findings.merge(&earlier);
-                CensusProgress::Complete(findings)
+                survivors.merge(&earlier);
+                QueryProgress::Complete(survivors)
             }
-            _ if Mutation::SingleCrashCensusRound.is_active() => CensusProgress::Complete(findings),
+            _ if Mutation::SingleSurvivorQueryRound.is_active() => {
+                QueryProgress::Complete(survivors)
+            }
             _ => {
                 versions.retain(|process, _| required.contains(process));
-                self.previous = Some((versions, findings));
-                CensusProgress::NextRound
+                self.previous = Some((versions, survivors));
+                QueryProgress::NextRound
             }
         }
     }

@@ -7,8 +7,9 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId};
 use quic_handoff_worker_messages::Command;
 
-use super::site_view::SiteView;
-use super::workers::Workers;
+use crate::selection::select_targets;
+use crate::site_view::SiteView;
+use crate::workers::Workers;
 
 /// The time for the workers to move the connections, and to notice that in their next check.
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -17,15 +18,15 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Uses the next serving node by server ID, so that a connection visits each in turn and one link
 /// serves all moves. It tries the following ones while no connection leaves.
 #[derive(Default)]
-pub(super) struct StrandedMover {
+pub(crate) struct UnconfirmedArrivalMover {
     /// The target of the previous attempt, and how many connections had left the workers by then.
     previous_attempt: Option<(ServerId, u64)>,
     retry_at: Instant,
     next_log_time: Instant,
 }
 
-impl StrandedMover {
-    pub(super) fn move_connections(
+impl UnconfirmedArrivalMover {
+    pub(crate) fn move_connections(
         &mut self,
         now: Instant,
         is_drain_active: bool,
@@ -61,7 +62,7 @@ impl StrandedMover {
         if !is_drain_active {
             site.paths.allow_loss();
         }
-        let selection = site.select_targets(now, (1, None), &options, &[], &Default::default());
+        let selection = select_targets(site, now, (1, None), &options, &[], &Default::default());
         if !selection.is_complete() {
             return;
         }
@@ -70,13 +71,13 @@ impl StrandedMover {
         if selection.ready_targets.is_empty() {
             return;
         }
-        workers.broadcast(&Command::MoveStranded(target));
+        workers.broadcast(&Command::MoveUnconfirmedArrivals(target));
         if now >= self.next_log_time {
             self.next_log_time = now + LOG_INTERVAL;
             tracing::warn!(
                 connection_count,
                 %target,
-                "moving connections on, because their clients acknowledge no packet of this node"
+                "moving arrived connections to another node, because their clients acknowledge no packet of this node"
             );
         }
     }

@@ -8,7 +8,7 @@ use quic_handoff_routing::{MemberState, Role};
 use quic_handoff_types::{KeyringFingerprints, ServerId};
 
 use crate::create_site_keyring;
-use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_verdicts};
+use crate::deaths::{SECOND, get_incarnation, restart_node, wait_for_results};
 use crate::virtual_site::{VirtualSite, get_address};
 
 const ROUTER: usize = 3;
@@ -38,9 +38,9 @@ fn duplicate_of_a_paused_node_takes_no_traffic_and_gives_up_when_that_returns() 
         });
         site.stopped.insert(DUPLICATE);
         let duplicate = get_incarnation(&site, DUPLICATE);
-        wait_for_verdicts(&mut site, duplicate, 2 * SECOND);
+        wait_for_results(&mut site, duplicate, 2 * SECOND);
         assert_eq!(site.members[2].join_status(), JoinStatus::Joined);
-        assert!(!site.members[2].local().is_withheld);
+        assert!(!site.members[2].local().is_traffic_disabled);
     }
 }
 
@@ -93,7 +93,7 @@ fn set_keys(site: &mut VirtualSite, index: usize, [active, accepted]: [u32; 2]) 
 
 #[test]
 fn node_that_starts_with_incompatible_id_keys_takes_no_traffic_and_must_exit() {
-    for (site_keys, node_keys, is_withheld) in [
+    for (site_keys, node_keys, is_traffic_disabled) in [
         ([2, 0], [1, 0], true),
         ([2, 1], [1, 0], true),
         ([2, 0], [1, 2], true),
@@ -114,19 +114,20 @@ fn node_that_starts_with_incompatible_id_keys_takes_no_traffic_and_must_exit() {
                 .is_some_and(|node| node.endpoint == endpoint && node.state == MemberState::Serving)
         };
         site.run_while_asserting(10 * SECOND, |site| {
-            !(site.members[0].local().is_withheld || is_withheld && is_serving(site))
+            !(site.members[0].local().is_traffic_disabled
+                || is_traffic_disabled && is_serving(site))
         });
         assert_eq!(
             is_serving(&site),
-            !is_withheld,
+            !is_traffic_disabled,
             "{site_keys:?}, {node_keys:?}"
         );
-        assert_eq!(site.members[2].has_rejected_keys(), is_withheld);
+        assert_eq!(site.members[2].has_rejected_keys(), is_traffic_disabled);
         site.stopped.insert(2);
         site.run_for(2 * SECOND);
         assert_eq!(
             site.members[0].count_silent_nodes(),
-            usize::from(!is_withheld)
+            usize::from(!is_traffic_disabled)
         );
     }
 }
@@ -146,7 +147,7 @@ fn retired_key_is_rejected_in_a_new_idle_site() {
     let mut site = start_site_with_retired_key(2 * SECOND);
     site.run_for(20 * SECOND);
     assert!(
-        site.members[2].local().is_withheld,
+        site.members[2].local().is_traffic_disabled,
         "a node with a retired key serves in a new site"
     );
 }
@@ -159,7 +160,7 @@ fn retired_key_is_rejected_after_an_outage_at_startup() {
     site.stopped.clear();
     site.run_for(20 * SECOND);
     assert!(
-        site.members[2].local().is_withheld,
+        site.members[2].local().is_traffic_disabled,
         "a node with a retired key serves after an outage"
     );
 }
@@ -171,7 +172,9 @@ fn node_with_connections_and_a_retired_key_exits_only_when_they_have_ended() {
     site.run_for(3 * SECOND);
     site.members[2].set_load(1);
     site.stopped.clear();
-    site.run_until(2 * SECOND, |site| site.members[2].local().is_withheld);
+    site.run_until(2 * SECOND, |site| {
+        site.members[2].local().is_traffic_disabled
+    });
     site.run_while_asserting(5 * SECOND, |site| !site.members[2].has_rejected_keys());
     site.members[2].set_load(0);
     site.run_until(SECOND, |site| site.members[2].has_rejected_keys());
@@ -203,7 +206,7 @@ fn only_the_minority_exits_when_members_start_together_with_incompatible_keys() 
         site.run_for(3 * SECOND);
         for (index, node) in site.members[..3].iter().enumerate() {
             assert_eq!(
-                [node.has_rejected_keys(), node.local().is_withheld],
+                [node.has_rejected_keys(), node.local().is_traffic_disabled],
                 [index == stale_index; 2],
                 "node {index} of {router_count}, {stale_index}, {interval_ms}"
             );
@@ -220,7 +223,7 @@ fn node_with_a_retired_site_key_takes_no_traffic_until_it_has_the_current_one() 
     site.members[4].set_keyring(create_site_keyring(1, &[]));
     site.run_while_asserting(10 * SECOND, |site| {
         let node = &site.members[4];
-        let is_fit = |index: usize| !site.members[index].local().is_withheld;
+        let is_fit = |index: usize| !site.members[index].local().is_traffic_disabled;
         (node.join_status() == JoinStatus::Joining || !is_fit(4)) && (0..3).all(is_fit)
     });
     site.members[4].set_keyring(create_site_keyring(0, &[]));
@@ -230,7 +233,7 @@ fn node_with_a_retired_site_key_takes_no_traffic_until_it_has_the_current_one() 
 }
 
 #[test]
-fn withheld_node_with_a_retired_site_key_lets_its_only_peer_restart() {
+fn disabled_node_with_a_retired_site_key_lets_its_only_peer_restart() {
     let mut site = VirtualSite::start(2, 0, Duration::ZERO);
     site.seed_count = 2;
     site.run_for(3 * SECOND);
@@ -239,7 +242,7 @@ fn withheld_node_with_a_retired_site_key_lets_its_only_peer_restart() {
     site.run_for(SECOND);
     restart_node(&mut site, 0);
     site.run_while_asserting(10 * SECOND, |site| {
-        !site.members[0].local().is_withheld && site.members[1].local().is_withheld
+        !site.members[0].local().is_traffic_disabled && site.members[1].local().is_traffic_disabled
     });
 }
 
@@ -251,8 +254,10 @@ fn start_node_beside_foreign_seeds(node_count: usize, local_id: u8, seed_id: u8)
     site.seed_count = node_count;
     restart_node(&mut site, 1);
     site.members[1].set_keyring(create_site_keyring(local_id, &[]));
-    site.run_until(SECOND, |site| site.members[1].local().is_withheld);
-    site.run_while_asserting(10 * SECOND, |site| site.members[1].local().is_withheld);
+    site.run_until(SECOND, |site| site.members[1].local().is_traffic_disabled);
+    site.run_while_asserting(10 * SECOND, |site| {
+        site.members[1].local().is_traffic_disabled
+    });
     site
 }
 
@@ -261,32 +266,42 @@ fn node_serves_once_its_seed_with_a_retired_site_key_has_stopped() {
     for (local_id, seed_id) in [(1, 0), (0, 6), (5, 0)] {
         let mut site = start_node_beside_foreign_seeds(2, local_id, seed_id);
         site.stopped.insert(0);
-        site.run_until(4 * SECOND, |site| !site.members[1].local().is_withheld);
+        site.run_until(4 * SECOND, |site| {
+            !site.members[1].local().is_traffic_disabled
+        });
         site.start_member(0, Role::Node(ServerId(0)));
         site.members[0].set_keyring(create_site_keyring(seed_id, &[]));
-        site.run_while_asserting(10 * SECOND, |site| !site.members[1].local().is_withheld);
-        assert!(site.members[0].local().is_withheld);
+        site.run_while_asserting(10 * SECOND, |site| {
+            !site.members[1].local().is_traffic_disabled
+        });
+        assert!(site.members[0].local().is_traffic_disabled);
     }
 }
 
 #[test]
-fn node_that_has_missed_a_rotation_stays_withheld_while_its_only_peer_reboots() {
+fn node_that_has_missed_a_rotation_stays_disabled_while_its_only_peer_reboots() {
     let mut site = start_node_beside_foreign_seeds(2, 0, 1);
     site.stopped.insert(0);
-    site.run_while_asserting(30 * SECOND, |site| site.members[1].local().is_withheld);
+    site.run_while_asserting(30 * SECOND, |site| {
+        site.members[1].local().is_traffic_disabled
+    });
     site.start_member(0, Role::Node(ServerId(0)));
     site.members[0].set_keyring(create_site_keyring(1, &[]));
-    site.run_while_asserting(10 * SECOND, |site| !site.members[0].local().is_withheld);
+    site.run_while_asserting(10 * SECOND, |site| {
+        !site.members[0].local().is_traffic_disabled
+    });
 }
 
 #[test]
-fn node_that_foreign_seeds_outnumber_is_withheld_again_after_their_outage() {
+fn node_that_foreign_seeds_outnumber_is_traffic_disabled_again_after_their_outage() {
     let mut site = start_node_beside_foreign_seeds(3, 0, 4);
     site.stopped.extend([0, 2]);
-    site.run_until(4 * SECOND, |site| !site.members[1].local().is_withheld);
+    site.run_until(4 * SECOND, |site| {
+        !site.members[1].local().is_traffic_disabled
+    });
     site.members[1].set_load(1);
     site.stopped.clear();
-    site.run_until(SECOND, |site| site.members[1].local().is_withheld);
+    site.run_until(SECOND, |site| site.members[1].local().is_traffic_disabled);
 }
 
 /// The seed keeps addressing the earlier process, and those heartbeats are unreadable.
@@ -301,7 +316,7 @@ fn node_that_restarts_while_its_seed_cannot_hear_it_takes_traffic() {
         restart_node(&mut site, 1);
         site.run_while_asserting(10 * SECOND, |site| {
             let node = &site.members[1];
-            node.join_status() == JoinStatus::Joining || !node.local().is_withheld
+            node.join_status() == JoinStatus::Joining || !node.local().is_traffic_disabled
         });
         assert_eq!(site.members[1].join_status(), JoinStatus::Joined);
     }
@@ -331,8 +346,8 @@ fn node_that_restarts_unheard_during_a_key_activation_takes_traffic() {
         restart_node(&mut site, 1);
         load_both_site_keys(&mut site.members[1], local_id);
         site.run_for(2 * SECOND);
-        let is_withheld = site.members[1].local().is_withheld;
-        assert!(!is_withheld, "the node with valid keys is withheld");
+        let is_traffic_disabled = site.members[1].local().is_traffic_disabled;
+        assert!(!is_traffic_disabled, "the node with valid keys is disabled");
     }
 }
 
@@ -348,21 +363,25 @@ fn new_node_takes_traffic_when_a_seed_that_it_has_heard_returns_with_other_site_
         site.run_for(SECOND);
         site.start_member(0, Role::Node(ServerId(0)));
         site.members[0].set_keyring(create_site_keyring(seed_key_id, &[]));
-        site.run_while_asserting(10 * SECOND, |site| !site.members[1].local().is_withheld);
-        assert!(site.members[0].local().is_withheld);
+        site.run_while_asserting(10 * SECOND, |site| {
+            !site.members[1].local().is_traffic_disabled
+        });
+        assert!(site.members[0].local().is_traffic_disabled);
     }
 }
 
 /// It can read the seed's discovery messages, but the seed cannot read it.
 #[test]
-fn node_that_restarts_with_a_retired_active_key_and_the_current_one_is_withheld() {
+fn node_that_restarts_with_a_retired_active_key_and_the_current_one_is_traffic_disabled() {
     let mut site = VirtualSite::start(2, 0, Duration::ZERO);
     (site.members.iter_mut()).for_each(|it| it.set_keyring(create_site_keyring(1, &[])));
     site.run_for(3 * SECOND);
     restart_node(&mut site, 1);
     site.members[1].set_keyring(create_site_keyring(0, &[1]));
-    site.run_until(SECOND, |site| site.members[1].local().is_withheld);
-    site.run_while_asserting(10 * SECOND, |site| site.members[1].local().is_withheld);
+    site.run_until(SECOND, |site| site.members[1].local().is_traffic_disabled);
+    site.run_while_asserting(10 * SECOND, |site| {
+        site.members[1].local().is_traffic_disabled
+    });
 }
 
 #[test]
@@ -375,7 +394,7 @@ fn newer_site_key_serves_if_two_nodes_start_together() {
     }
     site.run_for(5 * SECOND);
     site.run_while_asserting(10 * SECOND, |site| {
-        site.members[0].local().is_withheld && !site.members[1].local().is_withheld
+        site.members[0].local().is_traffic_disabled && !site.members[1].local().is_traffic_disabled
     });
 }
 
@@ -405,23 +424,25 @@ fn known_issue_duplicate_takes_traffic_if_no_other_member_runs() {
     site.start_member(1, Role::Node(ServerId(0)));
     site.run_for(7 * SECOND);
     assert!(
-        site.members[1].local().is_withheld,
+        site.members[1].local().is_traffic_disabled,
         "the duplicate of a paused node takes traffic"
     );
 }
 
 /// Nothing shows which of the two has the site's keys, so neither exits.
 #[test]
-fn tie_of_two_new_nodes_with_incompatible_keys_withholds_one() {
+fn tie_of_two_new_nodes_with_incompatible_keys_disables_one() {
     let mut site = VirtualSite::start(2, 0, Duration::ZERO);
     restart_node(&mut site, 1);
     (0..2).for_each(|index| set_keys(&mut site, index, [index as u32 + 1, 0]));
     site.run_for(20 * SECOND);
     assert!(
-        site.members.iter().any(|it| it.local().is_withheld),
+        site.members.iter().any(|it| it.local().is_traffic_disabled),
         "two nodes with incompatible keys both serve"
     );
-    assert!(!site.members[0].local().is_withheld && !site.members[1].has_rejected_keys());
+    assert!(!site.members[0].local().is_traffic_disabled && !site.members[1].has_rejected_keys());
     site.stopped.insert(0);
-    site.run_until(2 * SECOND, |site| !site.members[1].local().is_withheld);
+    site.run_until(2 * SECOND, |site| {
+        !site.members[1].local().is_traffic_disabled
+    });
 }

@@ -1,5 +1,5 @@
 //! Tells the members that start later about the processes that they can never hear: the silent and
-//! the dead. Without that, a rolling restart would erase them from every roster.
+//! the dead. Without that, a rolling restart would erase them from every registry.
 
 use std::time::Duration;
 
@@ -8,12 +8,12 @@ use quic_handoff_types::Instant;
 
 use super::drained::PROCESSES_PER_MESSAGE;
 use super::message::{Kind, Message};
-use super::roster::Process;
+use super::registry::Process;
 use super::{FAST_REPEAT_TICKS, Peer, Peers};
 use crate::Membership;
 
-/// Up to this uptime, a peer whose roster differs gets the silent processes at every tick.
-const NEWCOMER_UPTIME: Duration = Duration::from_secs(2);
+/// Up to this uptime, a peer whose registry differs gets the silent processes at every tick.
+const NEW_MEMBER_UPTIME: Duration = Duration::from_secs(2);
 /// A peer is told of earlier deaths at once, and then at each tick that is a power of two up to this.
 const LAST_REPEAT_TICK: u8 = 16;
 
@@ -40,11 +40,11 @@ pub(super) fn iter_listed_processes(peers: &Peers) -> impl Iterator<Item = (&Pee
 }
 
 impl Membership {
-    /// Adds the listed nodes that have not answered their first probe to the roster.
+    /// Adds the listed nodes that have not answered their first probe to the registry.
     pub(super) fn record_unanswering_processes(&mut self, now: Instant) {
         for (peer, process) in iter_listed_processes(&self.peers) {
             if peer.is_overdue() {
-                self.deaths.roster.merge(now, process);
+                self.deaths.registry.merge(now, process);
             }
         }
     }
@@ -55,7 +55,7 @@ impl Membership {
             let peer = self.peers.get(&process.endpoint.site_address);
             process.is_active() && peer.is_some_and(Peer::is_suspect)
         };
-        let processes = self.deaths.roster.iter().copied();
+        let processes = self.deaths.registry.iter().copied();
         processes
             .filter(|it| self.is_silent(it) || is_suspect(it))
             .collect()
@@ -66,13 +66,13 @@ impl Membership {
         let is_repeat = self.tick_count.is_multiple_of(FAST_REPEAT_TICKS.into());
         (self.peers.values())
             .filter(|peer| peer.is_monitored && peer.is_heard())
-            .filter(move |peer| is_repeat || peer.info.uptime < NEWCOMER_UPTIME)
+            .filter(move |peer| is_repeat || peer.info.uptime < NEW_MEMBER_UPTIME)
     }
 
-    /// Sends the unheard processes to the monitored peers whose roster differs from the local one.
+    /// Sends the unheard processes to the monitored peers whose registry differs from the local one.
     pub(super) fn spread_silent_processes(&mut self, now: Instant) {
         let recipients: Vec<_> = (self.iter_due_neighbours())
-            .filter(|peer| peer.roster_digest != Some(self.roster_digest))
+            .filter(|peer| peer.registry_digest != Some(self.registry_digest))
             .map(|peer| peer.info.endpoint)
             .collect();
         if !recipients.is_empty() {
@@ -92,15 +92,15 @@ impl Membership {
     }
 
     /// Sends each monitored peer the deaths from before its start, if the process may yet return from
-    /// a pause or its census is unfinished. A verdict names the others.
+    /// a pause or its query is unfinished. A result names the others.
     pub(super) fn spread_dead_processes(&mut self, now: Instant, is_tick: bool) {
         let (deaths, peers) = (&mut self.deaths, &self.peers);
-        let dead: Vec<_> = (deaths.roster.iter().filter(|it| it.is_dead))
+        let dead: Vec<_> = (deaths.registry.iter().filter(|it| it.is_dead))
             .filter(|it| {
-                let census = deaths.censuses.get(&it.incarnation());
+                let query = deaths.queries.get(&it.incarnation());
                 !peers.contains_key(&it.endpoint.site_address)
                     && it.endpoint.site_address != self.local.endpoint.site_address
-                    || census.is_some_and(|record| record.verdict.is_none())
+                    || query.is_some_and(|record| record.result.is_none())
             })
             .copied()
             .collect();

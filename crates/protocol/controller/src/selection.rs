@@ -1,0 +1,142 @@
+//! Chooses a drain's targets among the live nodes, and starts the checks that they must pass.
+
+use quic_handoff_admin_messages::{DrainOptions, DrainPlan, TimeoutAction};
+use quic_handoff_membership::MemberInfo;
+use quic_handoff_ownership::compute_spare_with_reserve;
+use quic_handoff_routing::MemberState;
+use quic_handoff_types::{Instant, NodeLoad, ServerId};
+
+use crate::links::DialState;
+use crate::plan::{Candidate, check_largest_group, choose_targets, find_max_free_count};
+use crate::site_view::SiteView;
+use crate::target_health::TargetHealth;
+
+/// A plan, and how far its links are.
+pub(crate) struct Selection {
+    pub(crate) plan: DrainPlan,
+    /// The planned targets that have a link, and that client packets reach.
+    pub(crate) ready_targets: Vec<ServerId>,
+    /// Whether a group runs, which needs a target even without members.
+    has_group: bool,
+}
+
+impl Selection {
+    pub(crate) fn is_complete(&self) -> bool {
+        self.ready_targets.len() == self.plan.targets.len()
+    }
+
+    /// Whether the targets that have a link can take every connection.
+    pub(crate) fn is_sufficient(&self) -> bool {
+        let ready = self
+            .plan
+            .targets
+            .iter()
+            .filter(|target| self.ready_targets.contains(&target.server_id));
+        ready.map(|target| target.free_capacity).sum::<u64>()
+            >= self.plan.connections.max(self.has_group.into())
+    }
+}
+
+/// Chooses targets, dials those that have no link yet, and checks their paths.
+pub(crate) fn select_targets(
+    site: &mut SiteView,
+    now: Instant,
+    (connection_count, max_group_size): (u64, Option<usize>),
+    options: &DrainOptions,
+    current_targets: &[ServerId],
+    health: &TargetHealth,
+) -> Selection {
+    let add_reserve = |load: NodeLoad| match health.uses_reserve {
+        true => NodeLoad {
+            spare: compute_spare_with_reserve(load),
+            ..load
+        },
+        false => load,
+    };
+    let create_plan = |allows_partial| {
+        let candidates = site.iter_peers().map(|(server_id, node)| Candidate {
+            server_id,
+            free_count: site.count_free_slots(server_id, node).into(),
+            load: (node.measured_load)
+                .filter(|_| !site.is_replacement(server_id))
+                .map(add_reserve),
+            rejection_reason: (health.get_exclusion_reason(node.endpoint.incarnation))
+                .or_else(|| find_rejection_reason(site, now, server_id, node, allows_partial)),
+            is_current_target: current_targets.contains(&server_id),
+        });
+        let candidates: Vec<_> = candidates.collect();
+        let max_free_count = find_max_free_count(options, &candidates);
+        let demand = (connection_count, site.demand);
+        // A drain with a limit leaves the groups that do not fit.
+        let group_size = max_group_size.filter(|_| options.limit.is_none());
+        let min_free_count = group_size.unwrap_or(0) as u64;
+        let mut plan = choose_targets(site.server_id, demand, min_free_count, options, candidates);
+        if group_size.is_some() {
+            check_largest_group(&mut plan, min_free_count, max_free_count);
+        }
+        plan
+    };
+    let mut plan = create_plan(false);
+    // A target that can serve only some connections is better than closing all of them.
+    if !plan.reasons.is_empty() && options.on_timeout == TimeoutAction::Close {
+        plan = DrainPlan {
+            reasons: plan.reasons,
+            ..create_plan(true)
+        };
+    }
+    let unreached: Vec<_> = site.paths.list_failures().collect();
+    for target in unreached {
+        if let Some(node) = site.membership.table().get_node(target.server_id) {
+            site.paths.request_check(now, node, Instant::default());
+        }
+    }
+    let mut ready_targets = Vec::new();
+    for target in &plan.targets {
+        let Some(&node) = site.membership.table().get_node(target.server_id) else {
+            continue;
+        };
+        (site.membership).request_heartbeat(node.endpoint.site_address);
+        site.paths.request_check(now, &node, Instant::default());
+        match site
+            .links
+            .get_dial_state(now, node.server_id, &node.endpoint)
+        {
+            Some(DialState::Ready | DialState::Unusable { .. })
+                if site.paths.is_reached(node.server_id, Instant::default())
+                    && site.paths.is_loss_acceptable(node.server_id) =>
+            {
+                ready_targets.push(node.server_id)
+            }
+            Some(_) => {}
+            None => site.links.dial(node.server_id, node.endpoint),
+        }
+    }
+    Selection {
+        plan,
+        ready_targets,
+        has_group: max_group_size.is_some(),
+    }
+}
+
+fn find_rejection_reason(
+    site: &SiteView,
+    now: Instant,
+    server_id: ServerId,
+    node: &MemberInfo,
+    allows_partial: bool,
+) -> Option<String> {
+    let entry = site.membership.table().get_node(server_id);
+    if node.state != MemberState::Serving {
+        Some(format!("it is {}", node.state))
+    } else if !entry.is_some_and(|entry| entry.is_reachable && entry.endpoint == node.endpoint) {
+        Some("it does not answer heartbeats directly".into())
+    } else if let Some(DialState::Unusable {
+        reason, is_partial, ..
+    }) = site.links.get_dial_state(now, server_id, &node.endpoint)
+        && !(allows_partial && *is_partial)
+    {
+        Some(reason.clone())
+    } else {
+        site.paths.describe_failure(server_id)
+    }
+}
