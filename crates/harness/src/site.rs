@@ -16,7 +16,9 @@ use quic_handoff_routing::{
 use quic_handoff_transport::{Identity, ServerConfig, TlsSettings};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, Random, ReplyMode, ServerId, WorkerId};
 use quic_handoff_worker::{Output, Worker, WorkerConfig};
-use quic_handoff_worker_messages::{Command, JoinTarget, WorkerLimits};
+use quic_handoff_worker_messages::{
+    Command, ConnectionCommand, DrainCommand, GroupCommand, JoinTarget, SiteCommand, WorkerLimits,
+};
 use rand::SeedableRng;
 use rustls::pki_types::CertificateDer;
 
@@ -84,24 +86,27 @@ impl<A: Application> Site<A> {
             let random = Random::seed_from_u64(node.server_id.0.into());
             let mut worker = Worker::new(Instant::default(), config, application, random);
             for command in [
-                Command::SetMembers(members.clone()),
-                Command::SetAccepting {
+                Command::Site(SiteCommand::SetMembers(members.clone())),
+                Command::Connection(ConnectionCommand::SetAccepting {
                     new_connections: true,
                     handoffs: true,
-                },
-                Command::AddLink {
+                }),
+                Command::Site(SiteCommand::AddLink {
                     peer: ServerId(3 - node.server_id.0),
                     worker_count: 1,
                     incarnation: Incarnation(u64::from(3 - node.server_id.0)),
                     key: [3; 32].into(),
                     features: quic_handoff_snapshot::SUPPORTED_FEATURES,
-                },
+                }),
             ] {
                 worker.handle_command(Instant::default(), command);
             }
             if worker.application().uses_groups() {
                 let site = describe_group_site(node, &nodes);
-                worker.handle_command(Instant::default(), Command::SetGroupSite(site));
+                worker.handle_command(
+                    Instant::default(),
+                    Command::Group(GroupCommand::SetSite(site)),
+                );
             }
             worker
         });
@@ -181,7 +186,7 @@ impl<A: Application> Site<A> {
     /// Moves node 1's connections to node 2, or back if it has none, in no virtual time.
     pub(crate) fn hand_off(&mut self) {
         let status = self.workers[0].get_status();
-        let source = usize::from(status.connection_count + status.group_count == 0);
+        let source = usize::from(status.connections.established_count + status.groups.count == 0);
         self.start_drain(source);
         for _ in 0..HANDOFF_POLL_COUNT {
             self.poll_workers();
@@ -190,19 +195,19 @@ impl<A: Application> Site<A> {
     }
 
     pub(crate) fn start_drain(&mut self, node_index: usize) {
-        let command = Command::StartDrain {
+        let command = Command::Drain(DrainCommand::Start {
             targets: vec![ServerId(2 - node_index as u16)],
             limit: None,
-        };
+        });
         self.workers[node_index].handle_command(self.network.now, command);
     }
 
     pub(crate) fn close_connections(&mut self, node_index: usize) {
-        self.workers[node_index].handle_command(self.network.now, Command::CloseAll);
+        self.workers[node_index].handle_command(self.network.now, ConnectionCommand::CloseAll);
     }
 
     pub(crate) fn cancel_drain(&mut self, node_index: usize) {
-        self.workers[node_index].handle_command(self.network.now, Command::CancelDrain);
+        self.workers[node_index].handle_command(self.network.now, DrainCommand::Cancel);
     }
 
     /// Does for joins what the nodes' controllers do when they set up a link.
@@ -220,7 +225,10 @@ impl<A: Application> Site<A> {
                     met_dependencies: dependencies,
                     checked_at: now,
                 };
-                let command = Command::SetJoinTarget(ServerId(target as u16 + 1), join_target);
+                let command = Command::Group(GroupCommand::SetJoinTarget(
+                    ServerId(target as u16 + 1),
+                    join_target,
+                ));
                 self.workers[source].handle_command(now, command);
             }
         }

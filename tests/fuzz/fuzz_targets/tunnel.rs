@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use quic_handoff_fuzz::Patch;
-use quic_handoff_routing::{CaptureReader, Channel, DEFAULT_SITE_MTU, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation, RecordKind, Role, SiteKey, SiteKeyring, SiteReceiver, SiteSender};
 use quic_handoff_membership::{MemberInfo, Membership, MembershipConfig};
+use quic_handoff_routing::{
+    CaptureReader, Channel, DEFAULT_SITE_MTU, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation,
+    RecordKind, Role, SiteKey, SiteKeyring, SiteReceiver, SiteSender,
+};
 use quic_handoff_types::{Instant, Random, ServerId};
 use rand::SeedableRng;
 

@@ -49,18 +49,21 @@ impl NodeProcess {
 
     /// Whether no connection is in a handoff, and no packet is held.
     pub(crate) fn is_idle(&self) -> bool {
-        self.list_statuses()
-            .all(|status| status.suspended_count == 0 && status.held_bytes == 0)
+        self.list_statuses().all(|status| {
+            status.connections.suspended_count == 0 && status.connections.held_bytes == 0
+        })
     }
 
     /// A node that reports safe to stop has no connection in any state but closing, and holds no packet.
     pub(crate) fn check_is_empty(&self, simulation: &mut SimulationState, server_id: u16) {
         for status in self.list_statuses() {
-            let count = status.connection_count + status.handshake_count + status.suspended_count;
-            if count + status.held_bytes > 0 {
+            let count = status.connections.established_count
+                + status.connections.handshake_count
+                + status.connections.suspended_count;
+            if count + status.connections.held_bytes > 0 {
                 let description = format_args!(
                     "node {server_id} reports safe to stop with {count} connections and {} held bytes",
-                    status.held_bytes
+                    status.connections.held_bytes
                 );
                 simulation
                     .recorder

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quic_handoff_admin_messages::{DrainOptions, DrainPhase, DrainProgress, TimeoutAction};
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Cost, Instant, ServerId, timing};
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::{ConnectionCommand, DrainCommand};
 
 use crate::bypass::Bypass;
 use crate::group_order::GroupOrder;
@@ -56,7 +56,7 @@ pub(crate) struct Drain {
     stage: Stage,
     start_time: Instant,
     deadline: Instant,
-    /// The latest [`Command::SetPaceDeadline`].
+    /// The latest [`DrainCommand::SetPaceDeadline`].
     pace_deadline: Option<Instant>,
     /// Set for a shutdown, which nothing refuses.
     is_forced: bool,
@@ -67,7 +67,7 @@ pub(crate) struct Drain {
     /// Why the latest selection lacks room, if it does.
     capacity_errors: Vec<String>,
     shortage: Option<Shortage>,
-    /// Whether the workers have got a [`Command::StartDrain`], which a deferred shutdown may have.
+    /// Whether the workers have got a [`DrainCommand::Start`], which a deferred shutdown may have.
     has_started_workers: bool,
     /// Whether the deadline has passed, so that the remaining connections are closed.
     is_closing: bool,
@@ -395,7 +395,7 @@ impl Drain {
         if !reasons.is_empty() && !self.is_forced {
             // Workers report at different times, so a group that moves between two can count twice.
             let may_be_transient = selection.plan.missing != Cost::default()
-                || workers.statuses().any(|it| it.group_count > 0);
+                || workers.statuses().any(|it| it.groups.count > 0);
             if !may_be_transient || now - self.start_time >= LOAD_TIMEOUT {
                 self.finish(now, DrainPhase::Refused, reasons, workers);
             }
@@ -406,7 +406,7 @@ impl Drain {
             self.bypass = Some(Bypass::default());
             self.balancer_check.start(now, workers);
             let duration = site.routing_lag.compute_drain_duration();
-            workers.broadcast(&Command::SetDrainDuration(duration));
+            workers.broadcast(DrainCommand::SetDuration(duration));
             self.stage = Stage::Confirming {
                 announcement_time: now,
             };
@@ -496,7 +496,7 @@ impl Drain {
         } else if self.is_closing {
             // A batch that was in flight at the deadline may have been aborted since.
             if workers.have_applied_commands() {
-                workers.broadcast(&Command::CloseAll);
+                workers.broadcast(ConnectionCommand::CloseAll);
             }
         } else {
             self.update_targets(now, site, workers);
@@ -516,7 +516,7 @@ impl Drain {
                 tracing::warn!(
                     "too few nodes are serving, so this one serves until a peer returns"
                 );
-                workers.broadcast(&Command::PauseDrain);
+                workers.broadcast(DrainCommand::Pause);
                 site.set_state(MemberState::Serving);
                 self.stage = Stage::Deferred;
             } else if self.health.has_excluded_target() && !self.capacity_errors.is_empty() {
@@ -533,7 +533,7 @@ impl Drain {
             } else if is_round_finished
                 // A group with a timer may have no member.
                 && (self.count_unmoved(workers) > 0
-                    || self.is_full() && workers.statuses().any(|it| it.group_count > 0))
+                    || self.is_full() && workers.statuses().any(|it| it.groups.count > 0))
                 && now - round_start >= ROUND_INTERVAL
             {
                 // A preferred target may run a release that refuses every snapshot.
@@ -693,8 +693,8 @@ impl Drain {
             );
             self.is_closing = true;
             self.deadline = compute_close_deadline(now, site);
-            workers.broadcast(&Command::CancelDrain);
-            workers.broadcast(&Command::CloseAll);
+            workers.broadcast(DrainCommand::Cancel);
+            workers.broadcast(ConnectionCommand::CloseAll);
             return;
         }
         let (state, mut reasons) = match self.stage {
@@ -754,7 +754,7 @@ impl Drain {
     fn update_pace_deadline(&mut self, workers: &mut Workers) {
         let deadline = self.compute_pace_deadline();
         if self.pace_deadline.replace(deadline) != Some(deadline) {
-            workers.broadcast(&Command::SetPaceDeadline(deadline));
+            workers.broadcast(DrainCommand::SetPaceDeadline(deadline));
         }
     }
 
@@ -823,7 +823,7 @@ impl Drain {
         {
             tracing::warn!("the deadline is near, so the targets are asked for their reserve");
             self.health.uses_reserve = true;
-            workers.broadcast(&Command::SetNeedsReserve(true));
+            workers.broadcast(DrainCommand::SetNeedsReserve(true));
         }
         (self.health).set_backoffs(|id| self.overload_recall.is_in_backoff(now, id));
         let selection = self.select_targets(now, site, workers);
@@ -847,7 +847,7 @@ impl Drain {
         if selection.ready_targets != self.targets {
             self.targets = selection.ready_targets;
             tracing::info!(targets = ?self.targets, "the drain's targets changed");
-            workers.broadcast(&Command::SetTargets(self.targets.clone()));
+            workers.broadcast(DrainCommand::SetTargets(self.targets.clone()));
         }
         self.group_order.update(now, &self.targets, site, workers);
     }
@@ -877,7 +877,7 @@ impl Drain {
             let limit = self.options.limit.map(|_| share as usize);
             workers.send(
                 worker_index,
-                Command::StartDrain {
+                DrainCommand::Start {
                     targets: self.targets.clone(),
                     limit,
                 },
@@ -895,11 +895,11 @@ impl Drain {
         workers: &mut Workers,
     ) {
         if self.has_started_workers {
-            workers.broadcast(&Command::CancelDrain);
+            workers.broadcast(DrainCommand::Cancel);
         }
         self.group_order.release(workers);
         if self.health.uses_reserve {
-            workers.broadcast(&Command::SetNeedsReserve(false));
+            workers.broadcast(DrainCommand::SetNeedsReserve(false));
         }
         let mut progress = DrainProgress {
             phase,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_ownership::GroupPriority;
 use quic_handoff_types::{Instant, ServerId};
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::DrainCommand;
 
 use crate::site_view::SiteView;
 use crate::workers::Workers;
@@ -78,7 +78,7 @@ impl GroupOrder {
         let free_counts = list_free_counts(targets, site);
         let max_member_count = free_counts.iter().map(|it| it.1).max().unwrap_or(0) as usize;
         let sizes = (workers.statuses())
-            .filter_map(|it| it.group_sizes.range(..=max_member_count).next_back());
+            .filter_map(|it| it.groups.sizes.range(..=max_member_count).next_back());
         let member_count = sizes.max().copied().unwrap_or(0);
         // A connection that has left still needs a slot until its target's heartbeat shows it.
         let shown_count = self.initial_counts.1.saturating_sub(sum_free_counts(site));
@@ -98,7 +98,7 @@ impl GroupOrder {
     fn set_priority(&mut self, priority: GroupPriority, workers: &mut Workers) {
         if priority != self.priority {
             self.priority = priority.clone();
-            workers.broadcast(&Command::SetGroupPriority(priority));
+            workers.broadcast(DrainCommand::SetGroupPriority(priority));
         }
     }
 }

@@ -9,7 +9,7 @@ use quic_handoff_directory::{Process, Site, SiteNode};
 use quic_handoff_membership::JoinStatus;
 use quic_handoff_routing::{Incarnation, MemberState};
 use quic_handoff_types::{Instant, ReplyMode, ServerId, timing};
-use quic_handoff_worker_messages::{Command, JoinTarget};
+use quic_handoff_worker_messages::{Command, GroupCommand, JoinTarget};
 
 use crate::config::ControllerConfig;
 use crate::known_nodes::KnownNodes;
@@ -49,7 +49,7 @@ impl Peer {
     fn set_join_target(&mut self, peer: ServerId, target: JoinTarget, workers: &mut Workers) {
         if self.join_target != target {
             self.join_target = target.clone();
-            workers.broadcast(&Command::SetJoinTarget(peer, target));
+            workers.broadcast(GroupCommand::SetJoinTarget(peer, target));
         }
     }
 }
@@ -149,7 +149,10 @@ impl GroupSite {
 
     /// Dials the nodes for which a worker has lacked the link's key, or a recent check for a join.
     fn dial_requested_peers(&mut self, now: Instant, view: &mut SiteView, workers: &Workers) {
-        for &(peer, requested_at) in workers.statuses().flat_map(|it| &it.dial_requests) {
+        for &(peer, requested_at) in workers
+            .statuses()
+            .flat_map(|it| &it.transfers.dial_requests)
+        {
             let dialled_at = self.requested_dials.get(&peer).map(|dial| dial.0);
             if (self.peers.get(&peer))
                 .is_some_and(|it| requested_at > it.linked_at + KEY_DELIVERY_TIME)
@@ -189,11 +192,15 @@ impl GroupSite {
         }
         let mut commands = Vec::new();
         let mut site = self.describe_site(view);
-        let is_registered = workers.statuses().any(|status| status.can_hold_groups);
+        let is_registered = workers
+            .statuses()
+            .any(|status| status.groups.can_hold_groups);
         self.known_nodes.update(&mut site, is_registered);
         // A table can also differ by a proof of death.
         if has_new_table || self.published.as_ref() != Some(&site) {
-            commands.push(Command::SetGroupSite(self.published.insert(site).clone()));
+            commands.push(Command::Group(GroupCommand::SetSite(
+                self.published.insert(site).clone(),
+            )));
         }
         commands
     }

@@ -249,7 +249,10 @@ pub(crate) fn may_time_out(outage: Duration, idle_timeout: Duration) -> bool {
 
 /// See [`Holders::has_dependencies`].
 pub(crate) fn has_dependencies(workers: &Workers) -> bool {
-    (workers.statuses().flat_map(|it| &it.dependencies)).any(|it| it != REGISTRATION_DEPENDENCY)
+    (workers
+        .statuses()
+        .flat_map(|it| &it.connections.dependencies))
+    .any(|it| it != REGISTRATION_DEPENDENCY)
 }
 
 fn add_counts(totals: &mut [u64; 2], counts: [u64; 2]) {

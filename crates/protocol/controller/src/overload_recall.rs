@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_types::{Instant, ServerId, timing};
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::ConfirmationCommand;
 
 use crate::site_view::SiteView;
 use crate::workers::Workers;
@@ -80,7 +80,7 @@ impl OverloadRecall {
                 let recalls = self.targets.entry(target).or_default();
                 (recalls.next_recall_time, recalls.is_recovering) = (now + RECALL_INTERVAL, true);
                 recalls.backoff_end = now + recalls.next_backoff;
-                workers.queue_recall(Command::Recall { target, count });
+                workers.queue_recall(ConfirmationCommand::Recall { target, count });
             }
         }
     }

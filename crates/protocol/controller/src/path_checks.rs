@@ -7,7 +7,7 @@ use quic_handoff_admin_messages::RejectedTarget;
 use quic_handoff_membership::Membership;
 use quic_handoff_routing::{Channel, Endpoint, Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ReplyMode, ServerId};
-use quic_handoff_worker_messages::{Command, LossCheck, PathCheck, PathResult};
+use quic_handoff_worker_messages::{LossCheck, PathCheck, PathResult, ProbeCommand};
 
 use crate::loss_record::LossRecord;
 use crate::workers::Workers;
@@ -219,10 +219,12 @@ impl PathChecks {
         });
         for status in workers.statuses().take(1) {
             for (server_id, record) in &mut self.records {
-                if let Some(&(id, result)) = status.loss_checks.get(server_id) {
+                if let Some(&(id, result)) = status.probes.loss_checks.get(server_id) {
                     record.loss.record_result(id, result);
                 }
-                if (record.pending).is_some_and(|it| status.path_checks_with_loss.contains(&it.0)) {
+                if (record.pending)
+                    .is_some_and(|it| status.probes.path_checks_with_loss.contains(&it.0))
+                {
                     record.loss.record_lost_probe();
                 }
             }
@@ -230,7 +232,7 @@ impl PathChecks {
         let results = workers
             .statuses()
             .take(1)
-            .flat_map(|status| &status.path_checks);
+            .flat_map(|status| &status.probes.path_checks);
         for (server_id, &(result_id, result)) in results {
             if let Some(record) = self.records.get_mut(server_id)
                 && let Some((id, start, _)) = record.pending.take_if(|it| it.0 == result_id)
@@ -273,7 +275,7 @@ impl PathChecks {
             if is_loss_check_due {
                 let (id, relays) = (self.check_count, relays.iter().flatten().copied().collect());
                 record.loss.record_start(now, id);
-                workers.send(0, Command::CheckLoss(LossCheck { id, target, relays }));
+                workers.send(0, ProbeCommand::CheckLoss(LossCheck { id, target, relays }));
             }
             if !std::mem::take(&mut record.is_check_due) {
                 continue;
@@ -286,7 +288,7 @@ impl PathChecks {
                 relays,
                 unheard_routers: membership.list_unused_routers().collect(),
             };
-            workers.send(0, Command::CheckPaths(check));
+            workers.send(0, ProbeCommand::CheckPaths(check));
         }
     }
 }

@@ -75,7 +75,7 @@ impl StopConditions {
         let sample_time = workers.oldest_sample_time();
         let last_tunnel_packet = workers
             .statuses()
-            .filter_map(|status| status.last_tunnel_packet)
+            .filter_map(|status| status.ingress.last_tunnel_packet)
             .max();
         let last_service_packet = workers.get_last_service_packet();
         let has_balancer = may_have_balancer(site, workers);

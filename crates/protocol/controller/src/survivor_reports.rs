@@ -3,7 +3,7 @@
 use quic_handoff_membership::Membership;
 use quic_handoff_routing::{Incarnation, SurvivorReport};
 use quic_handoff_types::Instant;
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::{ConnectionCommand, SiteCommand};
 
 use crate::workers::Workers;
 
@@ -16,23 +16,25 @@ pub(crate) fn dispatch_report_requests(
     if workers.have_query_subjects()
         && let Some(subjects) = membership.poll_report_requests()
     {
-        workers.broadcast(&Command::SetQuerySubjects(subjects));
+        workers.broadcast(SiteCommand::SetQuerySubjects(subjects));
         workers.require_statuses(now);
     }
 }
 
 /// Asks for a survivor query of the drained nodes whose IDs lead to no owner.
 pub(crate) fn report_unresolved_ids(now: Instant, membership: &mut Membership, workers: &Workers) {
-    let ids = workers.statuses().flat_map(|it| &it.unresolved_ids);
+    let ids = workers.statuses().flat_map(|it| &it.ingress.unresolved_ids);
     membership.report_unresolved_ids(now, &ids.copied().collect::<Vec<_>>());
 }
 
 /// Separates the IDs that an empty node has issued from any that it issues after its drain.
 pub(crate) fn fix_drained_id_limit(membership: &mut Membership, workers: &mut Workers) {
-    let limit = (workers.statuses()).try_fold(0, |limit, it| Some(it.next_id_index?.max(limit)));
+    let limit = (workers.statuses()).try_fold(0, |limit, it| {
+        Some(it.connections.next_id_index?.max(limit))
+    });
     // An index must not wrap around while a survivor query covers the lower ones.
     if let Some(limit) = limit.filter(|&limit| limit < u64::from(u32::MAX / 2)) {
-        workers.broadcast(&Command::SkipToIdIndex(limit));
+        workers.broadcast(ConnectionCommand::SkipToIdIndex(limit));
         membership.set_drained_id_limit(limit as u32);
     }
 }
@@ -52,7 +54,8 @@ fn sum_reports(subject: Incarnation, workers: &Workers) -> Option<SurvivorReport
     }
     let mut sum = SurvivorReport::default();
     for status in workers.statuses() {
-        let (_, report) = (status.survivor_reports.iter()).find(|report| report.0 == subject)?;
+        let (_, report) =
+            (status.transfers.survivor_reports.iter()).find(|report| report.0 == subject)?;
         sum.version = sum.version.wrapping_add(report.version);
         sum.survivors.merge(&report.survivors);
     }

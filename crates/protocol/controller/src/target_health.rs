@@ -7,7 +7,7 @@ use quic_handoff_admin_messages::RejectedTarget;
 use quic_handoff_ownership::TargetReport;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::{Instant, ServerId};
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::ConfirmationCommand;
 
 use crate::losses::{Holders, Losses, Presence, has_dependencies};
 use crate::site_view::SiteView;
@@ -142,7 +142,12 @@ impl TargetHealth {
                 let families = record.report.family_counts.map(|counts| counts.0 > 0);
                 let previous = std::mem::replace(&mut record.trusted_families, families);
                 if !std::mem::replace(&mut record.is_trusted, true) || previous != families {
-                    workers.broadcast(&Command::TrustTarget((server_id, families)));
+                    let [ipv4, ipv6] = families;
+                    workers.broadcast(ConfirmationCommand::SetConfirmedFamilies {
+                        target: server_id,
+                        ipv4,
+                        ipv6,
+                    });
                 }
             }
         }
@@ -197,7 +202,7 @@ impl TargetHealth {
             } else if has_confirmed && record.avoidance == Avoidance::NotStarted {
                 tracing::info!(target = %server_id, "recalling silent clients from an unconfirmed target");
                 record.avoidance = Avoidance::Active;
-                workers.queue_recall(Command::RejectTarget(server_id));
+                workers.queue_recall(ConfirmationCommand::RejectTarget(server_id));
             }
         }
     }
@@ -386,7 +391,7 @@ impl Record {
         let delay = RETRY_DELAY * (1 << self.failure_count.min(3));
         self.failure_count += 1;
         self.failure = Some((reason, now + delay));
-        workers.queue_recall(Command::RejectTarget(server_id));
+        workers.queue_recall(ConfirmationCommand::RejectTarget(server_id));
     }
 
     /// One outage of many clients fails them all at once. So failures count only if a second trial

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quic_handoff_admin_messages::DrainOptions;
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId};
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::ConfirmationCommand;
 
 use crate::selection::select_targets;
 use crate::site_view::SiteView;
@@ -71,7 +71,7 @@ impl UnconfirmedArrivalMover {
         if selection.ready_targets.is_empty() {
             return;
         }
-        workers.broadcast(&Command::MoveUnconfirmedArrivals(target));
+        workers.broadcast(ConfirmationCommand::MoveUnconfirmedArrivals(target));
         if now >= self.next_log_time {
             self.next_log_time = now + LOG_INTERVAL;
             tracing::warn!(

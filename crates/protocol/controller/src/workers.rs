@@ -4,7 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_types::{Instant, NodeLoad, ServerId, timing};
-use quic_handoff_worker_messages::{Command, Status, Usage};
+use quic_handoff_worker_messages::{
+    Command, ConfirmationCommand, ConnectionCommand, DrainCommand, GroupCommand, SiteCommand,
+    Status, Usage,
+};
 
 use crate::action::Action;
 use crate::totals::DrainTotals;
@@ -21,8 +24,8 @@ pub(crate) struct Workers {
     /// The drains before the one in each worker's status.
     earlier_drains: DrainTotals,
     /// Commands that make connections come back, and wait until the site knows that they may.
-    recalls: Vec<Command>,
-    /// Each worker's command count just after a [`Command::CollectUsage`] whose result is awaited.
+    recalls: Vec<ConfirmationCommand>,
+    /// Each worker's command count just after a [`ConnectionCommand::CollectUsage`] whose result is awaited.
     usage_command_counts: Option<Vec<u64>>,
     actions: VecDeque<Action>,
 }
@@ -32,13 +35,13 @@ struct Record {
     status: Status,
     sample_time: Instant,
     command_count: u64,
-    /// The command count just after the latest [`Command::StartDrain`].
+    /// The command count just after the latest [`DrainCommand::Start`].
     drain_command_count: u64,
     /// The same for the latest command that makes connections come back.
     return_command_count: u64,
-    /// The same for the latest [`Command::SetQuerySubjects`].
+    /// The same for the latest [`SiteCommand::SetQuerySubjects`].
     query_command_count: u64,
-    /// The same for the latest [`Command::SetGroupSite`].
+    /// The same for the latest [`GroupCommand::SetSite`].
     group_site_command_count: u64,
     is_status_requested: bool,
 }
@@ -55,13 +58,20 @@ impl Workers {
         }
     }
 
-    pub(crate) fn send(&mut self, worker_index: usize, command: Command) {
+    pub(crate) fn send(&mut self, worker_index: usize, command: impl Into<Command>) {
+        let command = command.into();
         let record = &mut self.records[worker_index];
         record.command_count += 1;
         match command {
-            Command::StartDrain { .. } => record.drain_command_count = record.command_count,
-            Command::SetGroupSite(_) => record.group_site_command_count = record.command_count,
-            Command::SetQuerySubjects(_) => record.query_command_count = record.command_count,
+            Command::Drain(DrainCommand::Start { .. }) => {
+                record.drain_command_count = record.command_count
+            }
+            Command::Group(GroupCommand::SetSite(_)) => {
+                record.group_site_command_count = record.command_count
+            }
+            Command::Site(SiteCommand::SetQuerySubjects(_)) => {
+                record.query_command_count = record.command_count
+            }
             _ => {}
         }
         self.actions.push_back(Action::SendCommand {
@@ -70,7 +80,8 @@ impl Workers {
         });
     }
 
-    pub(crate) fn broadcast(&mut self, command: &Command) {
+    pub(crate) fn broadcast(&mut self, command: impl Into<Command>) {
+        let command = command.into();
         for worker_index in 0..self.records.len() {
             self.send(worker_index, command.clone());
         }
@@ -136,7 +147,7 @@ impl Workers {
     /// When a client packet last arrived at one of the node's own sockets on the service address.
     pub(crate) fn get_last_service_packet(&self) -> Option<Instant> {
         self.statuses()
-            .filter_map(|status| status.last_service_packet)
+            .filter_map(|status| status.ingress.last_service_packet)
             .max()
     }
 
@@ -150,14 +161,14 @@ impl Workers {
     /// See [`Status::last_input_progress`].
     pub(crate) fn get_last_input_progress(&self) -> Option<Instant> {
         self.statuses()
-            .filter_map(|status| status.last_input_progress)
+            .filter_map(|status| status.connections.last_input_progress)
             .max()
     }
 
     /// When a worker last committed a batch.
     pub(crate) fn get_last_commit(&self) -> Option<Instant> {
         self.statuses()
-            .filter_map(|status| status.last_commit)
+            .filter_map(|status| status.transfers.last_commit)
             .max()
     }
 
@@ -169,21 +180,21 @@ impl Workers {
             .unwrap_or_default()
     }
 
-    /// Whether the statuses reflect the latest [`Command::StartDrain`].
+    /// Whether the statuses reflect the latest [`DrainCommand::Start`].
     pub(crate) fn have_started_drain(&self) -> bool {
         self.records
             .iter()
             .all(|record| record.status.command_count >= record.drain_command_count)
     }
 
-    /// Whether the statuses reflect the latest [`Command::SetQuerySubjects`]. During a rollout, a
+    /// Whether the statuses reflect the latest [`SiteCommand::SetQuerySubjects`]. During a rollout, a
     /// slow worker's may never reflect every command.
     pub(crate) fn have_query_subjects(&self) -> bool {
         (self.records.iter()).all(|it| it.status.command_count >= it.query_command_count)
     }
 
     /// Whether the status of worker 0, which runs the registry, reflects the latest
-    /// [`Command::SetGroupSite`].
+    /// [`GroupCommand::SetSite`].
     pub(crate) fn has_applied_group_site(&self) -> bool {
         (self.records.first())
             .is_none_or(|it| it.status.command_count >= it.group_site_command_count)
@@ -197,9 +208,9 @@ impl Workers {
             totals.returned_count += status.statistics.returned_count;
             totals.lost_count += status.statistics.lost_count;
             totals.lost_group_count += status.statistics.lost_group_count;
-            totals.lost_group_count += status.discarded_group_count;
+            totals.lost_group_count += status.groups.discarded_count;
             totals.lost_count += status.counters.inputs_abandoned_by_drain;
-            totals.closed_count += status.drain_close_count;
+            totals.closed_count += status.connections.drain_close_count;
             totals.aborted_count += status.statistics.aborted_count;
         }
         totals
@@ -215,13 +226,15 @@ impl Workers {
 
     /// What the applications' connections need, without duplicates.
     pub(crate) fn list_dependencies(&self) -> Vec<String> {
-        let all = self.statuses().flat_map(|status| &status.dependencies);
+        let all = self
+            .statuses()
+            .flat_map(|status| &status.connections.dependencies);
         BTreeSet::from_iter(all).into_iter().cloned().collect()
     }
 
     pub(crate) fn request_usage(&mut self) {
         if self.usage_command_counts.is_none() {
-            self.broadcast(&Command::CollectUsage);
+            self.broadcast(ConnectionCommand::CollectUsage);
             let counts = self.records.iter().map(|record| record.command_count);
             self.usage_command_counts = Some(counts.collect());
         }
@@ -235,7 +248,7 @@ impl Workers {
         })?;
         let mut usage = Usage::default();
         self.statuses()
-            .for_each(|status| usage.merge(&status.usage));
+            .for_each(|status| usage.merge(&status.connections.usage));
         Some(usage)
     }
 
@@ -247,8 +260,8 @@ impl Workers {
         .sum()
     }
 
-    /// Queues [`Command::RejectTarget`] or [`Command::Recall`] for every worker.
-    pub(crate) fn queue_recall(&mut self, command: Command) {
+    /// Queues [`ConfirmationCommand::RejectTarget`] or [`ConfirmationCommand::Recall`] for every worker.
+    pub(crate) fn queue_recall(&mut self, command: ConfirmationCommand) {
         self.recalls.push(command);
     }
 
@@ -259,9 +272,12 @@ impl Workers {
             let record = &self.records[index];
             let has_overdue = record.status.confirmations.overdue_count > 0
                 && record.status.command_count >= record.return_command_count;
-            let permission = has_overdue.then_some(Command::AllowReturns);
+            let permission = has_overdue.then_some(ConfirmationCommand::AllowReturns);
             if has_overdue || !recalls.is_empty() {
-                self.send(index, Command::SetReachedTargets(reached_targets.clone()));
+                self.send(
+                    index,
+                    ConfirmationCommand::SetReachedTargets(reached_targets.clone()),
+                );
             }
             for command in recalls.iter().cloned().chain(permission) {
                 self.send(index, command);
@@ -282,8 +298,9 @@ impl Workers {
 
     /// Whether no connection is in a handoff, or waits for its confirmation.
     pub(crate) fn are_settled(&self) -> bool {
-        let is_settled =
-            |status: &Status| status.confirmations.unsettled_count + status.suspended_count == 0;
+        let is_settled = |status: &Status| {
+            status.confirmations.unsettled_count + status.connections.suspended_count == 0
+        };
         !self.has_pending_recalls() && self.statuses().all(is_settled)
     }
 
@@ -301,7 +318,7 @@ impl Workers {
 
     /// The most members of a running group, if any runs.
     pub(crate) fn find_max_group_size(&self) -> Option<usize> {
-        self.statuses().filter_map(|it| it.max_group_size).max()
+        self.statuses().filter_map(|it| it.groups.max_size).max()
     }
 
     /// Whether a connection, handshake or group is running, frozen, in doubt or prepared.
@@ -309,13 +326,14 @@ impl Workers {
         self.count_connections() > 0
             || self
                 .statuses()
-                .any(|status| status.suspended_count + status.group_count > 0)
+                .any(|status| status.connections.suspended_count + status.groups.count > 0)
     }
 
     /// Whether no connection, handshake, batch or held packet is left.
     pub(crate) fn are_empty(&self) -> bool {
         !self.have_connections()
-            && (self.statuses()).all(|status| status.held_bytes == 0 && status.is_handoff_idle)
+            && (self.statuses())
+                .all(|status| status.connections.held_bytes == 0 && status.transfers.is_idle)
     }
 }
 
@@ -328,8 +346,8 @@ impl Record {
         } else if is_draining
             || self.status.command_count < self.command_count
             || self.status.confirmations.unsettled_count > 0
-            || (self.status.path_checks.values()).any(|(_, result)| result.is_pending())
-            || (self.status.loss_checks.values())
+            || (self.status.probes.path_checks.values()).any(|(_, result)| result.is_pending())
+            || (self.status.probes.loss_checks.values())
                 .any(|it| it.1 == quic_handoff_worker_messages::LossResult::Pending)
         {
             self.sample_time + DRAIN_STATUS_INTERVAL
@@ -341,5 +359,5 @@ impl Record {
 
 /// One worker's connections and handshakes.
 pub(crate) fn count_connections(status: &Status) -> u64 {
-    (status.connection_count + status.handshake_count) as u64
+    (status.connections.established_count + status.connections.handshake_count) as u64
 }

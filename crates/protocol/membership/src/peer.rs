@@ -351,7 +351,6 @@ impl Peer {
 
     /// Whether the peer stays out of the registry until a member list arrives. It may have moved connections
     /// to nodes that the local member has never heard, and a survivor query of its crash would miss those.
-
     pub(super) fn awaits_listing(&self) -> bool {
         !self.is_introduced
             && self.registry_version == 0

@@ -11,10 +11,36 @@ use zeroize::Zeroizing;
 /// An instruction from the controller.
 #[derive(Clone)]
 pub enum Command {
+    /// Concerns the view of the site, and the peer links.
+    Site(SiteCommand),
+    /// Concerns the worker's connections as a whole.
+    Connection(ConnectionCommand),
+    /// Concerns the moves of a drain.
+    Drain(DrainCommand),
+    /// Concerns the clients' confirmations of their targets, and recalls.
+    Confirmation(ConfirmationCommand),
+    /// Concerns the probes of other nodes.
+    Probe(ProbeCommand),
+    /// Concerns groups.
+    Group(GroupCommand),
+    /// Replaces certificates and keys. Connections move to IDs of the new active format.
+    Reload {
+        /// What this worker admits.
+        limits: WorkerLimits,
+        /// QUIC and TLS settings.
+        transport: Box<ServerConfig>,
+        /// The site's connection ID formats and keys.
+        id_keyring: Arc<IdKeyring>,
+        /// The keys of site datagrams.
+        site_keyring: Arc<SiteKeyring>,
+    },
+}
+
+/// A [`Command`] about the view of the site, and the peer links.
+#[derive(Clone)]
+pub enum SiteCommand {
     /// Replaces the view of the site.
     SetMembers(Arc<MemberTable>),
-    /// Replaces the view of the nodes that use groups.
-    SetGroupSite(quic_handoff_directory::Site),
     /// Adds or replaces the peer link to a node.
     AddLink {
         /// The other node.
@@ -28,14 +54,15 @@ pub enum Command {
         /// The snapshot features that it implements.
         features: u64,
     },
-    /// Sets whether connections may move to a node in order to join its groups.
-    SetJoinTarget(ServerId, super::JoinTarget),
     /// Forgets the peer link to a node. Batches in flight keep its key.
     RemoveLink(ServerId),
-    /// Replaces the dead processes that [`Status::survivor_reports`](crate::Status) covers.
+    /// Replaces the dead processes that [`TransferStatus::survivor_reports`](crate::TransferStatus::survivor_reports) covers.
     SetQuerySubjects(Vec<(ServerId, Incarnation)>),
-    /// Makes the worker issue no further connection ID with a lower index.
-    SkipToIdIndex(u64),
+}
+
+/// A [`Command`] about the worker's connections as a whole.
+#[derive(Clone)]
+pub enum ConnectionCommand {
     /// Chooses what the worker admits. It starts by admitting neither.
     SetAccepting {
         /// Whether it starts handshakes. If not, it passes them to a serving node.
@@ -43,20 +70,19 @@ pub enum Command {
         /// Whether it gives credit to draining nodes.
         handoffs: bool,
     },
-    /// Starts a check, whose result [`Status::path_checks`](crate::Status::path_checks) reports.
-    CheckPaths(super::PathCheck),
-    /// Starts a check, whose result [`Status::loss_checks`](crate::Status::loss_checks) reports.
-    CheckLoss(super::LossCheck),
-    /// Sets the least time over which the next drain spreads thousands of handoffs.
-    SetDrainDuration(Duration),
-    /// Sets the time beyond which neither that nor `handoff.drain_duration` delays a handoff.
-    SetPaceDeadline(Instant),
-    /// Sets the groups that move before anything else does.
-    SetGroupPriority(quic_handoff_ownership::GroupPriority),
-    /// Sets whether the drain asks its targets for the capacity that they keep in reserve.
-    SetNeedsReserve(bool),
+    /// Makes the worker issue no further connection ID with a lower index.
+    SkipToIdIndex(u64),
+    /// Updates [`ConnectionStatus::usage`](crate::ConnectionStatus::usage), which visits every connection.
+    CollectUsage,
+    /// Closes every running connection.
+    CloseAll,
+}
+
+/// A [`Command`] about the moves of a drain.
+#[derive(Clone)]
+pub enum DrainCommand {
     /// Starts to move connections.
-    StartDrain {
+    Start {
         /// The nodes that may take them.
         targets: Vec<ServerId>,
         /// The most connections to move from this worker.
@@ -65,12 +91,31 @@ pub enum Command {
     /// Changes the targets of the drain in progress.
     SetTargets(Vec<ServerId>),
     /// Stops freezing connections. Batches in flight run to their end.
-    CancelDrain,
-    /// Like [`Self::CancelDrain`], but the next [`Self::StartDrain`] continues the same drain.
-    PauseDrain,
-    /// Reports that a client has confirmed a target, which widens every worker's window, and whether
-    /// any IPv4 and any IPv6 client has.
-    TrustTarget((ServerId, [bool; 2])),
+    Cancel,
+    /// Like [`Self::Cancel`], but the next [`Self::Start`] continues the same drain.
+    Pause,
+    /// Sets the least time over which the next drain spreads thousands of handoffs.
+    SetDuration(Duration),
+    /// Sets the time beyond which neither that nor `handoff.drain_duration` delays a handoff.
+    SetPaceDeadline(Instant),
+    /// Sets the groups that move before anything else does.
+    SetGroupPriority(quic_handoff_ownership::GroupPriority),
+    /// Sets whether the drain asks its targets for the capacity that they keep in reserve.
+    SetNeedsReserve(bool),
+}
+
+/// A [`Command`] about the clients' confirmations of their targets, and recalls.
+#[derive(Clone)]
+pub enum ConfirmationCommand {
+    /// Reports that a client has confirmed `target`, which widens every worker's window.
+    SetConfirmedFamilies {
+        /// The target.
+        target: ServerId,
+        /// Whether any IPv4 client has confirmed it.
+        ipv4: bool,
+        /// Whether any IPv6 client has confirmed it.
+        ipv6: bool,
+    },
     /// Lists the targets that have just passed a [`PathCheck`](crate::PathCheck). A connection that any
     /// other returns gets new IDs at once.
     SetReachedTargets(Vec<ServerId>),
@@ -91,21 +136,60 @@ pub enum Command {
     ReconfirmClients,
     /// Moves the connections whose clients this node has not reached since their arrival to a peer.
     MoveUnconfirmedArrivals(ServerId),
-    /// Updates [`Status::usage`](crate::Status::usage), which visits every connection.
-    CollectUsage,
-    /// Closes every running connection.
-    CloseAll,
-    /// Replaces certificates and keys. Connections move to IDs of the new active format.
-    Reload {
-        /// What this worker admits.
-        limits: WorkerLimits,
-        /// QUIC and TLS settings.
-        transport: Box<ServerConfig>,
-        /// The site's connection ID formats and keys.
-        id_keyring: Arc<IdKeyring>,
-        /// The keys of site datagrams.
-        site_keyring: Arc<SiteKeyring>,
-    },
+}
+
+/// A [`Command`] about the probes of other nodes.
+#[derive(Clone)]
+pub enum ProbeCommand {
+    /// Starts a check, whose result [`ProbeStatus::path_checks`](crate::ProbeStatus::path_checks) reports.
+    CheckPaths(super::PathCheck),
+    /// Starts a check, whose result [`ProbeStatus::loss_checks`](crate::ProbeStatus::loss_checks) reports.
+    CheckLoss(super::LossCheck),
+}
+
+/// A [`Command`] about groups.
+#[derive(Clone)]
+pub enum GroupCommand {
+    /// Replaces the view of the nodes that use groups.
+    SetSite(quic_handoff_directory::Site),
+    /// Sets whether connections may move to a node in order to join its groups.
+    SetJoinTarget(ServerId, super::JoinTarget),
+}
+
+impl From<SiteCommand> for Command {
+    fn from(command: SiteCommand) -> Self {
+        Self::Site(command)
+    }
+}
+
+impl From<ConnectionCommand> for Command {
+    fn from(command: ConnectionCommand) -> Self {
+        Self::Connection(command)
+    }
+}
+
+impl From<DrainCommand> for Command {
+    fn from(command: DrainCommand) -> Self {
+        Self::Drain(command)
+    }
+}
+
+impl From<ConfirmationCommand> for Command {
+    fn from(command: ConfirmationCommand) -> Self {
+        Self::Confirmation(command)
+    }
+}
+
+impl From<ProbeCommand> for Command {
+    fn from(command: ProbeCommand) -> Self {
+        Self::Probe(command)
+    }
+}
+
+impl From<GroupCommand> for Command {
+    fn from(command: GroupCommand) -> Self {
+        Self::Group(command)
+    }
 }
 
 /// What one worker admits.

@@ -5,9 +5,15 @@ mod probes;
 mod status;
 mod usage;
 
-pub use command::{Command, JoinTarget, WorkerLimits};
+pub use command::{
+    Command, ConfirmationCommand, ConnectionCommand, DrainCommand, GroupCommand, JoinTarget,
+    ProbeCommand, SiteCommand, WorkerLimits,
+};
 pub use probes::{LossCheck, LossResult, PathCheck, PathResult};
-pub use status::{CloseCounts, Counters, Status};
+pub use status::{
+    CloseCounts, ConnectionStatus, Counters, GroupStatus, IngressStatus, ProbeStatus, Status,
+    TransferStatus,
+};
 pub use usage::Usage;
 
 /// What a node with groups needs from a target, besides its application's dependencies.

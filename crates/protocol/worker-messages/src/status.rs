@@ -11,50 +11,18 @@ use quic_handoff_types::{Instant, NodeLoad, ServerId, WorkerId};
 pub struct Status {
     /// How many commands the worker has applied.
     pub command_count: u64,
-    /// The connections and handshakes that [`Command::CloseAll`](crate::Command::CloseAll) has closed.
-    pub drain_close_count: u64,
-    /// Established connections that the worker owns, frozen ones included.
-    pub connection_count: usize,
-    /// Groups, in any state.
-    pub group_count: usize,
-    /// The most members of a running group, if any runs.
-    pub max_group_size: Option<usize>,
-    /// The member counts that running groups have.
-    pub group_sizes: BTreeSet<usize>,
-    /// The groups without members that [`Command::CloseAll`](crate::Command::CloseAll) has ended.
-    pub discarded_group_count: u64,
-    /// Whether the node is enrolled in the directory of groups.
-    pub can_hold_groups: bool,
-    /// Handshakes in progress.
-    pub handshake_count: usize,
-    /// Connections that have closed, and only answer late packets.
-    pub closing_count: usize,
-    /// Connections in a handoff: frozen, committed or prepared.
-    pub suspended_count: usize,
-    /// The bytes of packets held for those connections.
-    pub held_bytes: usize,
+    /// The worker's connections.
+    pub connections: ConnectionStatus,
+    /// The worker's groups.
+    pub groups: GroupStatus,
+    /// The client packets that reach the worker.
+    pub ingress: IngressStatus,
+    /// The worker's probes of other nodes.
+    pub probes: ProbeStatus,
+    /// The worker's handoffs, whatever their reason.
+    pub transfers: TransferStatus,
     /// The measured load of the worker's whole node.
     pub node_load: Option<NodeLoad>,
-    /// The sizes of the handoff tables.
-    pub table_sizes: TableSizes,
-    /// Whether no batch is in flight, and no packet is held or waits for a lookup or an
-    /// acknowledgment.
-    pub is_handoff_idle: bool,
-    /// When a client packet last arrived at the node's own socket on the service address.
-    pub last_service_packet: Option<Instant>,
-    /// When a client packet last arrived through the tunnel, from a router or a peer.
-    pub last_tunnel_packet: Option<Instant>,
-    /// When the worker last committed a batch.
-    pub last_commit: Option<Instant>,
-    /// When the application last took input of a connection that a drain has closed or waits for,
-    /// or reported backpressure on it.
-    pub last_input_progress: Option<Instant>,
-    /// What the worker holds of each dead process's connections, as soon as that is settled.
-    pub survivor_reports: Vec<(Incarnation, SurvivorReport)>,
-    /// The issuers and serials of some connection IDs whose owner no lookup finds.
-    pub unresolved_ids: Vec<(WorkerId, u32)>,
-    /// The index of the next connection ID, unless the worker takes new connections.
-    pub next_id_index: Option<u64>,
     /// Totals since the worker started.
     pub counters: Counters,
     /// Handoff totals since the worker started.
@@ -63,18 +31,85 @@ pub struct Status {
     pub drain: DrainStatus,
     /// What the clients of that drain have confirmed.
     pub confirmations: ConfirmationStatus,
-    /// The ID and the state of the latest [`PathCheck`](crate::PathCheck) of each node.
-    pub path_checks: BTreeMap<ServerId, (u32, super::PathResult)>,
-    /// The IDs of those that have lost a probe.
-    pub path_checks_with_loss: std::collections::BTreeSet<u32>,
-    /// The ID and the state of the latest [`LossCheck`](crate::LossCheck) of each node.
-    pub loss_checks: BTreeMap<ServerId, (u32, super::LossResult)>,
-    /// The result of the latest [`Command::CollectUsage`](crate::Command::CollectUsage).
+}
+
+/// The worker's connections.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ConnectionStatus {
+    /// Established connections that the worker owns, frozen ones included.
+    pub established_count: usize,
+    /// Handshakes in progress.
+    pub handshake_count: usize,
+    /// Connections that have closed, and only answer late packets.
+    pub closing_count: usize,
+    /// Connections in a handoff: frozen, committed or prepared.
+    pub suspended_count: usize,
+    /// The bytes of packets held for those connections.
+    pub held_bytes: usize,
+    /// The connections and handshakes that [`ConnectionCommand::CloseAll`](crate::ConnectionCommand::CloseAll) has closed.
+    pub drain_close_count: u64,
+    /// When the application last took input of a connection that a drain has closed or waits for,
+    /// or reported backpressure on it.
+    pub last_input_progress: Option<Instant>,
+    /// The index of the next connection ID, unless the worker takes new connections.
+    pub next_id_index: Option<u64>,
+    /// The result of the latest [`ConnectionCommand::CollectUsage`](crate::ConnectionCommand::CollectUsage).
     pub usage: super::Usage,
     /// What the application's connections need outside the node.
     pub dependencies: Vec<String>,
+}
+
+/// The worker's groups.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct GroupStatus {
+    /// Groups, in any state.
+    pub count: usize,
+    /// The most members of a running group, if any runs.
+    pub max_size: Option<usize>,
+    /// The member counts that running groups have.
+    pub sizes: BTreeSet<usize>,
+    /// The groups without members that [`ConnectionCommand::CloseAll`](crate::ConnectionCommand::CloseAll) has ended.
+    pub discarded_count: u64,
+    /// Whether the node is registered in the directory of groups.
+    pub can_hold_groups: bool,
+}
+
+/// The client packets that reach the worker.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct IngressStatus {
+    /// When a client packet last arrived at the node's own socket on the service address.
+    pub last_service_packet: Option<Instant>,
+    /// When a client packet last arrived through the tunnel, from a router or a peer.
+    pub last_tunnel_packet: Option<Instant>,
+    /// The issuers and serials of some connection IDs whose owner no lookup finds.
+    pub unresolved_ids: Vec<(WorkerId, u32)>,
+}
+
+/// The worker's probes of other nodes.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ProbeStatus {
+    /// The ID and the state of the latest [`PathCheck`](crate::PathCheck) of each node.
+    pub path_checks: BTreeMap<ServerId, (u32, super::PathResult)>,
+    /// The IDs of those that have lost a probe.
+    pub path_checks_with_loss: BTreeSet<u32>,
+    /// The ID and the state of the latest [`LossCheck`](crate::LossCheck) of each node.
+    pub loss_checks: BTreeMap<ServerId, (u32, super::LossResult)>,
+}
+
+/// The worker's handoffs, whatever their reason.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TransferStatus {
+    /// Whether no batch is in flight, and no packet is held or waits for a lookup or an
+    /// acknowledgment.
+    pub is_idle: bool,
+    /// When the worker last committed a batch.
+    pub last_commit: Option<Instant>,
+    /// The sizes of the handoff tables.
+    pub table_sizes: TableSizes,
+    /// What the worker holds of each dead process's connections, as soon as that is settled.
+    pub survivor_reports: Vec<(Incarnation, SurvivorReport)>,
     /// The nodes whose link the worker has needed to be set up again, each with the latest such time.
-    pub dial_requests: Vec<(quic_handoff_types::ServerId, Instant)>,
+    pub dial_requests: Vec<(ServerId, Instant)>,
 }
 
 /// Totals since a worker started.

@@ -9,7 +9,11 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_snapshot::Snapshot;
 use quic_handoff_transport::{Connection, ErrorCode, TransportError};
 use quic_handoff_types::{ConnectionKey, Instant};
-use quic_handoff_worker_messages::{Command, REGISTRATION_DEPENDENCY, REGISTRATION_ERROR, Status};
+use quic_handoff_worker_messages::{
+    Command, ConfirmationCommand, ConnectionCommand, ConnectionStatus, DrainCommand, GroupCommand,
+    GroupStatus, IngressStatus, ProbeCommand, ProbeStatus, REGISTRATION_DEPENDENCY,
+    REGISTRATION_ERROR, SiteCommand, Status, TransferStatus,
+};
 
 use super::table::{ApplicationSession, Category, Entry, Phase, Slot};
 use super::transfer::build_snapshot;
@@ -28,10 +32,40 @@ impl<A: Application> Worker<A> {
     }
 
     /// Applies an instruction from the controller. Its output leaves in the next [`Self::poll`].
-    pub fn handle_command(&mut self, now: Instant, command: Command) {
+    pub fn handle_command(&mut self, now: Instant, command: impl Into<Command>) {
         self.command_count += 1;
+        match command.into() {
+            Command::Site(command) => self.handle_site_command(now, command),
+            Command::Connection(command) => self.handle_connection_command(now, command),
+            Command::Drain(command) => self.handle_drain_command(now, command),
+            Command::Confirmation(command) => self.handle_confirmation_command(now, command),
+            Command::Probe(command) => self.handle_probe_command(now, command),
+            Command::Group(command) => self.handle_group_command(now, command),
+            Command::Reload {
+                limits,
+                transport,
+                id_keyring,
+                site_keyring,
+            } => {
+                self.core.table.quotas.limits = limits;
+                let resources = &mut self.core.transport;
+                let has_new_id_config = resources.issuer.0.keyring().active_config_id()
+                    != id_keyring.active_config_id();
+                resources.config = *transport;
+                resources.issuer.0.set_keyring(id_keyring);
+                self.core.egress.sender.set_keyring(site_keyring.clone());
+                self.predecessor.set_keyring(site_keyring.clone());
+                self.receiver.set_keyring(site_keyring);
+                if has_new_id_config {
+                    self.update_connections(|entry| rotate_connection_ids(&mut entry.phase));
+                }
+            }
+        }
+    }
+
+    fn handle_site_command(&mut self, now: Instant, command: SiteCommand) {
         match command {
-            Command::SetMembers(table) => {
+            SiteCommand::SetMembers(table) => {
                 for node in table.nodes() {
                     if node.state == MemberState::Drained || self.core.egress.has_restarted(node) {
                         self.handoff.handle_source_departure(now, node.server_id);
@@ -65,8 +99,7 @@ impl<A: Application> Worker<A> {
                 (self.predecessor).set_predecessor(now, table.deaths().predecessor().or(stored));
                 self.core.egress.set_members(table);
             }
-            Command::SetGroupSite(site) => self.groups.directory.set_site(now, site),
-            Command::AddLink {
+            SiteCommand::AddLink {
                 peer,
                 worker_count,
                 incarnation,
@@ -77,68 +110,29 @@ impl<A: Application> Worker<A> {
                 self.handoff.add_link(now, peer, worker_count, &key);
                 self.handoff.set_peer_process(peer, incarnation.0);
             }
-            Command::SetJoinTarget(peer, target) => {
-                self.groups.join_targets.targets.insert(peer, target);
-            }
-            Command::RemoveLink(peer) => {
+            SiteCommand::RemoveLink(peer) => {
                 self.transfers.remove_link(peer);
                 self.handoff.remove_link(now, peer);
             }
-            Command::SetQuerySubjects(subjects) => {
+            SiteCommand::SetQuerySubjects(subjects) => {
                 self.transfers.lineages.set_query_subjects(&subjects)
             }
-            Command::SkipToIdIndex(index) => self.core.transport.issuer.0.skip_to_index(index),
-            Command::SetAccepting {
+        }
+    }
+
+    fn handle_connection_command(&mut self, now: Instant, command: ConnectionCommand) {
+        match command {
+            ConnectionCommand::SkipToIdIndex(index) => {
+                self.core.transport.issuer.0.skip_to_index(index)
+            }
+            ConnectionCommand::SetAccepting {
                 new_connections,
                 handoffs,
             } => {
                 self.admission.is_accepting = new_connections;
                 self.handoff.set_accepting(handoffs);
             }
-            Command::CheckPaths(check) => self.core.forwarder.prober.start_check(now, check),
-            Command::CheckLoss(check) => self.core.forwarder.loss_prober.start_check(now, check),
-            Command::SetDrainDuration(duration) => self.handoff.set_drain_duration(duration),
-            Command::SetPaceDeadline(deadline) => self.handoff.set_pace_deadline(deadline),
-            Command::SetGroupPriority(priority) => self.handoff.set_group_priority(priority),
-            Command::SetNeedsReserve(is_needed) => {
-                self.handoff.capacity_mut().needs_reserve = is_needed
-            }
-            Command::StartDrain { targets, limit } => {
-                if limit.is_none() {
-                    self.transfers
-                        .shorten_handshakes(&mut self.core, now, &targets);
-                }
-                self.claim_drain_limits();
-                self.handoff.start_drain(now, &targets, limit)
-            }
-            Command::SetTargets(targets) => self.handoff.set_targets(&targets),
-            Command::CancelDrain => {
-                self.handoff.cancel_drain();
-                let ended = self
-                    .core
-                    .table
-                    .iter()
-                    .filter(|(_, it)| it.metadata.must_end_here());
-                for slot in ended.map(|(slot, _)| slot).collect::<Vec<_>>() {
-                    if let Some(entry) = self.core.table.get_mut(slot) {
-                        entry.metadata.restore_retention();
-                    }
-                }
-            }
-            Command::PauseDrain => self.handoff.pause_drain(),
-            Command::TrustTarget(target) => self.handoff.trust_target(target),
-            Command::SetReachedTargets(targets) => self.handoff.set_reached_targets(targets),
-            Command::AllowReturns => self.handoff.allow_returns(now),
-            Command::RejectTarget(target) => self.handoff.reject_target(now, target),
-            Command::Recall { target, count } => {
-                self.handoff.recall_connections(now, target, count)
-            }
-            Command::RecordSilentClients => self.handoff.record_silent_clients(),
-            Command::ReconfirmClients => self.handoff.reconfirm_clients(now),
-            Command::MoveUnconfirmedArrivals(target) => {
-                self.handoff.move_stranded_connections(target)
-            }
-            Command::CollectUsage => {
+            ConnectionCommand::CollectUsage => {
                 let query =
                     AssertUnwindSafe(|| self.core.application.checks_dependencies_in_restore());
                 self.usage = quic_handoff_worker_messages::Usage {
@@ -153,7 +147,7 @@ impl<A: Application> Worker<A> {
                     }
                 }
             }
-            Command::CloseAll => {
+            ConnectionCommand::CloseAll => {
                 // A group's end may close its members.
                 let is_open =
                     |phase: &Phase<_>| matches!(phase, Phase::Running(it, _) if !it.is_closed());
@@ -172,24 +166,78 @@ impl<A: Application> Worker<A> {
                     }
                 });
             }
-            Command::Reload {
-                limits,
-                transport,
-                id_keyring,
-                site_keyring,
-            } => {
-                self.core.table.quotas.limits = limits;
-                let resources = &mut self.core.transport;
-                let has_new_id_config = resources.issuer.0.keyring().active_config_id()
-                    != id_keyring.active_config_id();
-                resources.config = *transport;
-                resources.issuer.0.set_keyring(id_keyring);
-                self.core.egress.sender.set_keyring(site_keyring.clone());
-                self.predecessor.set_keyring(site_keyring.clone());
-                self.receiver.set_keyring(site_keyring);
-                if has_new_id_config {
-                    self.update_connections(|entry| rotate_connection_ids(&mut entry.phase));
+        }
+    }
+
+    fn handle_drain_command(&mut self, now: Instant, command: DrainCommand) {
+        match command {
+            DrainCommand::SetDuration(duration) => self.handoff.set_drain_duration(duration),
+            DrainCommand::SetPaceDeadline(deadline) => self.handoff.set_pace_deadline(deadline),
+            DrainCommand::SetGroupPriority(priority) => self.handoff.set_group_priority(priority),
+            DrainCommand::SetNeedsReserve(is_needed) => {
+                self.handoff.capacity_mut().needs_reserve = is_needed
+            }
+            DrainCommand::Start { targets, limit } => {
+                if limit.is_none() {
+                    self.transfers
+                        .shorten_handshakes(&mut self.core, now, &targets);
                 }
+                self.claim_drain_limits();
+                self.handoff.start_drain(now, &targets, limit)
+            }
+            DrainCommand::SetTargets(targets) => self.handoff.set_targets(&targets),
+            DrainCommand::Cancel => {
+                self.handoff.cancel_drain();
+                let ended = self
+                    .core
+                    .table
+                    .iter()
+                    .filter(|(_, it)| it.metadata.must_end_here());
+                for slot in ended.map(|(slot, _)| slot).collect::<Vec<_>>() {
+                    if let Some(entry) = self.core.table.get_mut(slot) {
+                        entry.metadata.restore_retention();
+                    }
+                }
+            }
+            DrainCommand::Pause => self.handoff.pause_drain(),
+        }
+    }
+
+    fn handle_confirmation_command(&mut self, now: Instant, command: ConfirmationCommand) {
+        match command {
+            ConfirmationCommand::SetConfirmedFamilies { target, ipv4, ipv6 } => {
+                self.handoff.trust_target((target, [ipv4, ipv6]))
+            }
+            ConfirmationCommand::SetReachedTargets(targets) => {
+                self.handoff.set_reached_targets(targets)
+            }
+            ConfirmationCommand::AllowReturns => self.handoff.allow_returns(now),
+            ConfirmationCommand::RejectTarget(target) => self.handoff.reject_target(now, target),
+            ConfirmationCommand::Recall { target, count } => {
+                self.handoff.recall_connections(now, target, count)
+            }
+            ConfirmationCommand::RecordSilentClients => self.handoff.record_silent_clients(),
+            ConfirmationCommand::ReconfirmClients => self.handoff.reconfirm_clients(now),
+            ConfirmationCommand::MoveUnconfirmedArrivals(target) => {
+                self.handoff.move_stranded_connections(target)
+            }
+        }
+    }
+
+    fn handle_probe_command(&mut self, now: Instant, command: ProbeCommand) {
+        match command {
+            ProbeCommand::CheckPaths(check) => self.core.forwarder.prober.start_check(now, check),
+            ProbeCommand::CheckLoss(check) => {
+                self.core.forwarder.loss_prober.start_check(now, check)
+            }
+        }
+    }
+
+    fn handle_group_command(&mut self, now: Instant, command: GroupCommand) {
+        match command {
+            GroupCommand::SetSite(site) => self.groups.directory.set_site(now, site),
+            GroupCommand::SetJoinTarget(peer, target) => {
+                self.groups.join_targets.targets.insert(peer, target);
             }
         }
     }
@@ -199,36 +247,57 @@ impl<A: Application> Worker<A> {
         let count = |category| self.core.table.count(category);
         let group_sizes = self.groups.list_sizes();
         Status {
+            connections: ConnectionStatus {
+                established_count: count(Category::Established) + count(Category::Frozen),
+                handshake_count: count(Category::Handshaking),
+                closing_count: count(Category::Closed),
+                suspended_count: count(Category::Frozen)
+                    + count(Category::Committed)
+                    + count(Category::Prepared),
+                held_bytes: self.core.hold_budget.used_bytes(),
+                drain_close_count: self.drain_close_count,
+                last_input_progress: self.core.last_input_progress,
+                next_id_index: (!self.admission.is_accepting)
+                    .then(|| self.core.transport.issuer.0.next_index()),
+                usage: self.usage.clone(),
+                dependencies: (self.core.list_dependencies().into_iter())
+                    .chain((self.groups.count_groups() > 0).then(|| REGISTRATION_DEPENDENCY.into()))
+                    .collect(),
+            },
+            groups: GroupStatus {
+                count: self.groups.count_groups(),
+                max_size: group_sizes.last().copied(),
+                sizes: group_sizes,
+                discarded_count: self.groups.discarded_count,
+                can_hold_groups: self.groups.directory.can_hold_groups(),
+            },
+            ingress: IngressStatus {
+                last_service_packet: self.last_service_packet,
+                last_tunnel_packet: self.last_tunnel_packet,
+                unresolved_ids: self.handoff.list_unresolved_ids(),
+            },
+            probes: ProbeStatus {
+                path_checks: self.core.forwarder.prober.list_results(),
+                path_checks_with_loss: self.core.forwarder.prober.list_checks_with_loss(),
+                loss_checks: self.core.forwarder.loss_prober.list_results(),
+            },
+            transfers: TransferStatus {
+                is_idle: self.handoff.is_idle()
+                    && self.core.requests.mail.is_idle()
+                    && !self.groups.directory.is_departure_pending()
+                    && self.admission.is_idle()
+                    && self.undelivered.is_idle()
+                    && self.core.forwarder.is_idle(),
+                last_commit: self.transfers.last_commit,
+                table_sizes: self.handoff.measure_tables(),
+                survivor_reports: self.transfers.lineages.build_reports(&self.core.table),
+                dial_requests: (self.groups.join_targets.dial_requests.iter())
+                    .chain(self.handoff.get_unknown_link_times())
+                    .map(|(peer, time)| (*peer, *time))
+                    .collect(),
+            },
             command_count: self.command_count,
-            drain_close_count: self.drain_close_count,
-            connection_count: count(Category::Established) + count(Category::Frozen),
-            group_count: self.groups.count_groups(),
-            max_group_size: group_sizes.last().copied(),
-            group_sizes,
-            discarded_group_count: self.groups.discarded_count,
-            can_hold_groups: self.groups.directory.can_hold_groups(),
-            handshake_count: count(Category::Handshaking),
-            closing_count: count(Category::Closed),
-            suspended_count: count(Category::Frozen)
-                + count(Category::Committed)
-                + count(Category::Prepared),
-            held_bytes: self.core.hold_budget.used_bytes(),
             node_load: Some(self.handoff.capacity().sum_node_load()),
-            table_sizes: self.handoff.measure_tables(),
-            is_handoff_idle: self.handoff.is_idle()
-                && self.core.requests.mail.is_idle()
-                && !self.groups.directory.is_departure_pending()
-                && self.admission.is_idle()
-                && self.undelivered.is_idle()
-                && self.core.forwarder.is_idle(),
-            last_service_packet: self.last_service_packet,
-            last_tunnel_packet: self.last_tunnel_packet,
-            last_commit: self.transfers.last_commit,
-            last_input_progress: self.core.last_input_progress,
-            survivor_reports: self.transfers.lineages.build_reports(&self.core.table),
-            unresolved_ids: self.handoff.list_unresolved_ids(),
-            next_id_index: (!self.admission.is_accepting)
-                .then(|| self.core.transport.issuer.0.next_index()),
             counters: quic_handoff_worker_messages::Counters {
                 dropped_datagram_frames: self.core.transport.buffers.dropped_datagram_count,
                 site_datagram_gaps: self.receiver.count_gaps(),
@@ -238,17 +307,6 @@ impl<A: Application> Worker<A> {
             statistics: *self.handoff.statistics(),
             drain: self.handoff.drain_status().clone(),
             confirmations: self.handoff.get_confirmation_status(),
-            path_checks: self.core.forwarder.prober.list_results(),
-            path_checks_with_loss: self.core.forwarder.prober.list_checks_with_loss(),
-            loss_checks: self.core.forwarder.loss_prober.list_results(),
-            usage: self.usage.clone(),
-            dial_requests: (self.groups.join_targets.dial_requests.iter())
-                .chain(self.handoff.get_unknown_link_times())
-                .map(|(peer, time)| (*peer, *time))
-                .collect(),
-            dependencies: (self.core.list_dependencies().into_iter())
-                .chain((self.groups.count_groups() > 0).then(|| REGISTRATION_DEPENDENCY.into()))
-                .collect(),
         }
     }
 

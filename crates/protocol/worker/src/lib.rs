@@ -114,7 +114,7 @@ pub struct Worker<A: Application> {
 }
 
 impl<A: Application> Worker<A> {
-    /// Creates a worker that admits nothing until it gets [`Command::SetAccepting`].
+    /// Creates a worker that admits nothing until it gets `ConnectionCommand::SetAccepting`.
     pub fn new(now: Instant, config: WorkerConfig, application: A, mut random: Random) -> Self {
         let WorkerConfig { id, .. } = config;
         let worker_count = config.handoff.worker_count;

@@ -293,38 +293,50 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
         Metric::new(
             "connections",
             "Established connections that the node owns",
-            sum(|status| status.connection_count),
+            sum(|status| status.connections.established_count),
         ),
         Metric::new(
             "groups",
             "Groups on the node, in any state",
-            sum(|status| status.group_count),
+            sum(|status| status.groups.count),
         ),
         Metric::new(
             "handshakes",
             "Handshakes in progress",
-            sum(|status| status.handshake_count),
+            sum(|status| status.connections.handshake_count),
         ),
         Metric::new(
             "suspended_connections",
             "Connections that are frozen, committed or prepared",
-            sum(|status| status.suspended_count),
+            sum(|status| status.connections.suspended_count),
         ),
         Metric::new(
             "held_bytes",
             "Bytes of packets held for suspended connections",
-            sum(|status| status.held_bytes),
+            sum(|status| status.connections.held_bytes),
         ),
         Metric::with_label(
             "table_entries",
             "Entries in the tables that expire",
             "table",
             [
-                ("closing_connections", sum(|status| status.closing_count)),
-                ("redirects", sum(|status| status.table_sizes.redirects)),
-                ("lookups", sum(|status| status.table_sizes.lookups)),
-                ("links", sum(|status| status.table_sizes.links)),
-                ("outcomes", sum(|status| status.table_sizes.outcomes)),
+                (
+                    "closing_connections",
+                    sum(|status| status.connections.closing_count),
+                ),
+                (
+                    "redirects",
+                    sum(|status| status.transfers.table_sizes.redirects),
+                ),
+                (
+                    "lookups",
+                    sum(|status| status.transfers.table_sizes.lookups),
+                ),
+                ("links", sum(|status| status.transfers.table_sizes.links)),
+                (
+                    "outcomes",
+                    sum(|status| status.transfers.table_sizes.outcomes),
+                ),
             ],
         ),
         Metric::new(

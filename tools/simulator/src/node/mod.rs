@@ -22,7 +22,7 @@ use quic_handoff_routing::Incarnation;
 use quic_handoff_transport::ServerConfig;
 use quic_handoff_types::{Instant, ReplyMode, ServerId, WorkerId};
 use quic_handoff_worker::{NodeShared, Worker, WorkerConfig};
-use quic_handoff_worker_messages::{Command, Status, WorkerLimits};
+use quic_handoff_worker_messages::{Command, ConnectionCommand, Status, WorkerLimits};
 use rand::RngExt;
 
 pub(crate) use self::generations::MemoryStore;
@@ -240,7 +240,7 @@ impl NodeProcess {
                     if self
                         .shutdown_deadline
                         .is_some_and(|deadline| now >= deadline)
-                        && matches!(command, Command::CloseAll)
+                        && matches!(command, Command::Connection(ConnectionCommand::CloseAll))
                         && !self.had_target(simulation)
                     {
                         // A SIGTERM without a target is a fault: the connections end with their owner.
@@ -312,7 +312,7 @@ impl NodeProcess {
                 status,
             } => {
                 let totals = &mut simulation.recorder.totals;
-                totals.max_held_bytes = totals.max_held_bytes.max(status.held_bytes);
+                totals.max_held_bytes = totals.max_held_bytes.max(status.connections.held_bytes);
                 self.controller
                     .handle_status(worker_index.into(), sample_time, *status);
             }

@@ -10,16 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPhase, DrainPlan, DrainProgress, NodeState};
-use quic_handoff_membership::{JoinStatus, Membership, MembershipConfig};
-use quic_handoff_routing::{Endpoint, GsoBatch, Incarnation, MemberState, OpenError, SiteKeyring};
+use quic_handoff_membership::{JoinStatus, Membership};
+use quic_handoff_routing::{GsoBatch, Incarnation, MemberState, OpenError, SiteKeyring};
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, ReplyMode, ServerId};
-use quic_handoff_worker_messages::{Command, MIN_BALANCED_WORKER_COUNT, Status};
+use quic_handoff_worker_messages::{
+    Command, ConnectionCommand, MIN_BALANCED_WORKER_COUNT, SiteCommand, Status,
+};
 use rand::RngExt;
 use zeroize::Zeroizing;
 
 use crate::action::Action;
-use crate::capabilities::Capabilities;
+
 use crate::config::{ControllerConfig, DrainPolicy};
 use crate::demand::Demand;
 use crate::drain::Drain;
@@ -144,7 +146,7 @@ impl Controller {
         if let (Some(groups), Some(local)) = (&mut self.groups, local) {
             groups.record_link(now, link, &local, &mut self.workers);
         }
-        self.workers.broadcast(&Command::AddLink {
+        self.workers.broadcast(SiteCommand::AddLink {
             peer: link.peer,
             worker_count: link.hello.endpoint.worker_count,
             incarnation: link.hello.endpoint.incarnation,
@@ -159,7 +161,7 @@ impl Controller {
         if self.site.membership.join_status() == JoinStatus::Joined
             && let (Some(key), Some(peer)) = (self.local_key.take(), local.role.server_id())
         {
-            self.workers.broadcast(&Command::AddLink {
+            self.workers.broadcast(SiteCommand::AddLink {
                 peer,
                 worker_count: local.endpoint.worker_count,
                 incarnation: local.endpoint.incarnation,
@@ -291,7 +293,7 @@ impl Controller {
         self.site.membership.set_keyring(keyring);
         self.site.membership.set_capacity(capacity);
         *(self.handover.as_mut()).map_or(&mut self.site.policy, |it| &mut it.policy) = policy;
-        self.workers.broadcast(command);
+        self.workers.broadcast(command.clone());
     }
 
     /// Tells the site which keys the node has loaded.
@@ -362,7 +364,7 @@ impl Controller {
         let has_new_table = table.is_some();
         if let Some(table) = table {
             self.site.record_peers();
-            self.workers.broadcast(&Command::SetMembers(table));
+            self.workers.broadcast(SiteCommand::SetMembers(table));
         }
         survivor_reports::dispatch_report_requests(
             now,
@@ -373,7 +375,7 @@ impl Controller {
         self.link_local_workers();
         if let Some(groups) = &mut self.groups {
             for command in groups.poll(now, &mut self.site, &self.workers, has_new_table) {
-                self.workers.broadcast(&command);
+                self.workers.broadcast(command);
             }
         }
         let is_accepting = self.site.membership.join_status() == JoinStatus::Joined
@@ -385,7 +387,7 @@ impl Controller {
                 || self.needs_local_link && self.site.state() == MemberState::Cordoned);
         if (self.is_accepting, self.accepts_handoffs) != (is_accepting, handoffs) {
             (self.is_accepting, self.accepts_handoffs) = (is_accepting, handoffs);
-            self.workers.broadcast(&Command::SetAccepting {
+            self.workers.broadcast(ConnectionCommand::SetAccepting {
                 new_connections: is_accepting && !self.is_in_standby(),
                 handoffs,
             });
@@ -397,7 +399,7 @@ impl Controller {
             .links
             .remove_stale_keys(now, self.site.membership.table())
         {
-            self.workers.broadcast(&Command::RemoveLink(peer));
+            self.workers.broadcast(SiteCommand::RemoveLink(peer));
         }
         self.workers.request_statuses(now, self.is_drain_active());
     }

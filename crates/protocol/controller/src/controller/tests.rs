@@ -14,12 +14,16 @@ use std::net::SocketAddr;
 
 use quic_handoff_admin_messages::TimeoutAction;
 use quic_handoff_application::Descriptor;
-use quic_handoff_membership::MemberInfo;
+use quic_handoff_membership::{MemberInfo, MembershipConfig};
 use quic_handoff_ownership::{DrainStatus, Refusal};
-use quic_handoff_routing::{Incarnation, Role, SiteKey};
+use quic_handoff_routing::{Endpoint, Incarnation, Role, SiteKey};
+use quic_handoff_worker_messages::{
+    ConnectionCommand, ConnectionStatus, DrainCommand, ProbeCommand, SiteCommand, TransferStatus,
+};
 use rand::SeedableRng;
 
 use super::*;
+use crate::Capabilities;
 
 const ROUTING_LAG: Duration = Duration::from_millis(500);
 const CAPACITY: u32 = 1000;
@@ -110,8 +114,14 @@ impl Site {
                 TestNode {
                     controller: Controller::new(config, now, &mut random),
                     status: Status {
-                        connection_count,
-                        is_handoff_idle: true,
+                        connections: ConnectionStatus {
+                            established_count: connection_count,
+                            ..Default::default()
+                        },
+                        transfers: TransferStatus {
+                            is_idle: true,
+                            ..Default::default()
+                        },
                         ..Status::default()
                     },
                     refuses_handoffs: false,
@@ -214,8 +224,8 @@ impl Site {
         match action {
             Action::RequestStatus { .. } => {
                 if let Some(end_time) = node.input_end_time {
-                    node.status.connection_count = usize::from(self.now < end_time);
-                    node.status.last_input_progress = Some(self.now.min(end_time));
+                    node.status.connections.established_count = usize::from(self.now < end_time);
+                    node.status.connections.last_input_progress = Some(self.now.min(end_time));
                 }
                 node.controller
                     .handle_status(0, self.now, node.status.clone())
@@ -248,8 +258,11 @@ impl TestNode {
         let status = &mut self.status;
         status.command_count += 1;
         match command {
-            Command::StartDrain { targets, limit } if !self.is_stalled => {
-                let count = status.connection_count.min(limit.unwrap_or(usize::MAX));
+            Command::Drain(DrainCommand::Start { targets, limit }) if !self.is_stalled => {
+                let count = status
+                    .connections
+                    .established_count
+                    .min(limit.unwrap_or(usize::MAX));
                 status.drain = DrainStatus {
                     is_finished: true,
                     ..DrainStatus::default()
@@ -260,24 +273,25 @@ impl TestNode {
                         .refused_counts
                         .insert(Refusal::ApplicationRefused, count as u64);
                 } else {
-                    status.connection_count -= count;
+                    status.connections.established_count -= count;
                     status.statistics.moved_count += count as u64;
                 }
             }
-            Command::CheckPaths(check) => {
-                (status.path_checks).insert(
+            Command::Probe(ProbeCommand::CheckPaths(check)) => {
+                (status.probes.path_checks).insert(
                     check.target,
                     (check.id, quic_handoff_worker_messages::PathResult::Passed),
                 );
             }
-            Command::CheckLoss(check) => {
-                (status.loss_checks).insert(
+            Command::Probe(ProbeCommand::CheckLoss(check)) => {
+                (status.probes.loss_checks).insert(
                     check.target,
                     (check.id, quic_handoff_worker_messages::LossResult::Passed),
                 );
             }
-            Command::CloseAll => {
-                status.drain_close_count += std::mem::take(&mut status.connection_count) as u64
+            Command::Connection(ConnectionCommand::CloseAll) => {
+                status.connections.drain_close_count +=
+                    std::mem::take(&mut status.connections.established_count) as u64
             }
             _ => {}
         }
@@ -314,13 +328,13 @@ fn node_is_safe_to_stop_only_after_the_routing_lag() {
 #[test]
 fn pending_lookup_delays_the_stop_but_not_the_routing_change() {
     let mut site = Site::start(&[100, 0], |_, _| {});
-    site.nodes[0].status.is_handoff_idle = false;
+    site.nodes[0].status.transfers.is_idle = false;
     site.start_drain(0, DrainOptions::default());
     site.run_for(2 * ROUTING_LAG);
     let routed_state = site.router.table().get_node(ServerId(1)).unwrap().state;
     assert_eq!(routed_state, MemberState::Drained);
     assert!(site.nodes[0].controller.is_drain_active());
-    site.nodes[0].status.is_handoff_idle = true;
+    site.nodes[0].status.transfers.is_idle = true;
     assert_eq!(site.wait_for_drain(0).phase, DrainPhase::SafeToStop);
 }
 
@@ -505,7 +519,7 @@ fn simultaneous_shutdowns_leave_enough_serving_nodes_for_every_connection() {
 fn clock_jump_does_not_count_towards_the_balancer_quiet_period() {
     let mut site = Site::start(&[100, 0], |_, config| config.reply_mode = ReplyMode::Direct);
     site.start_drain(0, DrainOptions::default());
-    site.nodes[0].status.last_service_packet = Some(site.now);
+    site.nodes[0].status.ingress.last_service_packet = Some(site.now);
     site.run_for(Duration::from_millis(600));
     site.now += Duration::from_secs(5);
     let safe_to_stop_ms = site.wait_for_drain(0).safe_to_stop_ms.unwrap();
@@ -520,7 +534,7 @@ fn clock_jump_does_not_end_the_tunnel_quiet_period() {
     let mut site = Site::start(&[100, 0], |_, _| {});
     site.start_drain(0, DrainOptions::default());
     for _ in 0..1000 {
-        site.nodes[0].status.last_tunnel_packet = Some(site.now);
+        site.nodes[0].status.ingress.last_tunnel_packet = Some(site.now);
         site.run_step();
     }
     site.now += Duration::from_secs(5);
@@ -534,7 +548,7 @@ fn direct_node_waits_until_balancer_traffic_stops() {
     let mut site = Site::start(&[100, 0], |_, config| config.reply_mode = ReplyMode::Direct);
     site.start_drain(0, DrainOptions::default());
     for _ in 0..6 {
-        site.nodes[0].status.last_service_packet = Some(site.now);
+        site.nodes[0].status.ingress.last_service_packet = Some(site.now);
         site.run_for(Duration::from_millis(500));
     }
     let safe_to_stop_ms = site.wait_for_drain(0).safe_to_stop_ms.unwrap();
@@ -573,7 +587,7 @@ fn drain_adds_targets_when_its_preferred_one_is_too_slow() {
     site.start_drain(0, options);
     for (remaining_count, expected_target_count) in [(300, 1), (290, 1), (280, 2)] {
         let status = &mut site.nodes[0].status;
-        status.connection_count = remaining_count;
+        status.connections.established_count = remaining_count;
         status.statistics.moved_count = 500 - remaining_count as u64;
         site.run_for(Duration::from_millis(1200));
         let progress = site.nodes[0].controller.get_drain_progress(site.now);
@@ -584,8 +598,8 @@ fn drain_adds_targets_when_its_preferred_one_is_too_slow() {
 #[test]
 fn census_waits_for_no_command_after_its_own() {
     let mut workers = Workers::new(1);
-    workers.broadcast(&Command::SetQuerySubjects(Vec::new()));
-    workers.broadcast(&Command::SetMembers(Arc::default()));
+    workers.broadcast(SiteCommand::SetQuerySubjects(Vec::new()));
+    workers.broadcast(SiteCommand::SetMembers(Arc::default()));
     assert!(!workers.have_query_subjects());
     let status = Status {
         command_count: 1,
@@ -598,11 +612,10 @@ fn census_waits_for_no_command_after_its_own() {
 #[test]
 fn group_without_members_is_tried_again_in_a_later_round() {
     let mut site = Site::start(&[0, 0], |_, _| {});
-    site.nodes[0].status.group_count = 1;
+    site.nodes[0].status.groups.count = 1;
     site.start_drain(0, DrainOptions::default());
     site.run_for(Duration::from_secs(1));
     let commands = site.nodes[0].commands.iter();
-    let is_start =
-        |it: &&Command| matches!(it, Command::StartDrain { targets, .. } if !targets.is_empty());
+    let is_start = |it: &&Command| matches!(it, Command::Drain(DrainCommand::Start { targets, .. }) if !targets.is_empty());
     assert!(commands.filter(is_start).count() > 1);
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use quic_handoff_routing::{Incarnation, MemberState};
 use quic_handoff_types::{Instant, ServerId};
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::ConfirmationCommand;
 
 use crate::site_view::SiteView;
 use crate::target_health::TargetHealth;
@@ -59,7 +59,7 @@ impl BalancerCheck {
     pub(crate) fn start(&mut self, now: Instant, workers: &mut Workers) {
         self.announcement_time = now;
         if workers.get_last_service_packet().is_some() {
-            workers.broadcast(&Command::RecordSilentClients);
+            workers.broadcast(ConfirmationCommand::RecordSilentClients);
         }
     }
 
@@ -82,7 +82,7 @@ impl BalancerCheck {
                 && workers.oldest_sample_time() >= last_change + MIN_QUIET_DURATION
             {
                 self.start_time = Some(now);
-                workers.broadcast(&Command::ReconfirmClients);
+                workers.broadcast(ConfirmationCommand::ReconfirmClients);
             }
         } else {
             self.has_result |= workers.have_applied_commands() && workers.are_settled();

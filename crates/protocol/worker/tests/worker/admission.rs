@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_routing::{Endpoint, Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Ecn, ServerId};
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::{Command, ConnectionCommand, DrainCommand, SiteCommand};
 use quinn_proto::TransportErrorCode;
 
 use crate::support::Fixture;
@@ -13,7 +13,9 @@ const ADDRESS: &str = "192.0.2.1";
 
 fn count_entries(fixture: &Fixture) -> usize {
     let status = fixture.worker.get_status();
-    status.connection_count + status.handshake_count + status.closing_count
+    status.connections.established_count
+        + status.connections.handshake_count
+        + status.connections.closing_count
 }
 
 #[test]
@@ -70,7 +72,7 @@ fn handshakes_beyond_the_limit_are_dropped_and_succeed_on_retransmission() {
     let mut fixture = Fixture::new(|limits| limits.max_handshakes = 4);
     assert_eq!(fixture.connect(ADDRESS, 7), 4);
     fixture.run_for(Duration::from_millis(1500));
-    assert_eq!(fixture.worker.get_status().connection_count, 7);
+    assert_eq!(fixture.worker.get_status().connections.established_count, 7);
 }
 
 #[test]
@@ -79,7 +81,10 @@ fn handshake_rate_is_limited_to_a_burst_of_one_second() {
     let connected_count = fixture.connect(ADDRESS, 15);
     assert!((10..=11).contains(&connected_count), "{connected_count}");
     fixture.run_for(Duration::from_secs(2));
-    assert_eq!(fixture.worker.get_status().connection_count, 15);
+    assert_eq!(
+        fixture.worker.get_status().connections.established_count,
+        15
+    );
 }
 
 #[test]
@@ -100,7 +105,7 @@ fn address_limit_covers_simultaneous_handshakes_and_ipv6_prefixes() {
         assert_eq!(fixture.connect(other_address, 1), 1);
         fixture
             .worker
-            .handle_command(fixture.network.now, Command::CloseAll);
+            .handle_command(fixture.network.now, ConnectionCommand::CloseAll);
         fixture.run_for(Duration::from_secs(4));
         assert_eq!(fixture.connect(address, 3), 3);
     }
@@ -112,10 +117,10 @@ fn handshake_ends_after_10_seconds_or_4_seconds_into_a_drain() {
         let mut fixture = Fixture::new(|_| {});
         fixture.send_spoofed_initials(ADDRESS, 2);
         if is_draining {
-            let command = Command::StartDrain {
+            let command = Command::Drain(DrainCommand::Start {
                 targets: Vec::new(),
                 limit: None,
-            };
+            });
             fixture.worker.handle_command(fixture.network.now, command);
         }
         fixture.run_for(Duration::from_millis(timeout_millis - 50));
@@ -171,7 +176,7 @@ fn handshakes_wait_until_the_worker_has_caught_up_with_client_packets() {
     let duration = Duration::from_millis(100);
     (fixture.worker).set_input_watermark(fixture.network.now + duration);
     fixture.run_for(duration);
-    assert_eq!(fixture.worker.get_status().connection_count, 3);
+    assert_eq!(fixture.worker.get_status().connections.established_count, 3);
 }
 
 #[test]
@@ -181,7 +186,7 @@ fn worker_that_stays_behind_without_an_overload_starts_handshakes_after_a_second
     fixture.run_for(Duration::from_millis(100));
     assert_eq!(fixture.connect(ADDRESS, 3), 0);
     fixture.run_for(Duration::from_millis(1_200));
-    assert_eq!(fixture.worker.get_status().connection_count, 3);
+    assert_eq!(fixture.worker.get_status().connections.established_count, 3);
 }
 
 #[test]
@@ -201,7 +206,7 @@ fn worker_that_is_behind_passes_handshakes_to_an_emptier_node_and_later_to_any()
         let table = MemberTable::new(nodes.into(), Vec::new())
             .with_handshake_weights(|id| if id.0 == 2 { peer_weight } else { 1 });
         let [mut busy, mut peer] = [1, 2].map(|id| Fixture::with_server_id(id, |_| {}));
-        (busy.worker).handle_command(busy.network.now, Command::SetMembers(table.into()));
+        (busy.worker).handle_command(busy.network.now, SiteCommand::SetMembers(table.into()));
         busy.worker.set_input_watermark(busy.network.now);
         busy.run_for(Duration::from_millis(100));
         assert_eq!(busy.connect(ADDRESS, 3), 0);
@@ -215,7 +220,10 @@ fn worker_that_is_behind_passes_handshakes_to_an_emptier_node_and_later_to_any()
             );
         }
         peer.worker.poll(peer.network.now, false, &mut peer.network);
-        assert_eq!(peer.worker.get_status().handshake_count, expected_count);
+        assert_eq!(
+            peer.worker.get_status().connections.handshake_count,
+            expected_count
+        );
     }
 }
 
@@ -224,10 +232,11 @@ fn starting_node_serves_a_client_at_its_retransmission_instead_of_refusing_it() 
     let mut fixture = Fixture::new(|_| {});
     crate::handoffs::set_members(&mut fixture, &[(1, true)]);
     for is_accepting in [false, true] {
-        let command = quic_handoff_worker_messages::Command::SetAccepting {
-            new_connections: is_accepting,
-            handoffs: is_accepting,
-        };
+        let command =
+            quic_handoff_worker_messages::Command::Connection(ConnectionCommand::SetAccepting {
+                new_connections: is_accepting,
+                handoffs: is_accepting,
+            });
         fixture.worker.handle_command(fixture.network.now, command);
         assert_eq!(fixture.connect("192.0.2.1", 1), usize::from(is_accepting));
     }

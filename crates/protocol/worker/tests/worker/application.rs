@@ -2,6 +2,8 @@
 
 use crate::support::{Fixture, STEP};
 
+use quic_handoff_worker_messages::ConnectionCommand;
+
 #[test]
 fn application_is_flushed_in_the_iteration_that_replies() {
     let mut fixture = Fixture::new(|_| {});
@@ -27,7 +29,7 @@ fn application_is_flushed_before_a_reply_can_reach_a_socket() {
 fn close_by_a_drain_has_the_reason_server() {
     let mut fixture = Fixture::new(|_| {});
     assert_eq!(fixture.connect("192.0.2.1", 3), 3);
-    let command = quic_handoff_worker_messages::Command::CloseAll;
+    let command = quic_handoff_worker_messages::Command::Connection(ConnectionCommand::CloseAll);
     fixture.worker.handle_command(fixture.network.now, command);
     fixture.run_for(10 * crate::support::STEP);
     let closes = fixture.worker.get_status().counters.closes;

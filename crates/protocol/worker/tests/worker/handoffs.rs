@@ -9,7 +9,7 @@ use quic_handoff_routing::{
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Ecn, ServerId};
 use quic_handoff_worker::NodeShared;
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::{Command, ConnectionCommand, DrainCommand, SiteCommand};
 use quinn_proto::TransportErrorCode;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 
@@ -38,7 +38,7 @@ pub fn set_members(fixture: &mut Fixture, nodes: &[(u16, bool)]) {
         .iter()
         .map(|&(server_id, is_reachable)| create_node_entry(server_id, is_reachable));
     let table = MemberTable::new(nodes.collect(), Vec::new());
-    (fixture.worker).handle_command(fixture.network.now, Command::SetMembers(table.into()));
+    (fixture.worker).handle_command(fixture.network.now, SiteCommand::SetMembers(table.into()));
 }
 
 pub fn deliver_handoff_messages(sender: &mut Fixture, receiver: &mut Fixture) {
@@ -65,13 +65,13 @@ fn create_linked_workers_with(
     [(SOURCE, TARGET), (TARGET, SOURCE)].map(|(server_id, peer)| {
         let mut fixture = create_fixture(server_id);
         set_members(&mut fixture, &[(SOURCE, true), (TARGET, true)]);
-        let link = Command::AddLink {
+        let link = Command::Site(SiteCommand::AddLink {
             peer: ServerId(peer),
             worker_count: 1,
             incarnation: Incarnation(peer.into()),
             key: [4; 32].into(),
             features,
-        };
+        });
         fixture.worker.handle_command(fixture.network.now, link);
         fixture
     })
@@ -79,10 +79,10 @@ fn create_linked_workers_with(
 
 /// Starts the drain, and exchanges messages for `round_count` round trips.
 fn run_drain(source: &mut Fixture, target: &mut Fixture, round_count: usize) {
-    let drain = Command::StartDrain {
+    let drain = Command::Drain(DrainCommand::Start {
         targets: vec![ServerId(TARGET)],
         limit: None,
-    };
+    });
     source.worker.handle_command(source.network.now, drain);
     for _ in 0..round_count {
         source.run_for(STEP);
@@ -121,7 +121,8 @@ fn handshake_moves_only_to_a_target_that_has_the_feature() {
         let [mut source, mut target] = create_linked_workers(features);
         source.send_spoofed_initials("192.0.2.100", 1);
         run_drain(&mut source, &mut target, 20);
-        let counts = [source, target].map(|fixture| fixture.worker.get_status().handshake_count);
+        let counts =
+            [source, target].map(|fixture| fixture.worker.get_status().connections.handshake_count);
         assert_eq!(counts, expected);
     }
 }
@@ -129,19 +130,19 @@ fn handshake_moves_only_to_a_target_that_has_the_feature() {
 #[test]
 fn link_to_a_node_that_is_no_target_does_not_prolong_the_wait_for_a_handshake() {
     let [mut source, mut target] = create_linked_workers(0);
-    let link = Command::AddLink {
+    let link = Command::Site(SiteCommand::AddLink {
         peer: ServerId(9),
         worker_count: 1,
         incarnation: Incarnation(9),
         key: [9; 32].into(),
         features: HANDSHAKE_FEATURE,
-    };
+    });
     source.worker.handle_command(source.network.now, link);
     source.send_spoofed_initials("192.0.2.100", 1);
     run_drain(&mut source, &mut target, 20);
-    assert_eq!(source.worker.get_status().handshake_count, 1);
+    assert_eq!(source.worker.get_status().connections.handshake_count, 1);
     source.run_for(4_100 * STEP);
-    assert_eq!(source.worker.get_status().handshake_count, 0);
+    assert_eq!(source.worker.get_status().connections.handshake_count, 0);
 }
 
 #[test]
@@ -175,7 +176,8 @@ fn second_half_of_a_client_hello_follows_the_first_to_the_target() {
     (target.worker).poll(target.network.now, false, &mut target.network);
     // Only the ServerHello's datagram is padded.
     assert_eq!(target.network.replies[0].1.len(), 1_200);
-    let counts = [source, target].map(|fixture| fixture.worker.get_status().handshake_count);
+    let counts =
+        [source, target].map(|fixture| fixture.worker.get_status().connections.handshake_count);
     assert_eq!(counts, [0, 1]);
 }
 
@@ -196,13 +198,15 @@ fn pace_deadline_shortens_a_drain_with_a_long_duration() {
         source.send_spoofed_initials("192.0.2.100", 40);
         let now = source.network.now;
         for command in [
-            Command::SetDrainDuration(Duration::from_secs(30)),
-            Command::SetPaceDeadline(now + Duration::from_millis(deadline_ms)),
+            Command::Drain(DrainCommand::SetDuration(Duration::from_secs(30))),
+            Command::Drain(DrainCommand::SetPaceDeadline(
+                now + Duration::from_millis(deadline_ms),
+            )),
         ] {
             source.worker.handle_command(now, command);
         }
         run_drain(&mut source, &mut target, 100);
-        let moved_count = target.worker.get_status().handshake_count;
+        let moved_count = target.worker.get_status().connections.handshake_count;
         assert_eq!(moved_count == 40, expected, "{moved_count} have moved");
     }
 }
@@ -235,9 +239,12 @@ fn connection_that_moves_between_workers_causes_no_refusal_below_the_limit() {
 #[test]
 fn credit_of_an_ended_link_freezes_no_connection() {
     let mut source = create_source_with_credit();
-    (source.worker).handle_command(source.network.now, Command::RemoveLink(ServerId(TARGET)));
+    (source.worker).handle_command(
+        source.network.now,
+        SiteCommand::RemoveLink(ServerId(TARGET)),
+    );
     source.run_for(STEP);
-    assert_eq!(source.worker.get_status().suspended_count, 0);
+    assert_eq!(source.worker.get_status().connections.suspended_count, 0);
 }
 
 /// On the socket of the replies, a slow link to the third node would close the transmit window.
@@ -289,12 +296,15 @@ fn packet_with_the_serial_of_an_ended_connection_still_reaches_its_owner() {
     let address = client.address;
     run_drain(&mut source, &mut target, 0);
     exchange_messages(&mut source, &mut target, 200);
-    assert_eq!(target.worker.get_status().connection_count, 1);
+    assert_eq!(target.worker.get_status().connections.established_count, 1);
 
     let mut successor = Fixture::with_seed(SOURCE, 2, |_| {});
     set_members(&mut successor, &[(SOURCE, true), (TARGET, true)]);
     successor.network.now = target.network.now;
-    (successor.worker).handle_command(successor.network.now, Command::SkipToIdIndex(1_000));
+    (successor.worker).handle_command(
+        successor.network.now,
+        ConnectionCommand::SkipToIdIndex(1_000),
+    );
     let network = &mut successor.network;
     (successor.worker).handle_service_datagram(
         network.now,
@@ -320,7 +330,9 @@ fn records_for_an_unreachable_node_avoid_a_silent_router() {
         is_preferred: false,
     };
     let table = MemberTable::new(nodes.into(), vec![router.endpoint]);
-    let command = Command::SetMembers(table.with_router_entries(vec![router]).into());
+    let command = Command::Site(SiteCommand::SetMembers(
+        table.with_router_entries(vec![router]).into(),
+    ));
     source.worker.handle_command(source.network.now, command);
     source.run_for(STEP);
     let (_, next_hop, _) = source.network.site_datagrams[0];

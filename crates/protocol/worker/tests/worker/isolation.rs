@@ -39,7 +39,7 @@ fn application_panic_closes_only_its_connection() {
         Some(TransportErrorCode::INTERNAL_ERROR)
     );
     assert_eq!(fixture.connect("192.0.2.1", 1), 1);
-    assert_eq!(fixture.worker.get_status().connection_count, 3);
+    assert_eq!(fixture.worker.get_status().connections.established_count, 3);
 }
 
 #[test]
@@ -96,5 +96,11 @@ fn junk_on_the_service_and_site_sockets_creates_no_state() {
     assert_eq!(exchange_datagrams(&mut fixture, ["a", "b", "c"]), [true; 3]);
     let status = fixture.worker.get_status();
     assert_eq!(status.counters.rejected_site_datagrams, 2000);
-    assert_eq!((status.handshake_count, status.closing_count), (0, 0));
+    assert_eq!(
+        (
+            status.connections.handshake_count,
+            status.connections.closing_count
+        ),
+        (0, 0)
+    );
 }

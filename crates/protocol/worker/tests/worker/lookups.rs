@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_routing::{Incarnation, MemberTable};
 use quic_handoff_types::Ecn;
-use quic_handoff_worker_messages::Command;
+use quic_handoff_worker_messages::SiteCommand;
 
 use crate::handoffs::{create_node_entry, deliver_handoff_messages, set_members};
 use crate::support::{Fixture, STEP};
@@ -30,7 +30,8 @@ fn count_frames_after_pause(is_sent_to_duplicate: bool) -> usize {
     let table = MemberTable::new(nodes.into(), Vec::new()).with_disabled_processes(vec![DUPLICATE]);
     let table = Arc::new(table);
     for fixture in [&mut peer, &mut duplicate] {
-        (fixture.worker).handle_command(fixture.network.now, Command::SetMembers(table.clone()));
+        (fixture.worker)
+            .handle_command(fixture.network.now, SiteCommand::SetMembers(table.clone()));
     }
     let Fixture {
         worker, network, ..

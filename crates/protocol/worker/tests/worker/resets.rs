@@ -50,6 +50,9 @@ fn reset_with_a_random_connection_id_ends_the_connection_of_its_address() {
             &mut reset.clone(),
             network,
         );
-        assert_eq!(worker.get_status().connection_count, expected_count);
+        assert_eq!(
+            worker.get_status().connections.established_count,
+            expected_count
+        );
     }
 }

@@ -14,7 +14,7 @@ use quic_handoff_routing::{
 use quic_handoff_transport::{Identity, ServerConfig, TlsSettings};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, Random, ReplyMode, ServerId, WorkerId};
 use quic_handoff_worker::{Output, Worker, WorkerConfig};
-use quic_handoff_worker_messages::{Command, WorkerLimits};
+use quic_handoff_worker_messages::{ConnectionCommand, WorkerLimits};
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{
     ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent, Endpoint, TransportErrorCode,
@@ -220,7 +220,7 @@ impl Fixture {
         );
         worker.handle_command(
             network.now,
-            Command::SetAccepting {
+            ConnectionCommand::SetAccepting {
                 new_connections: true,
                 handoffs: true,
             },

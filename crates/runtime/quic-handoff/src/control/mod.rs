@@ -255,7 +255,7 @@ impl ControlThread {
                 if !self.is_shutting_down {
                     self.initial_abandoned_count = self.abandoned_counts.iter().sum();
                 }
-                if let Some(time) = report.status.last_input_progress {
+                if let Some(time) = report.status.connections.last_input_progress {
                     self.extend_stop_timeout(time);
                 }
                 self.socket_counters[report.worker_index] = report.sockets;

@@ -196,11 +196,11 @@ impl ControlThread {
             state: controller.get_state(),
             connections: controller
                 .worker_statuses()
-                .map(|status| status.connection_count as u64)
+                .map(|status| status.connections.established_count as u64)
                 .sum(),
             handshakes: controller
                 .worker_statuses()
-                .map(|status| status.handshake_count as u64)
+                .map(|status| status.connections.handshake_count as u64)
                 .sum(),
             capacity: local.capacity.into(),
             is_ready: controller.is_in_service() && controller.is_state_applied(),

@@ -387,7 +387,7 @@ impl<A: Application> EventLoop<A> {
     fn send_report(&mut self, sample_time: Instant, is_flushed: bool) {
         let mut status = self.worker.get_status();
         // Forwarded packets that wait in a send queue are still held by this node.
-        status.is_handoff_idle &= is_flushed && self.worker.is_application_idle();
+        status.transfers.is_idle &= is_flushed && self.worker.is_application_idle();
         let application_metrics = self.worker.collect_application_metrics();
         let report = WorkerReport {
             application_metrics,

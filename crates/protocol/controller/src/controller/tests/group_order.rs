@@ -2,6 +2,8 @@
 
 use super::*;
 
+use quic_handoff_worker_messages::DrainCommand;
+
 /// Node 0 stops with groups of `sizes`, and `other_count` further connections. Each of its four
 /// peers admits 200.
 fn start_shutdown(sizes: &[usize], other_count: usize) -> Site {
@@ -17,15 +19,15 @@ fn start_shutdown(sizes: &[usize], other_count: usize) -> Site {
 
 fn set_groups(site: &mut Site, sizes: &[usize], other_count: usize) {
     let status = &mut site.nodes[0].status;
-    status.connection_count = sizes.iter().sum::<usize>() + other_count;
-    status.max_group_size = sizes.iter().copied().max();
-    status.group_sizes = sizes.iter().copied().collect();
+    status.connections.established_count = sizes.iter().sum::<usize>() + other_count;
+    status.groups.max_size = sizes.iter().copied().max();
+    status.groups.sizes = sizes.iter().copied().collect();
     status.drain.is_finished = true;
 }
 
 fn get_priority_size(site: &Site) -> usize {
     let mut sizes = (site.nodes[0].commands.iter()).filter_map(|command| match command {
-        Command::SetGroupPriority(priority) => Some(priority.min_member_count),
+        Command::Drain(DrainCommand::SetGroupPriority(priority)) => Some(priority.min_member_count),
         _ => None,
     });
     sizes.next_back().unwrap_or(0)

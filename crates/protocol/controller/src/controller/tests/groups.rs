@@ -2,7 +2,7 @@
 
 use super::*;
 
-use quic_handoff_worker_messages::JoinTarget;
+use quic_handoff_worker_messages::{GroupCommand, JoinTarget};
 
 fn start_group_site(adjust: impl Fn(usize, &mut ControllerConfig)) -> Site {
     let mut site = Site::create(&[0, 0], |index, config| {
@@ -18,7 +18,7 @@ fn start_group_site(adjust: impl Fn(usize, &mut ControllerConfig)) -> Site {
 fn get_join_target(site: &Site, index: usize) -> JoinTarget {
     let mut commands = site.nodes[index].commands.iter().rev();
     let target = commands.find_map(|command| match command {
-        Command::SetJoinTarget(_, target) => Some(target.clone()),
+        Command::Group(GroupCommand::SetJoinTarget(_, target)) => Some(target.clone()),
         _ => None,
     });
     target.unwrap_or_default()
@@ -27,7 +27,7 @@ fn get_join_target(site: &Site, index: usize) -> JoinTarget {
 /// Lets the worker of node 2 ask once for a dial to node 1, and returns the number of dials.
 fn request_dial(site: &mut Site) -> usize {
     let initial_count = site.dial_count;
-    site.nodes[1].status.dial_requests = vec![(ServerId(1), site.now)];
+    site.nodes[1].status.transfers.dial_requests = vec![(ServerId(1), site.now)];
     site.run_for(Duration::from_secs(2));
     site.dial_count - initial_count
 }
@@ -67,7 +67,7 @@ fn node_with_another_ipv6_service_address_is_a_join_target_for_ipv4() {
 #[test]
 fn requested_dial_is_made_once_and_checks_the_dependencies() {
     let site = &mut start_group_site(|_, _| {});
-    site.nodes[1].status.dependencies = vec!["database".into()];
+    site.nodes[1].status.connections.dependencies = vec!["database".into()];
     assert_eq!(request_dial(site), 1);
     assert_eq!(get_join_target(site, 1).met_dependencies, ["database"]);
     site.nodes[0].dependency_errors = vec!["no database".into()];
@@ -81,7 +81,7 @@ fn seed_is_not_absent_if_a_live_node_has_it_as_an_alias() {
     let site = &mut start_group_site(|_, config| config.membership.seeds.push(alias));
     let list_absent_seeds = |site: &Site| {
         let get_absent_seeds = |command: &Command| match command {
-            Command::SetGroupSite(site) => Some(site.absent_seeds.clone()),
+            Command::Group(GroupCommand::SetSite(site)) => Some(site.absent_seeds.clone()),
             _ => None,
         };
         [0, 1].map(|index| (site.nodes[index].commands.iter().rev()).find_map(get_absent_seeds))
@@ -109,7 +109,7 @@ fn node_in_relay_mode_founds_no_directory_without_a_router() {
             controller.handle_timeout(site.now + Duration::from_millis(100) * step);
             while let Some(action) = controller.poll_action() {
                 if let Action::SendCommand {
-                    command: Command::SetGroupSite(site),
+                    command: Command::Group(GroupCommand::SetSite(site)),
                     ..
                 } = action
                 {
@@ -126,12 +126,12 @@ fn group_that_counts_twice_while_it_moves_between_workers_causes_no_refusal() {
     for (handoff_ms, expected) in [(100, DrainPhase::SafeToStop), (1_000, DrainPhase::Refused)] {
         let mut site = Site::start(&[600, 0], |_, _| {});
         let status = &mut site.nodes[0].status;
-        (status.connection_count, status.group_count) = (1_200, 2);
+        (status.connections.established_count, status.groups.count) = (1_200, 2);
         site.start_drain(0, DrainOptions::default());
         site.run_for(Duration::from_millis(handoff_ms));
         // The stub worker moves no groups, so the test removes both.
         let status = &mut site.nodes[0].status;
-        (status.connection_count, status.group_count) = (600, 0);
+        (status.connections.established_count, status.groups.count) = (600, 0);
         assert_eq!(site.wait_for_drain(0).phase, expected);
     }
 }

@@ -2,9 +2,12 @@
 
 use super::*;
 
+use quic_handoff_worker_messages::SiteCommand;
+
 fn count_added_links(site: &Site) -> usize {
     let commands = site.nodes[0].commands.iter();
-    (commands.filter(|command| matches!(command, Command::AddLink { .. }))).count()
+    (commands.filter(|command| matches!(command, Command::Site(SiteCommand::AddLink { .. }))))
+        .count()
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use quic_handoff_ownership::TargetReport;
 use quic_handoff_types::{Cost, NodeLoad};
+use quic_handoff_worker_messages::{ConfirmationCommand, DrainCommand};
 
 use super::*;
 
@@ -116,7 +117,9 @@ fn overloaded_target_is_asked_for_connections_back_before_the_source_stops() {
         .commands
         .iter()
         .filter_map(|command| match command {
-            Command::Recall { target, count } => Some((target.0, *count)),
+            Command::Confirmation(ConfirmationCommand::Recall { target, count }) => {
+                Some((target.0, *count))
+            }
             _ => None,
         });
     assert_eq!(Vec::from_iter(recalls), [(2, 25)]);
@@ -131,7 +134,8 @@ fn target_that_is_overloaded_repeatedly_gets_no_connections_for_a_doubling_time(
     let is_target = |site: &Site| {
         let mut commands = site.nodes[0].commands.iter().rev();
         commands.find_map(|command| match command {
-            Command::SetTargets(targets) | Command::StartDrain { targets, .. } => {
+            Command::Drain(DrainCommand::SetTargets(targets))
+            | Command::Drain(DrainCommand::Start { targets, .. }) => {
                 Some(targets.contains(&ServerId(2)))
             }
             _ => None,
@@ -165,7 +169,10 @@ fn other_nodes_replace_a_preferred_target_that_is_in_its_backoff() {
     site.start_drain(0, options);
     site.run_for(Duration::from_millis(50));
     let status = &mut site.nodes[0].status;
-    (status.statistics.moved_count, status.connection_count) = (99, 1);
+    (
+        status.statistics.moved_count,
+        status.connections.established_count,
+    ) = (99, 1);
     let report = TargetReport {
         confirmed_count: 99,
         ..TargetReport::default()
@@ -206,7 +213,7 @@ fn transfer_is_spread_over_most_of_the_routing_lag() {
         site.nodes[0]
             .commands
             .iter()
-            .any(|it| matches!(it, Command::SetDrainDuration(time) if time.as_millis() == 425))
+            .any(|it| matches!(it, Command::Drain(DrainCommand::SetDuration(time)) if time.as_millis() == 425))
     );
 }
 
@@ -224,7 +231,9 @@ fn pace_of_a_drain_ends_before_its_deadline_also_after_a_shutdown_has_advanced_t
     (site.nodes[0].controller).start_shutdown(site.now, Duration::from_secs(3));
     site.run_for(Duration::from_secs(1));
     let deadlines = site.nodes[0].commands.iter().filter_map(|it| match it {
-        Command::SetPaceDeadline(time) => Some((*time - start_time).as_millis()),
+        Command::Drain(DrainCommand::SetPaceDeadline(time)) => {
+            Some((*time - start_time).as_millis())
+        }
         _ => None,
     });
     assert_eq!(Vec::from_iter(deadlines), [55_000, 2_000]);
@@ -234,9 +243,9 @@ fn pace_of_a_drain_ends_before_its_deadline_also_after_a_shutdown_has_advanced_t
 fn assert_routing_lag_overlaps_transfer(mut site: Site) {
     site.nodes[0].refuses_handoffs = true;
     site.start_drain(0, DrainOptions::default());
-    while site.nodes[0].status.connection_count > 0 {
+    while site.nodes[0].status.connections.established_count > 0 {
         site.run_step();
-        site.nodes[0].status.connection_count -= 1;
+        site.nodes[0].status.connections.established_count -= 1;
         let entry = site.router.table().get_node(ServerId(1)).unwrap();
         assert_ne!(entry.state, MemberState::Drained);
     }

@@ -12,7 +12,7 @@ fn pause_of_an_interim_node_before_its_drain_is_a_possible_loss() {
             site.nodes[0].controller.leave_standby();
         }
         site.now += Duration::from_secs(pause_s);
-        site.nodes[0].status.connection_count = 0;
+        site.nodes[0].status.connections.established_count = 0;
         site.run_for(Duration::from_secs(2));
         let progress = site.run_drain(DrainOptions::default());
         assert_eq!(progress.has_losses(), expected, "{progress:?}");
@@ -28,12 +28,13 @@ fn has_losses_after_pause(
 ) -> bool {
     let mut site = Site::start(&[20, 0], |_, _| {});
     site.nodes[0].is_stalled = true;
-    site.nodes[0].status.dependencies = dependencies.iter().map(|&it| it.into()).collect();
+    site.nodes[0].status.connections.dependencies =
+        dependencies.iter().map(|&it| it.into()).collect();
     site.start_drain(0, DrainOptions::default());
     site.run_for(Duration::from_secs(1));
     site.now += Duration::from_secs(pause_s);
-    site.nodes[0].status.connection_count = 1;
-    site.nodes[0].status.dependencies = Default::default();
+    site.nodes[0].status.connections.established_count = 1;
+    site.nodes[0].status.connections.dependencies = Default::default();
     change(&mut site.nodes[0].status);
     site.run_for(Duration::from_secs(1));
     let progress = site.nodes[0].controller.get_drain_progress(site.now);
@@ -62,7 +63,7 @@ fn outage_of_every_router_during_an_upgrade_is_a_possible_loss() {
         [(13, false, true), (2, false, false), (13, true, false)]
     {
         let mut site = Site::start(&[20, 0], |_, _| {});
-        site.nodes[0].status.last_service_packet = has_balancer.then_some(site.now);
+        site.nodes[0].status.ingress.last_service_packet = has_balancer.then_some(site.now);
         site.nodes[0].controller.enter_standby();
         site.nodes[0].controller.leave_standby();
         site.is_router_silent = true;

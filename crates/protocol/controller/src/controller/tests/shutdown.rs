@@ -46,7 +46,10 @@ fn connections_that_move_after_the_deadline_do_not_count_as_closed() {
     site.run_for(Duration::from_millis(999));
     // The controller learns of this batch only after the deadline.
     let status = &mut site.nodes[0].status;
-    (status.statistics.moved_count, status.connection_count) = (30, 70);
+    (
+        status.statistics.moved_count,
+        status.connections.established_count,
+    ) = (30, 70);
     let progress = site.wait_for_drain(0);
     assert_eq!((progress.moved, progress.closed), (30, 70));
 }
@@ -71,8 +74,12 @@ fn drain_that_closes_uses_a_node_that_itself_refuses_what_it_cannot_serve() {
 
 fn count_moves_to_an_unusable_node(dependency_error: &str, checks_in_restore: bool) -> u64 {
     let mut site = Site::create(&[10, 0], |_, _| {});
-    site.nodes[0].status.dependencies = vec!["database".into()];
-    site.nodes[0].status.usage.checks_dependencies_in_restore = checks_in_restore;
+    site.nodes[0].status.connections.dependencies = vec!["database".into()];
+    site.nodes[0]
+        .status
+        .connections
+        .usage
+        .checks_dependencies_in_restore = checks_in_restore;
     site.nodes[1].dependency_errors = vec![dependency_error.into()];
     site.run_for(Duration::from_secs(2));
     site.run_drain(create_timeout_options(TimeoutAction::Close))
