@@ -62,7 +62,9 @@ async def run_driver(name: str, port: str, ca_path: Path) -> None:
         """Serve the page over HTTP, because Firefox gives a file the opaque origin `null`."""
         if "Upgrade" in request.headers:
             return None
-        response = connection.respond(200, Path(__file__).with_suffix(".html").read_text())
+        response = connection.respond(
+            200, Path(__file__).with_suffix(".html").read_text()
+        )
         del response.headers["Content-Type"]
         response.headers["Content-Type"] = "text/html; charset=utf-8"
         return response
