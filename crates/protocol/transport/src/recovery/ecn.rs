@@ -9,12 +9,17 @@ use crate::frame::EcnCounts;
 
 /// The number of packets that are marked before any is known to arrive with its mark.
 const TEST_PACKET_COUNT: u8 = 10;
+/// A path is faulty if it sets ECN-CE on every packet for this many round trips. A queue would have
+/// drained, because the window has shrunk to a fraction.
+const MAX_CONGESTED_ROUND_COUNT: u8 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct EcnValidator {
     state: EcnState,
     test_sent_count: u8,
     test_lost_count: u8,
+    /// Consecutive round trips in which every marked packet arrived with ECN-CE.
+    congested_round_count: u8,
     peer_counts: EcnCounts,
 }
 
@@ -28,6 +33,7 @@ impl EcnValidator {
             },
             test_sent_count: 0,
             test_lost_count: 0,
+            congested_round_count: 0,
             peer_counts: EcnCounts::default(),
         }
     }
@@ -90,7 +96,21 @@ impl EcnValidator {
         if marked_count > 0 {
             self.state = EcnState::Capable;
         }
+        if counts.ect0 > previous.ect0 {
+            self.congested_round_count = 0;
+        }
         counts.ce > previous.ce
+    }
+
+    /// Counts a round trip that has reported congestion. Returns whether that ends the marking, because
+    /// the path marks every packet ([RFC 9000 §A.4](https://www.rfc-editor.org/rfc/rfc9000#appendix-A.4)).
+    pub fn count_congested_round(&mut self) -> bool {
+        self.congested_round_count = MAX_CONGESTED_ROUND_COUNT.min(self.congested_round_count + 1);
+        let is_faulty = self.congested_round_count == MAX_CONGESTED_ROUND_COUNT;
+        if is_faulty {
+            self.state = EcnState::Disabled;
+        }
+        is_faulty
     }
 
     pub fn to_snapshot(self) -> snapshot::EcnValidation {
@@ -98,12 +118,14 @@ impl EcnValidator {
             state,
             test_sent_count,
             test_lost_count,
+            congested_round_count,
             peer_counts,
         } = self;
         snapshot::EcnValidation {
             state: state.into(),
             test_sent_count: test_sent_count.into(),
             test_lost_count: test_lost_count.into(),
+            congested_round_count: congested_round_count.into(),
             peer_counts: save_counts(peer_counts),
         }
     }
@@ -116,6 +138,7 @@ impl EcnValidator {
             state,
             test_sent_count,
             test_lost_count,
+            congested_round_count,
             peer_counts,
         } = *saved;
         let state = EcnState::try_from(state)
@@ -135,6 +158,8 @@ impl EcnValidator {
             },
             test_sent_count: test_sent_count as u8,
             test_lost_count: test_lost_count as u8,
+            congested_round_count: congested_round_count.min(MAX_CONGESTED_ROUND_COUNT.into())
+                as u8,
             peer_counts: restore_counts(peer_counts, MAX_VARINT, "ecn.peer_counts")?,
         })
     }

@@ -8,9 +8,9 @@ use quic_handoff_types::mutation::Mutation;
 
 use super::loss_detection::{LONG_PTO_MICROS, MAX_PTO_COUNT, PERSISTENT_CONGESTION_THRESHOLD};
 use super::{
-    CONTROL_RESERVE, Cubic, EcnValidator, MAX_ACK_DELAY_EXPONENT, MAX_ACK_DELAY_MICROS, MTU_PROBE,
-    MtuDiscovery, Pacer, PacketSpace, ReceivedPackets, Recovery, RecoveryConfig, RttEstimator,
-    SentPackets, Space,
+    CONTROL_RESERVE, Cubic, EcnValidator, LossHistory, MAX_ACK_DELAY_EXPONENT,
+    MAX_ACK_DELAY_MICROS, MTU_PROBE, MtuDiscovery, Pacer, PacketSpace, ReceivedPackets, Recovery,
+    RecoveryConfig, RttEstimator, SentPackets, Space,
 };
 
 impl Recovery {
@@ -27,6 +27,7 @@ impl Recovery {
             handshake,
             rtt,
             congestion,
+            loss_history,
             pacer,
             ecn,
             mtu,
@@ -54,6 +55,8 @@ impl Recovery {
             received: Some(received.to_snapshot(frozen_at)),
             rtt: Some(rtt.to_snapshot()),
             congestion: Some(congestion.to_snapshot(frozen_at)),
+            loss_history: (loss_history.as_ref())
+                .map(|history| history.to_snapshot(sent.next_number, frozen_at)),
             ecn: Some(ecn.to_snapshot()),
             mtu: Some(mtu.to_snapshot()),
             pacer_tokens: pacer.count_tokens(frozen_at, self.get_pacing_rate()),
@@ -78,6 +81,7 @@ impl Recovery {
             ref received,
             ref rtt,
             ref congestion,
+            ref loss_history,
             ref ecn,
             ref mtu,
             pacer_tokens,
@@ -144,6 +148,11 @@ impl Recovery {
                 require_present(congestion, "recovery.congestion")?,
                 base,
             )?,
+            loss_history: (loss_history.as_ref())
+                .map(|saved| {
+                    LossHistory::from_snapshot(saved, sent.next_number, base).map(Box::new)
+                })
+                .transpose()?,
             pacer: Pacer::new(base, pacer_tokens),
             ecn: EcnValidator::from_snapshot(
                 require_present(ecn, "recovery.ecn")?,
@@ -190,6 +199,9 @@ impl Recovery {
             space.received.resume(shift, frozen_for);
         }
         self.congestion.shift_times(shift);
+        if let Some(history) = &mut self.loss_history {
+            history.shift_times(shift);
+        }
         self.rtt_sample_floor = self.application.sent.next_number;
         self.pacer = Pacer::new(now, self.pacer.count_tokens(base, self.get_pacing_rate()));
         // The first packet has the new connection IDs. Neither a held ACK that reports a loss, nor a
@@ -204,6 +216,7 @@ impl Recovery {
         }
         if frozen_for > self.pto() * PERSISTENT_CONGESTION_THRESHOLD {
             self.congestion.revalidate_window();
+            self.cancel_undo();
         }
     }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use quic_handoff_types::Instant;
 
+use super::loss_history::Reordering;
 use super::mtu::BASE_MTU;
 use super::sent_packets::{ACK_ELICITING, ECT0, IN_FLIGHT, MTU_PROBE, SentPacket};
 use super::{
     BLACK_HOLE_PTO_COUNT, Outcome, PacketSpace, REQUESTED_ACK_DELAY, Recovery, SentFrame, Space,
-    measure_age, select_space,
+    measure_age, select_space, subtract_age,
 };
 use crate::error::TransportError;
 use crate::frame::Ack;
@@ -23,6 +24,8 @@ const MAX_PLAUSIBLE_RTT_MICROS: u64 = 1_000_000;
 pub(super) const PERSISTENT_CONGESTION_THRESHOLD: u32 = 3;
 /// From this probe timeout on, probes alone are too rare to find the end of an outage.
 pub(super) const LONG_PTO_MICROS: u32 = 4_000_000;
+/// The loss of a packet is real if no ACK follows within this many probe timeouts of its sending.
+const SPURIOUS_LOSS_PTO_COUNT: u32 = 2;
 
 /// What one ACK frame newly acknowledged.
 #[derive(Default)]
@@ -81,17 +84,20 @@ impl Recovery {
         state.sent.apply_ack(ack, on_packet, sink)?;
         state.received.confirm_report(summary.ack_end);
         let has_loss_candidate = state.sent.get_loss_deadline(Duration::default).is_some();
+        if space == Space::Application && self.loss_history.is_some() {
+            self.detect_spurious_losses(ack, received_at);
+        }
+        let mut has_rtt_sample = false;
         if let Some(sent_at) = summary.latest_sent_at {
-            if summary.includes_largest && summary.includes_ack_eliciting {
-                self.sample_rtt(space, ack, now, measure_age(sent_at, received_at));
-            }
+            has_rtt_sample = summary.includes_largest
+                && summary.includes_ack_eliciting
+                && self.sample_rtt(space, ack, now, measure_age(sent_at, received_at));
             self.pto_count = 0;
             if space == Space::Application
                 && is_largest_new
                 && self.ecn.validate_counts(ack.ecn, summary.marked_count)
             {
-                self.congestion
-                    .reduce_window(now, sent_at, self.mtu.current());
+                self.handle_congestion_mark(now, sent_at);
             }
         }
         if has_loss_candidate {
@@ -99,10 +105,12 @@ impl Recovery {
         }
         // An underused window does not grow: https://www.rfc-editor.org/rfc/rfc9002#section-7.8
         if 2 * self.bytes_in_flight_after_send >= self.congestion.window().into()
-            && summary
-                .latest_sent_at
-                .is_some_and(|sent_at| !self.congestion.is_in_recovery(sent_at))
+            && let Some(sent_at) = summary.latest_sent_at
+            && !self.congestion.is_in_recovery(sent_at)
         {
+            if has_rtt_sample {
+                (self.congestion).add_rtt_sample(now, sent_at, self.rtt.latest_micros());
+            }
             self.congestion.grow_window(
                 now,
                 summary.growth_bytes,
@@ -113,20 +121,61 @@ impl Recovery {
         Ok(())
     }
 
+    #[cold]
+    fn detect_spurious_losses(&mut self, ack: &Ack, received_at: Instant) {
+        let max_age = self.pto() * SPURIOUS_LOSS_PTO_COUNT;
+        let Some(history) = &mut self.loss_history else {
+            return;
+        };
+        if let Some(prior_state) = history.apply_ack(ack, received_at, &self.rtt) {
+            self.congestion.undo_reduction(prior_state);
+        }
+        history.forget_packets_before(subtract_age(received_at, max_age.as_micros() as u64));
+        self.loss_history.take_if(|history| history.is_empty());
+    }
+
+    /// Reacts to ECN-CE in an ACK whose latest packet was sent at `sent_at`.
+    #[cold]
+    fn handle_congestion_mark(&mut self, now: Instant, sent_at: Instant) {
+        self.cancel_undo();
+        if !self.congestion.is_in_recovery(sent_at) && self.ecn.count_congested_round() {
+            self.congestion.restart_slow_start();
+        } else {
+            (self.congestion).reduce_window(now, sent_at, self.mtu.current());
+        }
+    }
+
+    pub(super) fn cancel_undo(&mut self) {
+        if let Some(history) = &mut self.loss_history {
+            history.cancel_undo();
+        }
+    }
+
     #[inline]
-    fn sample_rtt(&mut self, space: Space, ack: &Ack, now: Instant, sample_micros: u64) {
+    fn get_reordering(&self) -> Reordering {
+        (self.loss_history.as_ref()).map_or_else(Reordering::default, |history| history.reordering)
+    }
+
+    #[inline]
+    fn compute_loss_delay(&self) -> Duration {
+        (self.rtt).compute_loss_delay(self.get_reordering().delay_micros)
+    }
+
+    /// Returns whether the sample is used.
+    #[inline]
+    fn sample_rtt(&mut self, space: Space, ack: &Ack, now: Instant, sample_micros: u64) -> bool {
         // A delay on the path would have caused more probe timeouts. A handshake needs no sample.
         if sample_micros > MAX_PLAUSIBLE_RTT_MICROS
             && (space != Space::Application
                 || sample_micros > self.get_pto_micros(space) << (self.pto_count + 2))
         {
-            return;
+            return false;
         }
         // https://www.rfc-editor.org/rfc/rfc9002#section-5.3
         let max_ack_delay = match space {
             Space::Initial => 0,
             Space::Handshake => u32::MAX,
-            Space::Application if ack.largest < self.rtt_sample_floor => return,
+            Space::Application if ack.largest < self.rtt_sample_floor => return false,
             Space::Application if self.is_ack_delay_requested => {
                 REQUESTED_ACK_DELAY.as_micros() as u32
             }
@@ -135,6 +184,7 @@ impl Recovery {
         let ack_delay = ack.delay.saturating_mul(1 << self.peer_ack_delay_exponent);
         let ack_delay = ack_delay.min(max_ack_delay.into()) as u32;
         self.rtt.add_sample(now, sample_micros, ack_delay);
+        true
     }
 
     /// Removes the lost packets of `space` and reduces the window. Persistent congestion needs an
@@ -143,19 +193,22 @@ impl Recovery {
         &mut self,
         space: Space,
         now: Instant,
-
         sink: &mut impl FnMut(SentFrame, Outcome),
     ) {
-        let loss_delay = self.rtt.loss_delay();
+        let (loss_delay, reordering_count) = (
+            self.compute_loss_delay(),
+            self.get_reordering().packet_count,
+        );
         let persistent_duration = self.pto() * PERSISTENT_CONGESTION_THRESHOLD;
         let Some(state) = select_space(&mut self.application, &mut self.handshake, space) else {
             return;
         };
-        let mut latest_lost_sent_at = None;
         let mut run_start = None;
         let mut is_persistent = false;
         let mut largest_lost_size = 0;
-        while let Some((packet, is_next_acked)) = state.sent.pop_lost(now, loss_delay, sink) {
+        while let Some((packet, is_next_acked)) =
+            state.sent.pop_lost(now, loss_delay, reordering_count, sink)
+        {
             if packet.has_any(ECT0) {
                 self.ecn.on_marked_packet_lost();
             }
@@ -166,7 +219,14 @@ impl Recovery {
             if packet.has_any(MTU_PROBE) {
                 self.mtu.on_probe_lost(packet.size);
             } else if packet.has_any(IN_FLIGHT) {
-                latest_lost_sent_at = Some(packet.sent_at);
+                if space == Space::Application {
+                    let history = self.loss_history.get_or_insert_default();
+                    if !self.congestion.is_in_recovery(packet.sent_at) {
+                        history.begin_recovery(packet.number, self.congestion.clone());
+                    }
+                    history.record_loss(&packet);
+                }
+                (self.congestion).reduce_window(now, packet.sent_at, self.mtu.current());
                 largest_lost_size = packet.size.max(largest_lost_size);
                 if space == Space::Application && packet.number >= self.rtt_sample_floor {
                     self.mtu.on_own_packet_lost(packet.size);
@@ -183,11 +243,8 @@ impl Recovery {
         if largest_lost_size > BASE_MTU {
             self.mtu.on_large_packet_lost(largest_lost_size);
         }
-        if let Some(sent_at) = latest_lost_sent_at {
-            self.congestion
-                .reduce_window(now, sent_at, self.mtu.current());
-        }
         if is_persistent {
+            self.cancel_undo();
             self.congestion.collapse_window(self.mtu.current());
             self.rtt.restart_minimum();
         }
@@ -276,6 +333,7 @@ impl Recovery {
                 .reduce_window(now, packet.sent_at, self.mtu.current());
         }
         self.congestion.collapse_window(self.mtu.current());
+        self.cancel_undo();
         self.mtu.cancel_probe();
         self.bytes_in_flight = 0;
         self.application.sent.probe_count = 1;
@@ -317,7 +375,7 @@ impl Recovery {
         const UNSET: (Instant, Space, LossTimer) =
             (Instant::NEVER, Space::Application, LossTimer::Probe);
         let find_timer = |space, state: &PacketSpace| {
-            if let Some(deadline) = state.sent.get_loss_deadline(|| self.rtt.loss_delay()) {
+            if let Some(deadline) = state.sent.get_loss_deadline(|| self.compute_loss_delay()) {
                 return Some((deadline, space, LossTimer::TimeThreshold));
             }
             if is_amplification_blocked || (space == Space::Application && self.handshake.is_some())

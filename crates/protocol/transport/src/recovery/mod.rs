@@ -11,6 +11,7 @@ mod ecn;
 mod handoff;
 mod handshake;
 mod loss_detection;
+mod loss_history;
 mod mtu;
 mod pacer;
 mod received_packets;
@@ -28,6 +29,7 @@ use self::congestion::Cubic;
 pub use self::congestion::INITIAL_WINDOW;
 use self::ecn::EcnValidator;
 use self::loss_detection::LONG_PTO_MICROS;
+use self::loss_history::LossHistory;
 use self::mtu::{BASE_MTU, MtuDiscovery};
 use self::pacer::{Pacer, Rate};
 use self::received_packets::ReceivedPackets;
@@ -124,6 +126,7 @@ pub struct Recovery {
     handshake: Option<Box<[Option<PacketSpace>; 2]>>,
     rtt: RttEstimator,
     congestion: Cubic,
+    loss_history: Option<Box<LossHistory>>,
     pacer: Pacer,
     ecn: EcnValidator,
     mtu: MtuDiscovery,
@@ -161,6 +164,7 @@ impl Recovery {
             )),
             rtt: RttEstimator::new(),
             congestion: Cubic::new(),
+            loss_history: None,
             pacer: Pacer::new(now, INITIAL_WINDOW),
             ecn: EcnValidator::new(config.is_ecn_enabled),
             mtu: MtuDiscovery::new(now, config.max_udp_payload_size, BASE_MTU),
@@ -201,6 +205,7 @@ impl Recovery {
         self.detach_sent_packets();
         self.rtt = RttEstimator::new();
         self.congestion = Cubic::new_for_path(now);
+        self.loss_history = None;
         self.pacer = Pacer::new(now, INITIAL_WINDOW);
         self.ecn.restart(self.is_ecn_enabled);
         self.mtu.restart(now);

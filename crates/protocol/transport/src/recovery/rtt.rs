@@ -75,6 +75,11 @@ impl RttEstimator {
     }
 
     #[inline]
+    pub fn latest_micros(&self) -> u32 {
+        self.latest
+    }
+
+    #[inline]
     pub fn smoothed_micros(&self) -> u32 {
         self.smoothed
     }
@@ -86,11 +91,13 @@ impl RttEstimator {
         (self.smoothed + GRANULARITY_MICROS.max(4 * self.variation)).into()
     }
 
-    /// The time threshold ([RFC 9002 §6.1.2](https://www.rfc-editor.org/rfc/rfc9002#section-6.1.2)).
+    /// The time threshold ([RFC 9002 §6.1.2](https://www.rfc-editor.org/rfc/rfc9002#section-6.1.2)),
+    /// on a path whose packets can be `reordering_micros` late.
     #[inline]
-    pub fn loss_delay(&self) -> Duration {
+    pub fn compute_loss_delay(&self, reordering_micros: u32) -> Duration {
         let rtt = self.latest.max(self.smoothed);
-        Duration::from_micros(GRANULARITY_MICROS.max(rtt + rtt / 8).into())
+        let micros = rtt.saturating_add(reordering_micros.max(rtt / 8));
+        Duration::from_micros(GRANULARITY_MICROS.max(micros).into())
     }
 
     pub fn to_snapshot(self) -> snapshot::RttEstimate {

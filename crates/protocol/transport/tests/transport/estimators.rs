@@ -86,3 +86,19 @@ fn ecn_validation_of_a_new_path_starts_from_the_latest_counts() {
     let state = freeze_recovery(&mut client).ecn.unwrap().state;
     assert_eq!(state, i32::from(EcnState::Capable));
 }
+
+/// RFC 9438 §4.9.
+#[test]
+fn window_is_restored_once_every_lost_packet_is_acknowledged() {
+    for (late_count, expected_window) in [(1, INITIAL_WINDOW * 7 / 10), (2, INITIAL_WINDOW)] {
+        let mut client = connect_quietly();
+        let packets: Vec<_> = (0..5)
+            .flat_map(|_| client.send(&[Frame::Datagram { data: b"x" }]))
+            .collect();
+        client.acknowledge(&packets[2..]);
+        client.hand_off();
+        client.acknowledge(&packets[..late_count]);
+        let window = freeze_recovery(&mut client).congestion.unwrap().window;
+        assert_eq!(window, expected_window);
+    }
+}

@@ -1,6 +1,7 @@
 //! Tests of the transport through its public API, against clients that share no code with it
 //! beyond the frame codec.
 
+mod bottleneck;
 mod delayed_handshake;
 mod exchange;
 mod pair;
@@ -12,6 +13,7 @@ mod ack_frequency;
 mod address_validation;
 mod closing;
 mod confirmation;
+mod congestion;
 mod connection_ids;
 mod datagram_queue;
 mod estimators;

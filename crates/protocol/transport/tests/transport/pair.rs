@@ -42,13 +42,17 @@ pub struct Link {
     pub remark_ecn: fn(Ecn) -> Ecn,
     /// Whether the server's datagrams with an ECN mark are dropped.
     pub drops_marked: bool,
+    pub shaper: Option<Shaper>,
 }
 
-struct Datagram {
-    is_to_server: bool,
+/// Returns the further delay of a datagram that is sent at the given time, or `None` to drop it.
+pub type Shaper = Box<dyn FnMut(Duration, &mut Datagram) -> Option<Duration>>;
+
+pub struct Datagram {
+    pub is_to_server: bool,
     client_address: SocketAddr,
-    ecn: Ecn,
-    bytes: Vec<u8>,
+    pub ecn: Ecn,
+    pub bytes: Vec<u8>,
 }
 
 pub struct Pair {
@@ -139,6 +143,7 @@ impl Pair {
                 mtu: 1472,
                 remark_ecn: |ecn| ecn,
                 drops_marked: false,
+                shaper: None,
             },
             hands_off_after_each_datagram: false,
             moves_handshake: false,
@@ -370,10 +375,14 @@ impl Pair {
         }
     }
 
-    fn send(&mut self, datagram: Datagram) {
+    fn send(&mut self, mut datagram: Datagram) {
         if datagram.bytes.len() <= self.link.mtu
             && !(self.link.drops_marked && !datagram.is_to_server && datagram.ecn != Ecn::NotEct)
             && !self.random.random_bool(self.link.loss_probability)
+            && let Some(shaper_delay) = (self.link.shaper.as_mut())
+                .map_or(Some(Duration::ZERO), |shape| {
+                    shape(self.elapsed, &mut datagram)
+                })
         {
             let jitter = Duration::from_micros(
                 self.random
@@ -381,7 +390,10 @@ impl Pair {
             );
             self.sent_count += 1;
             self.in_flight.insert(
-                (self.elapsed + self.link.delay + jitter, self.sent_count),
+                (
+                    self.elapsed + self.link.delay + jitter + shaper_delay,
+                    self.sent_count,
+                ),
                 datagram,
             );
         }

@@ -203,11 +203,13 @@ impl SentPackets {
 
     /// Removes the oldest packet if it is lost
     /// ([RFC 9002 §6.1](https://www.rfc-editor.org/rfc/rfc9002#section-6.1)), and passes its frames
-    /// to `sink`. Also returns whether the packet after it was acknowledged.
+    /// to `sink`. Also returns whether the packet after it was acknowledged. `reordering_count`
+    /// raises the packet threshold.
     pub fn pop_lost(
         &mut self,
         now: Instant,
         loss_delay: Duration,
+        reordering_count: u32,
         sink: &mut impl FnMut(SentFrame, Outcome),
     ) -> Option<(SentPacket, bool)> {
         let deadline = self.get_loss_deadline(|| loss_delay)?;
@@ -216,7 +218,7 @@ impl SentPackets {
         let later_count = later_numbers.end
             - later_numbers.start
             - u64::from(later_numbers.contains(&self.skipped_number));
-        if later_count < PACKET_THRESHOLD && now < deadline {
+        if later_count < PACKET_THRESHOLD.max(reordering_count.into()) && now < deadline {
             return None;
         }
         let is_next_acked = self.packets.get(1).is_some_and(|next| next.has_any(ACKED));

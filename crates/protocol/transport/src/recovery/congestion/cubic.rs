@@ -6,12 +6,10 @@ use std::time::Duration;
 use quic_handoff_snapshot::{self as snapshot, InvalidField, require};
 use quic_handoff_types::Instant;
 
-use super::{measure_age, subtract_age};
+use super::hystart::HyStart;
+use super::{INITIAL_WINDOW, MAX_WINDOW, MIN_WINDOW};
+use crate::recovery::{measure_age, subtract_age};
 
-/// Ten packets of the initial size ([RFC 9002 §7.2](https://www.rfc-editor.org/rfc/rfc9002#section-7.2)).
-pub const INITIAL_WINDOW: u32 = 12_000;
-const MIN_WINDOW: u32 = 2400;
-const MAX_WINDOW: u32 = 1 << 30;
 /// [RFC 9438 §4.1.1](https://www.rfc-editor.org/rfc/rfc9438#section-4.1.1).
 const BETA: f64 = 0.7;
 const C: f64 = 0.4;
@@ -20,22 +18,33 @@ const ALPHA: f64 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
 
 /// Windows are in bytes.
 #[derive(Clone, Debug)]
-pub(super) struct Cubic {
+pub struct Cubic {
     window: u32,
     slow_start_threshold: u32,
     /// W_max.
     max_window: u32,
-    /// Packets sent up to this time cause no growth and no further reduction.
-    recovery_start: Option<Instant>,
-    epoch: Option<Epoch>,
+    /// Packets sent before this time cause no growth and no further reduction.
+    recovery_end: Instant,
+    stage: Stage,
+}
+
+/// Its variants are packed, which keeps a connection within its size class of the allocator.
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    /// The first slow start on a path.
+    InitialSlowStart(HyStart),
+    /// A later slow start, or a recovery period.
+    BetweenEpochs,
+    Avoidance(Epoch),
 }
 
 /// A congestion avoidance stage.
 #[derive(Clone, Copy, Debug)]
+#[repr(Rust, packed(4))]
 struct Epoch {
     /// t, which excludes application-limited periods
     /// ([RFC 9438 §5.8](https://www.rfc-editor.org/rfc/rfc9438#section-5.8)).
-    elapsed_micros: u64,
+    elapsed_micros: u32,
     updated_at: Instant,
     /// W_est.
     reno_window: u32,
@@ -49,15 +58,15 @@ impl Cubic {
             window: INITIAL_WINDOW,
             slow_start_threshold: u32::MAX,
             max_window: 0,
-            recovery_start: None,
-            epoch: None,
+            recovery_end: Instant::default(),
+            stage: Stage::InitialSlowStart(HyStart::default()),
         }
     }
 
     /// A controller that ignores the packets sent before `now`, which took another path.
     pub fn new_for_path(now: Instant) -> Self {
         Self {
-            recovery_start: Some(subtract_age(now, 1)),
+            recovery_end: now,
             ..Self::new()
         }
     }
@@ -75,13 +84,27 @@ impl Cubic {
     /// Whether a packet sent at `sent_at` belongs to the latest recovery period.
     #[inline]
     pub fn is_in_recovery(&self, sent_at: Instant) -> bool {
-        Some(sent_at) <= self.recovery_start
+        sent_at < self.recovery_end
+    }
+
+    /// Adds the RTT sample of a packet sent at `sent_at`, while the window is in use.
+    pub fn add_rtt_sample(&mut self, now: Instant, sent_at: Instant, rtt_micros: u32) {
+        if let Stage::InitialSlowStart(hystart) = &mut self.stage {
+            hystart.add_sample(now, sent_at, rtt_micros);
+            if hystart.is_finished() {
+                (self.slow_start_threshold, self.stage) = (self.window, Stage::BetweenEpochs);
+            }
+        }
     }
 
     /// Grows the window for `acked_bytes` that were sent after the latest recovery period began.
     pub fn grow_window(&mut self, now: Instant, acked_bytes: u64, rtt_micros: u32, mtu: u16) {
         let new_window = if self.is_in_slow_start() {
-            (u64::from(self.window) + acked_bytes).min(self.slow_start_threshold.into()) as u32
+            let growth = match &self.stage {
+                Stage::InitialSlowStart(hystart) => hystart.compute_growth(acked_bytes),
+                _ => acked_bytes,
+            };
+            (u64::from(self.window) + growth).min(self.slow_start_threshold.into()) as u32
         } else {
             self.avoid_congestion(now, acked_bytes as f64, rtt_micros, mtu.into())
         };
@@ -97,18 +120,21 @@ impl Cubic {
         mtu: f64,
     ) -> u32 {
         let window = f64::from(self.window);
-        self.max_window = match self.epoch {
-            Some(_) => self.max_window,
-            None => self.max_window.max(self.window),
+        let mut epoch = match self.stage {
+            Stage::Avoidance(epoch) => epoch,
+            _ => {
+                self.max_window = self.max_window.max(self.window);
+                let deficit = f64::from(self.max_window - self.window);
+                Epoch {
+                    elapsed_micros: 0,
+                    updated_at: now,
+                    reno_window: self.window,
+                    plateau_micros: ((deficit / (C * mtu)).cbrt() * 1e6) as u32,
+                }
+            }
         };
         let max_window = f64::from(self.max_window);
-        let epoch = self.epoch.get_or_insert_with(|| Epoch {
-            elapsed_micros: 0,
-            updated_at: now,
-            reno_window: self.window,
-            plateau_micros: (((max_window - window) / (C * mtu)).cbrt() * 1e6) as u32,
-        });
-        let active_micros = measure_age(epoch.updated_at, now).min(rtt_micros.into());
+        let active_micros = measure_age(epoch.updated_at, now).min(rtt_micros.into()) as u32;
         epoch.elapsed_micros = epoch.elapsed_micros.saturating_add(active_micros);
         epoch.updated_at = now;
         let alpha = if epoch.reno_window >= self.max_window {
@@ -118,8 +144,9 @@ impl Cubic {
         };
         let reno_increase = (alpha * mtu * acked_bytes / window).round() as u32;
         epoch.reno_window = epoch.reno_window.saturating_add(reno_increase);
+        self.stage = Stage::Avoidance(epoch);
 
-        let seconds = (epoch.elapsed_micros as f64 + f64::from(rtt_micros)
+        let seconds = (f64::from(epoch.elapsed_micros) + f64::from(rtt_micros)
             - f64::from(epoch.plateau_micros))
             / 1e6;
         let target = (C * mtu * seconds.powi(3) + max_window).clamp(window, 1.5 * window);
@@ -142,15 +169,32 @@ impl Cubic {
         self.max_window = (window * convergence) as u32;
         self.window = ((window * BETA) as u32).max(2 * u32::from(mtu));
         self.slow_start_threshold = self.window;
-        self.recovery_start = Some(now);
-        self.epoch = None;
+        self.recovery_end = now + Duration::from_micros(1);
+        self.stage = Stage::BetweenEpochs;
+    }
+
+    /// Returns to `prior_state`, because the losses that have reduced the window since then were spurious
+    /// ([RFC 9438 §4.9.2](https://www.rfc-editor.org/rfc/rfc9438#section-4.9.2)).
+    pub fn undo_reduction(&mut self, prior_state: Self) {
+        if self.window <= prior_state.window {
+            *self = prior_state;
+        }
+    }
+
+    /// Searches for the path's capacity again, from the current window.
+    pub fn restart_slow_start(&mut self) {
+        *self = Self {
+            window: self.window,
+            recovery_end: self.recovery_end,
+            ..Self::new()
+        };
     }
 
     /// [RFC 9002 §7.6.2](https://www.rfc-editor.org/rfc/rfc9002#section-7.6.2).
     pub fn collapse_window(&mut self, mtu: u16) {
         self.window = 2 * u32::from(mtu);
         self.max_window = 0;
-        self.epoch = None;
+        self.stage = Stage::BetweenEpochs;
     }
 
     /// Returns to the initial window, with slow start up to most of the previous one, as after an
@@ -158,15 +202,20 @@ impl Cubic {
     pub fn revalidate_window(&mut self) {
         self.slow_start_threshold = self.slow_start_threshold.max(self.window / 4 * 3);
         self.window = self.window.min(INITIAL_WINDOW);
-        self.epoch = None;
+        self.stage = match self.stage {
+            Stage::InitialSlowStart(_) => Stage::InitialSlowStart(HyStart::default()),
+            _ => Stage::BetweenEpochs,
+        };
     }
 
     pub fn shift_times(&mut self, shift: Duration) {
-        if let Some(start) = &mut self.recovery_start {
-            *start += shift;
+        if self.recovery_end != Instant::default() {
+            self.recovery_end += shift;
         }
-        if let Some(epoch) = &mut self.epoch {
-            epoch.updated_at += shift;
+        match &mut self.stage {
+            Stage::InitialSlowStart(hystart) => hystart.shift_times(shift),
+            Stage::BetweenEpochs => {}
+            Stage::Avoidance(epoch) => epoch.updated_at = { epoch.updated_at } + shift,
         }
     }
 
@@ -175,27 +224,32 @@ impl Cubic {
             window,
             slow_start_threshold,
             max_window,
-            recovery_start,
-            epoch,
+            recovery_end,
+            stage,
         } = *self;
-        let (epoch_age, reno_window, plateau_micros) = match epoch {
-            Some(Epoch {
+        let (epoch_age, reno_window, plateau_micros) = match stage {
+            Stage::Avoidance(Epoch {
                 elapsed_micros,
                 updated_at: _,
                 reno_window,
                 plateau_micros,
-            }) => (Some(elapsed_micros), reno_window, plateau_micros),
-            None => (None, 0, 0),
+            }) => (Some(elapsed_micros.into()), reno_window, plateau_micros),
+            _ => (None, 0, 0),
         };
         snapshot::Congestion {
             window,
             slow_start_threshold: (slow_start_threshold != u32::MAX)
                 .then_some(slow_start_threshold),
-            recovery_age: recovery_start.map(|start| measure_age(start, frozen_at)),
+            recovery_age: (recovery_end != Instant::default())
+                .then(|| measure_age(subtract_age(recovery_end, 1), frozen_at)),
             epoch_age,
             max_window,
             reno_window,
             plateau_micros,
+            hystart: match stage {
+                Stage::InitialSlowStart(hystart) => hystart.to_snapshot(frozen_at),
+                _ => None,
+            },
         }
     }
 
@@ -211,6 +265,7 @@ impl Cubic {
             max_window,
             reno_window,
             plateau_micros,
+            hystart,
         } = *saved;
         require(
             (MIN_WINDOW..=MAX_WINDOW).contains(&window),
@@ -222,13 +277,21 @@ impl Cubic {
             window,
             slow_start_threshold: slow_start_threshold.unwrap_or(u32::MAX),
             max_window,
-            recovery_start: recovery_age.map(|age| subtract_age(base, age)),
-            epoch: epoch_age.map(|elapsed_micros| Epoch {
-                elapsed_micros,
-                updated_at: base,
-                reno_window,
-                plateau_micros,
+            recovery_end: recovery_age.map_or(Instant::default(), |age| {
+                subtract_age(base + Duration::from_micros(1), age)
             }),
+            stage: match (epoch_age, slow_start_threshold) {
+                (Some(elapsed_micros), _) => Stage::Avoidance(Epoch {
+                    elapsed_micros: elapsed_micros.try_into().unwrap_or(u32::MAX),
+                    updated_at: base,
+                    reno_window,
+                    plateau_micros,
+                }),
+                (None, Some(_)) => Stage::BetweenEpochs,
+                (None, None) => Stage::InitialSlowStart(
+                    hystart.map_or_else(HyStart::default, |it| HyStart::from_snapshot(it, base)),
+                ),
+            },
         })
     }
 }

@@ -1,0 +1,78 @@
+//! Congestion control on emulated paths, with a quinn client in virtual time.
+//!
+//! `cargo bench -p quic-handoff-transport --bench paths`
+
+#![expect(
+    dead_code,
+    reason = "the test modules have more than the benchmark uses"
+)]
+
+#[path = "../tests/transport/bottleneck.rs"]
+mod bottleneck;
+#[path = "../tests/transport/pair.rs"]
+mod pair;
+#[path = "../tests/transport/server.rs"]
+mod server;
+#[path = "../tests/transport/traffic.rs"]
+mod traffic;
+
+use std::time::Duration;
+
+use quic_handoff_transport::RecoveryConfig;
+
+use crate::bottleneck::{Network, Path, Report};
+
+const SEEDS: [u64; 3] = [1, 2, 3];
+const PATH: Path = Path::new(30.0, 40);
+const DURATION: Duration = Duration::from_secs(15);
+
+fn main() {
+    let config = RecoveryConfig::default();
+    println!(
+        "Percent of the rate for each seed, percent dropped by the queue, datagram RTT (p50, p99)"
+    );
+    for (name, path) in [
+        ("clean", PATH),
+        ("0.5% 4 ms late", PATH.with_late_packets(0.5, 4)),
+        ("2% 3 ms late", PATH.with_late_packets(2.0, 3)),
+        ("2% 15 ms late", PATH.with_late_packets(2.0, 15)),
+        ("0.1% loss", PATH.with_loss(0.1)),
+        ("1% loss", PATH.with_loss(1.0)),
+        ("2% loss", PATH.with_loss(2.0)),
+        ("5% loss", PATH.with_loss(5.0)),
+        ("1% loss, 5 Mbit/s", Path::new(5.0, 40).with_loss(1.0)),
+        ("1% loss, 100 ms", Path::new(50.0, 100).with_loss(1.0)),
+        ("1 s queue, 10 Mbit/s", Path::new(10.0, 40).with_queue(1000)),
+        ("1 s queue, 0.5 Mbit/s", Path::new(0.5, 80).with_queue(1000)),
+        ("6-packet queue", PATH.with_packet_queue(6)),
+        ("marks after 5 ms", PATH.with_marking(5)),
+        ("100 Mbit/s, 150 ms", Path::new(100.0, 150)),
+        ("100 ms pause each 1 s", PATH.with_pauses(100, 1000)),
+        ("aggregation of 20 ms", PATH.with_pauses(19, 20)),
+    ] {
+        print_row(name, |seed| {
+            Network::start_downloads(path, &[config], seed).run_for(DURATION)
+        });
+    }
+}
+
+fn print_row(name: &str, run: impl Fn(u64) -> Report + Sync) {
+    let run = &run;
+    let reports = std::thread::scope(|scope| {
+        (SEEDS.map(|seed| scope.spawn(move || run(seed)))).map(|thread| thread.join().unwrap())
+    });
+    let format_shares = |report: &Report| {
+        let percents = report.shares.iter().map(|it| format!("{:.0}", 100.0 * it));
+        percents.collect::<Vec<_>>().join(":")
+    };
+    let overflow_fraction = (reports.iter().map(|it| it.overflow_fraction)).fold(0.0, f64::max);
+    let [median, tail] = [50, 99].map(|percentile| {
+        let rtts = reports.iter().map(|it| it.get_datagram_rtt(percentile));
+        rtts.max().unwrap().as_millis()
+    });
+    println!(
+        "{name:44} {:36} {:5.2} {median:5} {tail:5} ms",
+        reports.each_ref().map(format_shares).join(" "),
+        100.0 * overflow_fraction,
+    );
+}
