@@ -32,6 +32,17 @@ fn node_at_its_descriptor_limit_links_to_a_peer_and_drains() {
 }
 
 #[test]
+fn members_start_with_a_low_soft_descriptor_limit() {
+    let mut site = TestSite::prepare_with(1, |options| options.workers = 4, |_| {});
+    for member in site.iter_members() {
+        member.command_prefix = vec!["prlimit".into(), "--nofile=12:".into()];
+    }
+    site.start_members().unwrap();
+    site.wait_until_serving().unwrap();
+    verify_clients(site.connect_clients(10));
+}
+
+#[test]
 fn node_whose_log_reader_has_stalled_drains_and_then_reports_the_dropped_lines() {
     let mut site = TestSite::prepare_with(SITE_SIZE, |_| {}, |_| {});
     let path = site.nodes[0].log_path();

@@ -1,5 +1,6 @@
 //! Tests that run the `quic-handoff` program as processes, with quinn clients on real sockets.
 
+mod bandwidth;
 mod closed_pipes;
 mod configuration_errors;
 mod contract;

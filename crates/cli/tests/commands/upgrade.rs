@@ -3,6 +3,7 @@
 mod failures;
 mod firewalls;
 mod full_disk;
+mod libraries;
 mod previous_release;
 mod routers;
 mod service_addresses;

@@ -46,21 +46,28 @@ impl Demand {
                 "cores like this node's",
                 self.core_capacity.max(1) as f64,
                 2,
+                "",
             ),
-            ("bandwidth", "Mbit/s", 125e3, 1),
-            ("memory", "MB", 1e6, 0),
+            (
+                "bandwidth",
+                "Mbit/s",
+                125e3,
+                1,
+                " (a target's log names the interface whose speed counts, unless its bandwidth_mbit_s overrides that)",
+            ),
+            ("memory", "MB", 1e6, 0, ""),
         ];
         let amounts = needed.to_array().into_iter().zip(spare.to_array());
         let shortages = amounts
             .zip(resources)
             .filter(|((needed, spare), _)| needed > spare);
         shortages
-            .map(|((needed, spare), (resource, unit, unit_size, digits))| {
+            .map(|((needed, spare), (resource, unit, unit_size, digits, note))| {
                 let [missing, needed, spare] =
                     [needed - spare, needed, spare].map(|amount| amount as f64 / unit_size);
                 format!(
                     "the targets lack {resource}: {missing:.digits$} {unit} are missing, because \
-                     the connections use {needed:.digits$} and {spare:.digits$} are spare"
+                     the connections use {needed:.digits$} and {spare:.digits$} are spare{note}"
                 )
             })
             .collect()

@@ -22,6 +22,8 @@ pub struct NodeConfig {
     /// The number of worker threads. Defaults to the number of cores.
     #[serde(default = "get_default_worker_count")]
     pub workers: usize,
+    /// The bandwidth for replies in Mbit/s. Defaults to the speed of the interface that they take.
+    pub bandwidth_mbit_s: Option<u32>,
     /// Where `/metrics`, `/ready` and `/live` are served over HTTP. Off by default.
     pub metrics_address: Option<SocketAddr>,
     /// The [`SiteKeyring`](crate::SiteKeyring) file.
@@ -88,6 +90,7 @@ impl ConfigFile for NodeConfig {
 
     fn validate(&self) -> Validation {
         require_range("server_id", self.server_id.0, 1, u16::MAX)?;
+        require_range("bandwidth_mbit_s", self.bandwidth_mbit_s, 1, 10_000_000)?;
         self.site.validate(self.workers)?;
         self.service.validate()?;
         require(

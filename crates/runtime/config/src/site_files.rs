@@ -196,6 +196,7 @@ impl SiteFiles {
             transport: Default::default(),
             fast_path: Default::default(),
             xdp: None,
+            bandwidth_mbit_s: None,
         })
     }
 

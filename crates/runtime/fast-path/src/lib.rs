@@ -12,6 +12,7 @@ mod netlink;
 mod next_hop;
 mod program;
 mod receiver;
+mod reply_interface;
 mod sender;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -28,6 +29,7 @@ use zeroize::Zeroizing;
 pub use forwarding::{ForwardingTable, RecentForwarders};
 pub use program::Steering;
 pub use receiver::FastReceiver;
+pub use reply_interface::ReplyRoute;
 pub use sender::FastSender;
 
 use bpf::{BpfArray, BpfCounters, BpfRing, attach_ingress_program};
@@ -194,6 +196,14 @@ impl fmt::Display for FastPath {
     }
 }
 
+/// An address of the family of `ip` that stands for any client.
+fn get_remote_address(ip: IpAddr) -> IpAddr {
+    match ip {
+        IpAddr::V4(_) => REMOTE_ADDRESSES.0.into(),
+        IpAddr::V6(_) => REMOTE_ADDRESSES.1.into(),
+    }
+}
+
 fn find_interface(options: &FastPathOptions<'_>) -> io::Result<Interface> {
     let mut netlink = Netlink::connect()?;
     let interfaces = netlink.list_interfaces()?;
@@ -201,10 +211,7 @@ fn find_interface(options: &FastPathOptions<'_>) -> io::Result<Interface> {
     let found = if let Some(name) = options.interface {
         interfaces.iter().find(|it| it.name == name)
     } else {
-        let remote_ip = match service_ip {
-            IpAddr::V4(_) => REMOTE_ADDRESSES.0.into(),
-            IpAddr::V6(_) => REMOTE_ADDRESSES.1.into(),
-        };
+        let remote_ip = get_remote_address(service_ip);
         let candidates = [
             netlink.find_address(service_ip)?,
             (netlink.get_route(None, remote_ip)).map(|route| route.interface_index),

@@ -130,7 +130,7 @@ impl FastSender {
     #[cold]
     fn start_reopening(&mut self, socket: XdpSender) {
         tracing::warn!(
-            "the AF_XDP device is down or removed, so this worker sends through sockets"
+            "the AF_XDP device is down or removed, or its queue takes no frame, so this worker sends through sockets"
         );
         self.open_count.fetch_sub(1, Ordering::Relaxed);
         let (sender, receiver) = mpsc::channel();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use quic_handoff_types::Instant;
 
 use crate::read_clock;
+use crate::system::{check_result, explain_error};
 
 /// Enough for the peer links that a drain opens at once, and a few admin connections.
 const RESERVE_SIZE: usize = 48;
@@ -22,6 +23,27 @@ static RESERVE: Mutex<Reserve> = Mutex::new(Reserve {
     placeholders: Vec::new(),
     next_log_time: None,
 });
+
+/// Raises the process's soft limit on open files to its hard limit, and returns that.
+pub fn raise_open_file_limit() -> io::Result<u64> {
+    let mut limit = libc::rlimit {
+        rlim_cur: 0,
+        rlim_max: 0,
+    };
+    // SAFETY: `limit` outlives both calls.
+    let result = unsafe {
+        check_result(libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit))?;
+        limit.rlim_cur = limit.rlim_max;
+        check_result(libc::setrlimit(libc::RLIMIT_NOFILE, &limit))
+    };
+    result.map_err(|error| {
+        explain_error(
+            format_args!("raise the open file limit to {}", limit.rlim_max),
+            error,
+        )
+    })?;
+    Ok(limit.rlim_max)
+}
 
 /// Fills the process's reserve as far as its limit allows. Call it at startup, and after closing a
 /// descriptor from [`open_with_reserve`].

@@ -25,7 +25,7 @@ mod watched_process;
 mod xdp;
 
 pub use clock::{read_clock, read_thread_cpu_time};
-pub use descriptors::{open_with_reserve, reserve_descriptors};
+pub use descriptors::{open_with_reserve, raise_open_file_limit, reserve_descriptors};
 pub use listeners::{check_listener_address, have_overlap};
 pub use moderation::Moderator;
 pub use monitoring::{Monitored, serve_monitoring, start_monitoring_server};

@@ -83,11 +83,25 @@ pub fn notify_supervisor(state: &str) {
     }
 }
 
-/// Identifies the file of the calling process's program on this machine, even after its removal.
+/// Identifies the code that the calling process runs on this machine: the file of its program, even
+/// after its removal, and whether a shared library has been replaced since it was loaded.
 pub fn read_program_id() -> String {
     use std::os::unix::fs::MetadataExt;
-    std::fs::metadata("/proc/self/exe").map_or(String::new(), |file| {
+    let mut id = std::fs::metadata("/proc/self/exe").map_or(String::new(), |file| {
         let (seconds, nanoseconds) = (file.mtime(), file.mtime_nsec());
         format!("{}:{}:{seconds}.{nanoseconds}", file.dev(), file.ino())
-    })
+    });
+    let mappings = std::fs::read("/proc/self/maps").unwrap_or_default();
+    if (String::from_utf8_lossy(&mappings).lines()).any(is_replaced_library) {
+        id.push_str(":replaced-library");
+    }
+    id
+}
+
+/// `mapping` is a line of `/proc/self/maps`.
+fn is_replaced_library(mapping: &str) -> bool {
+    let is_executable = (mapping.split(' ').nth(1)).is_some_and(|mode| mode.contains('x'));
+    let path = mapping.strip_suffix(" (deleted)").unwrap_or_default();
+    let name = path.rsplit('/').next().unwrap_or_default();
+    is_executable && (name.ends_with(".so") || name.contains(".so."))
 }

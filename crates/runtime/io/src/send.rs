@@ -26,10 +26,12 @@ pub struct SendCounters {
     pub overflow_drops: u64,
     /// Datagrams that the kernel refused, for example for lack of a route.
     pub error_drops: u64,
+    /// Datagrams above the interface's MTU that may not be fragmented. Such is a failed MTU probe.
+    pub oversize_drops: u64,
 }
 
 impl SendCounters {
-    /// The datagrams that were not sent, for either reason.
+    /// The datagrams that were not sent because of an overflow or an error.
     pub fn count_drops(&self) -> u64 {
         self.overflow_drops + self.error_drops
     }
@@ -215,7 +217,11 @@ impl SendQueue {
         let gso_batch = self.messages[0];
         if gso_batch.segment_count == 1 {
             tracing::debug!(destination = %gso_batch.destination, %error, "cannot send a datagram");
-            self.counters.error_drops += self.remove_messages(1);
+            let count = self.remove_messages(1);
+            match error.raw_os_error() {
+                Some(libc::EMSGSIZE) => self.counters.oversize_drops += count,
+                _ => self.counters.error_drops += count,
+            }
             return;
         }
         if error.raw_os_error() == Some(libc::EIO) {

@@ -121,6 +121,26 @@ fn queue_counts_overflow_and_skips_refused_datagrams() {
 }
 
 #[test]
+fn datagram_above_the_mtu_is_no_send_error() {
+    let options = SocketOptions {
+        dont_fragment: true,
+        ..SocketOptions::default()
+    };
+    let sender = UdpSocket::bind("127.0.0.1:0".parse().unwrap(), &options).unwrap();
+    let mut queue = SendQueue::new(1 << 20);
+    // With its headers it exceeds the MTU of loopback, 65,536 bytes.
+    queue.push(sender.local_address(), Ecn::NotEct, &vec![0; 65_520]);
+    assert!(queue.flush(&sender));
+    assert_eq!(
+        (
+            queue.counters().oversize_drops,
+            queue.counters().count_drops()
+        ),
+        (1, 0)
+    );
+}
+
+#[test]
 fn socket_counts_receive_buffer_overflow() {
     let options = SocketOptions {
         receive_buffer_size: 4096,

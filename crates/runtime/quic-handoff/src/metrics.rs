@@ -528,6 +528,7 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
                 ),
                 ("send_queue", sum_sockets(|socket| socket.send_queue_drops)),
                 ("send_error", sum_sockets(|socket| socket.send_error_drops)),
+                ("above_mtu", sum_sockets(|socket| socket.oversize_drops)),
             ],
         ),
         Metric::with_label(

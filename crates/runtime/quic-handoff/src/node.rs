@@ -91,6 +91,7 @@ impl Node {
         role: Role,
     ) -> Result<Self, Error> {
         quic_handoff_io::disable_core_dumps()?;
+        quic_handoff_io::raise_open_file_limit()?;
         let file_config = NodeConfig::load(config_path)?;
         let mut config = file_config.clone();
         match role {

@@ -105,6 +105,10 @@ impl Settings {
             ("server_id", old.server_id == new.server_id),
             ("workers", old.workers == new.workers),
             (
+                "bandwidth_mbit_s",
+                old.bandwidth_mbit_s == new.bandwidth_mbit_s,
+            ),
+            (
                 "metrics_address",
                 old.metrics_address == new.metrics_address,
             ),

@@ -36,7 +36,8 @@ use serde::{Deserialize, Serialize};
 pub use admin::{ConnectorRequest, ConnectorState, ConnectorStatus, call_connector};
 pub use copies::{BufferCopy, CopyProgress, OmittedBytes};
 pub use handover::HandoverStep;
-pub use process::{RunningConnector, raise_open_file_limit, run_connector, take_over_connector};
+pub use process::{RunningConnector, run_connector, take_over_connector};
+pub use quic_handoff_io::raise_open_file_limit;
 pub use state::SessionSocket;
 
 use self::channel::Channel;

@@ -11,7 +11,6 @@ use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender};
 use quic_handoff_config::Role;
 use quic_handoff_io::{TcpServer, notify_supervisor, serve_monitoring};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::SockRef;
@@ -59,7 +58,7 @@ fn run_process(config: &ConnectorConfig, start: Start) -> Result<()> {
     quic_handoff_io::disable_core_dumps()?;
     // The first touch of a huge page would lengthen the freeze of a handover.
     quic_handoff_io::disable_transparent_huge_pages()?;
-    let max_open_files = raise_open_file_limit()?;
+    let max_open_files = quic_handoff_io::raise_open_file_limit()?;
     let signals_handle = signals.handle();
     let connector = RunningConnector::launch(config, start, move || signals_handle.close())?;
     tracing::info!(address = %config.address, id = %connector.shared.id, workers = config.workers, max_open_files, "connector is serving");
@@ -68,21 +67,6 @@ fn run_process(config: &ConnectorConfig, start: Start) -> Result<()> {
         .forever()
         .find(|signal| [SIGTERM, SIGINT].contains(signal));
     Ok(())
-}
-
-/// Raises the process's limit on open files to its hard limit, since each client stream takes one.
-/// Returns the limit, if there is one.
-pub fn raise_open_file_limit() -> Result<Option<u64>> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    )
-    .context("raise the open file limit")?;
-    Ok(maximum)
 }
 
 /// The threads of a connector. Dropping it stops them.

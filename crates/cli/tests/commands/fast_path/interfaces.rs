@@ -82,6 +82,29 @@ fn replies_take_the_fast_path_again_once_the_interface_is_up() {
 }
 
 #[test]
+#[ignore = "needs root, iproute2 and ethtool"]
+fn worker_without_a_transmit_queue_sends_through_sockets_and_blocks_no_drain() {
+    run_in_new_namespace(|| {
+        let (mut site, namespaces) =
+            start_site_with(1, get_ipv4_address, SiteLayout::enable_fast_path);
+        route_service_addresses(SITE_SIZE..SITE_SIZE + 1);
+        site.nodes[0].kill().unwrap();
+        wait_until("the kernel has released the second queue", || {
+            namespaces[0].run_script("ethtool -L uplink tx 1").is_ok()
+        });
+        site.nodes[0].start().unwrap();
+        site.wait_until_serving().unwrap();
+        let clients = connect_both_families(&site);
+        wait_until("one worker sends replies through AF_XDP", || {
+            site.get_status(0).unwrap().data_path.contains("1 of 2")
+                && count_fast_packets(&site, 0)[1] > 1000
+        });
+        assert!(site.drain(0).unwrap().moved > 0);
+        kill_source_and_verify(&mut site, clients);
+    });
+}
+
+#[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn replies_carry_the_current_mac_address_of_the_interface() {
     const MAC: &str = "02:01:00:00:00:02";

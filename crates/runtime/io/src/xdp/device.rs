@@ -1,4 +1,4 @@
-//! Reads the current properties of an Ethernet device, without the kernel's routing lock.
+//! Reads the current properties of an Ethernet device. The periodic queries take no routing lock.
 
 use std::ffi::CStr;
 use std::os::fd::AsRawFd;
@@ -30,20 +30,34 @@ impl Device {
         Self::query(&name.to_string_lossy())
     }
 
+    /// The transmit queues in use, as `ethtool -l` shows them, if the driver reports them.
+    /// Unlike the other queries, it takes the routing lock.
+    pub(super) fn count_transmit_queues(&self) -> Option<u32> {
+        const ETHTOOL_GCHANNELS: u32 = 0x3c;
+        let socket = Socket::new(Domain::UNIX, Type::DGRAM, None).ok()?;
+        // `struct ethtool_channels`: the command, four maxima, and the four current counts.
+        let mut channels = [0; 9];
+        channels[0] = ETHTOOL_GCHANNELS;
+        let mut request = create_request(&self.name);
+        request.ifr_ifru.ifru_data = channels.as_mut_ptr().cast();
+        // SAFETY: the request has a terminated name, and points to a whole `ethtool_channels`.
+        check_result(unsafe {
+            libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &raw mut request)
+        })
+        .ok()?;
+        let [.., transmit_count, _, combined_count] = channels;
+        Some(transmit_count + combined_count).filter(|&count| count > 0)
+    }
+
     pub(super) fn query(name: &str) -> io::Result<Self> {
         if name.len() >= libc::IFNAMSIZ || name.contains('\0') {
             return Err(io::Error::from_raw_os_error(libc::ENODEV));
         }
         let socket = Socket::new(Domain::UNIX, Type::DGRAM, None)?;
-        // SAFETY: zero is valid for the request, each call gets a whole request with a terminated
-        // name, and the variant that is read is the one that the call wrote.
+        let mut request = create_request(name);
+        // SAFETY: each call gets a whole request with a terminated name, and the variant that is
+        // read is the one that the call wrote.
         unsafe {
-            let mut request: libc::ifreq = mem::zeroed();
-            request
-                .ifr_name
-                .iter_mut()
-                .zip(name.bytes())
-                .for_each(|(slot, byte)| *slot = byte as _);
             let mut query = |operation: libc::c_ulong| {
                 check_result(libc::ioctl(
                     socket.as_raw_fd(),
@@ -65,4 +79,12 @@ impl Device {
             })
         }
     }
+}
+
+/// `name` must be shorter than `IFNAMSIZ`.
+fn create_request(name: &str) -> libc::ifreq {
+    // SAFETY: zero is valid for every field.
+    let mut request: libc::ifreq = unsafe { mem::zeroed() };
+    (request.ifr_name.iter_mut().zip(name.bytes())).for_each(|(slot, byte)| *slot = byte as _);
+    request
 }

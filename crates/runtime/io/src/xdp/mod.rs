@@ -3,6 +3,7 @@
 mod device;
 mod frame;
 mod ring;
+mod stall;
 
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
@@ -14,10 +15,12 @@ use libc::c_int;
 use quic_handoff_types::Ecn;
 use socket2::{Domain, Socket, Type};
 
+use crate::read_clock;
 use crate::system::{check_result, explain_error, set_socket_option};
 use device::Device;
 use frame::{ETHERNET_HEADER_LENGTH, MacAddresses, write_frame};
 use ring::{Mapping, Ring};
+use stall::StallDetector;
 
 const FRAME_SIZE: usize = 2048;
 /// Also the length of both rings, so neither can overflow.
@@ -45,6 +48,9 @@ pub struct XdpSender {
     device_index: u32,
     queue_index: u32,
     is_disabled: bool,
+    /// Whether the device had no transmit queue with this index at a transmission.
+    lacks_queue: bool,
+    stall_detector: StallDetector,
 }
 
 impl XdpSender {
@@ -69,7 +75,7 @@ impl XdpSender {
             let requirement = match error.raw_os_error() {
                 Some(libc::EPERM) => " (it needs CAP_NET_RAW)",
                 Some(libc::EINVAL) => {
-                    " (the device needs a queue for each worker: see `ethtool -l`)"
+                    " (the device needs a transmit queue for each worker: see `ethtool -l`)"
                 }
                 Some(libc::ENOBUFS) => {
                     error = io::Error::new(io::ErrorKind::QuotaExceeded, error);
@@ -95,19 +101,23 @@ impl XdpSender {
         limit.rlim_cur / (FRAME_COUNT * FRAME_SIZE) as libc::rlim_t >= queue_count.into()
     }
 
-    /// Whether the device was down or had been removed at a transmission. The socket then sends
-    /// nothing more, not even the frames that it has queued.
+    /// Whether the device was down, had been removed, or took no frame from this queue any more.
+    /// The socket then sends nothing more, not even the frames that it has queued.
     pub fn is_disabled(&self) -> bool {
         self.is_disabled
     }
 
-    /// Closes the socket, and opens its queue again once the device is up. Returns `None` if the
-    /// device is gone, or once `is_needed` returns false.
+    /// Closes the socket, and opens its queue again once the device is up and has it. Returns `None` if the
+    /// device is gone or cannot tell when a missing queue returns, or once `is_needed` returns false.
     pub fn reopen(self, is_needed: impl Fn() -> bool) -> Option<Self> {
         let (device_index, queue_index) = (self.device_index, self.queue_index);
+        let lacks_queue = self.lacks_queue;
         drop(self);
         while is_needed() {
             let device = Device::query_by_index(device_index).ok()?;
+            if lacks_queue {
+                device.count_transmit_queues()?;
+            }
             if device.is_up
                 && let Ok(sender) = Self::create(&device.name, queue_index)
             {
@@ -220,6 +230,7 @@ impl XdpSender {
                 self.transmit.consumer().load(Ordering::Acquire),
             );
             if previous_count == consumed_count {
+                self.detect_stall(consumed_count, result >= 0);
                 break;
             }
         }
@@ -236,8 +247,44 @@ impl XdpSender {
         consumed_count == self.produced_count || self.is_disabled
     }
 
+    /// Handles a call of `send` that has left the ring at `consumed_count`. A frame in the ring
+    /// leaves only in such a call, so disabling the socket discards it. A frame that the device
+    /// has taken can still leave, and keeps the socket enabled.
+    #[cold]
+    fn detect_stall(&mut self, consumed_count: u32, has_succeeded: bool) {
+        // Linux reports success without sending if the device has no such transmit queue.
+        self.lacks_queue |= has_succeeded;
+        let has_timed_out = self
+            .stall_detector
+            .record_stall(consumed_count, read_clock());
+        if has_succeeded || has_timed_out {
+            self.is_disabled |= !self.has_frames_in_device();
+        }
+    }
+
+    /// The kernel charges each frame to the socket until its transmission has completed.
+    fn has_frames_in_device(&self) -> bool {
+        let mut values = [0u32; libc::SK_MEMINFO_WMEM_ALLOC as usize + 1];
+        let mut length = size_of_val(&values) as libc::socklen_t;
+        // SAFETY: the pointer and the length describe `values`.
+        let result = unsafe {
+            libc::getsockopt(
+                self.socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_MEMINFO,
+                values.as_mut_ptr().cast(),
+                &mut length,
+            )
+        };
+        result < 0 || values[libc::SK_MEMINFO_WMEM_ALLOC as usize] > 0
+    }
+
     fn create(interface: &str, queue_index: u32) -> io::Result<Self> {
         let device = Device::query(interface)?;
+        // The kernel also binds an index that only has a receive queue.
+        if (device.count_transmit_queues()).is_some_and(|count| queue_index >= count) {
+            return Err(io::Error::from_raw_os_error(libc::EINVAL));
+        }
         let socket = Socket::new(Domain::from(libc::AF_XDP), Type::RAW, None)?;
         socket.set_send_buffer_size(FRAME_COUNT * FRAME_SIZE)?;
         let descriptor = socket.as_raw_fd();
@@ -264,6 +311,8 @@ impl XdpSender {
             device_index: device.index,
             queue_index,
             is_disabled: false,
+            lacks_queue: false,
+            stall_detector: StallDetector::default(),
         };
         sender.set_device(&device);
         Ok(sender)

@@ -185,6 +185,7 @@ impl ControlThread {
         };
         let metrics = self.collect_metrics();
         let mut process = self.shared.lock_process().clone();
+        process.program_id = quic_handoff_io::read_program_id();
         process.has_had_peer |= controller.has_had_peer();
         let settings = self.shared.get_settings();
         process.balancer_addresses = Some(match controller.may_have_balancer() {

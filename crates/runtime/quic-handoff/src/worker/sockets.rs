@@ -46,6 +46,7 @@ pub(crate) struct SocketCounters {
     pub(crate) receive_buffer_drops: u64,
     pub(crate) send_queue_drops: u64,
     pub(crate) send_error_drops: u64,
+    pub(crate) oversize_drops: u64,
 }
 
 impl Sockets {
@@ -145,6 +146,7 @@ impl Sockets {
             sum.sent_messages += counters.sent_messages;
             sum.send_queue_drops += counters.overflow_drops;
             sum.send_error_drops += counters.error_drops;
+            sum.oversize_drops += counters.oversize_drops;
         }
         for index in 0..self.count_sockets() {
             sum.receive_buffer_drops += self.get_socket(index).count_receive_drops().unwrap_or(0);

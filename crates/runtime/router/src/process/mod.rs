@@ -45,6 +45,7 @@ pub fn run_router(config: &RouterConfig) -> anyhow::Result<()> {
 
 fn run_instance(config: &RouterConfig, lifecycle: Arc<Lifecycle>) -> anyhow::Result<()> {
     disable_core_dumps().context("cannot disable core dumps")?;
+    quic_handoff_io::raise_open_file_limit()?;
     disable_transparent_huge_pages().context("cannot disable transparent huge pages")?;
     let keyrings = RoutingKeyrings::load(&config.keyring)?;
     let mut random: Random = rand::make_rng();

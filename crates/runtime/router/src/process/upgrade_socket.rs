@@ -163,17 +163,16 @@ fn connect_without_blocking(name: &str) -> io::Result<UnixStream> {
 /// Answers [`RunningRouter::find`] until the process ends. A router works without it.
 pub(super) fn start_listeners(config: &RouterConfig, lifecycle: &Arc<Lifecycle>) {
     let suffix = rand::random::<u64>();
-    let fingerprint = compute_fingerprint(config).to_vec();
     let metrics_port = config.metrics_address.map_or(0, |address| address.port());
     let details = [&[is_supervised().into()], &metrics_port.to_be_bytes()[..]].concat();
     let name = format!("{}{suffix:016x}", get_name_prefix(config));
-    let greeting = [fingerprint, details].concat();
-    let path = config.keyring.clone();
+    let config = config.clone();
     let metrics_ip = (config.metrics_address).map_or(String::new(), |it| it.ip().to_string());
     let create_greeting = move |lifecycle: &Lifecycle| {
         [
-            &greeting[..],
-            &[is_keyring_refused(lifecycle, &path).into()],
+            &compute_fingerprint(&config)[..],
+            &details,
+            &[is_keyring_refused(lifecycle, &config.keyring).into()],
             metrics_ip.as_bytes(),
         ]
         .concat()

@@ -1,5 +1,6 @@
 //! Keeps the workers informed about their machine.
 
+mod link;
 mod packing;
 mod resources;
 
@@ -12,9 +13,10 @@ use quic_handoff_config::NodeConfig;
 use quic_handoff_ownership::{LoadBoard, Machine};
 use quic_handoff_types::{Cost, timing};
 
+use self::link::LinkMonitor;
 pub(super) use self::packing::{Packing, RunQueueMeter};
 use self::resources::{
-    CpuQuotas, list_control_groups, measure_core_speed, read_available_memory, read_link_rate,
+    CpuQuotas, list_control_groups, measure_core_speed, read_available_memory,
     read_process_cpu_time, read_resident_memory,
 };
 
@@ -28,9 +30,7 @@ pub(super) fn start_machine_monitor(
     config: &NodeConfig,
     board: LoadBoard,
 ) -> io::Result<Sender<()>> {
-    // A site on loopback does not use the machine's link.
-    let uses_link = !config.site.reachable_address().ip().is_loopback();
-    let link_rate = read_link_rate().filter(|_| uses_link);
+    let mut link = LinkMonitor::new(config);
     let initial_memory = read_resident_memory().unwrap_or(0);
     let (mut quotas, mut refreshed_at) = (CpuQuotas::default(), Instant::now());
     let mut refresh = move || {
@@ -41,7 +41,7 @@ pub(super) fn start_machine_monitor(
         board.set_machine(Machine {
             core_capacity: compute_cpu(1.0),
             cpu_quota: quota_cores.map(compute_cpu),
-            link_rate,
+            link_rate: link.poll_rate(refreshed_at),
             used_memory: (read_resident_memory().unwrap_or(0)).saturating_sub(initial_memory),
             available_memory: read_available_memory(&groups),
         });

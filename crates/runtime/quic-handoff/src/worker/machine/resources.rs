@@ -1,4 +1,4 @@
-//! What the machine offers a node: the speed and the time of its cores, its link, and its memory.
+//! What the machine offers a node: the speed and the time of its cores, and its memory.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,6 +12,20 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The most of a quota that counts as taken by other processes. The node competes with them for it.
 const MAX_FOREIGN_FRACTION: f64 = 0.9;
+/// The fields of `memory.stat` that the kernel cannot reclaim, in versions 2 and 1.
+const UNRECLAIMABLE_FIELDS: [&[&str]; 2] = [
+    &[
+        "anon",
+        "shmem",
+        "sock",
+        "kernel_stack",
+        "pagetables",
+        "percpu",
+        "vmalloc",
+        "slab_unreclaimable",
+    ],
+    &["total_rss", "total_shmem"],
+];
 
 /// The CPU time of the calling thread.
 pub(crate) fn read_process_cpu_time() -> Duration {
@@ -55,18 +69,6 @@ pub(crate) fn measure_core_speed() -> f64 {
     f64::from(STEP_COUNT) * REFERENCE_STEP_NANOS / fastest.as_nanos().max(1) as f64
 }
 
-/// The speed of the interface of the default route in bytes a second, if it reports one.
-pub(crate) fn read_link_rate() -> Option<u64> {
-    let routes = std::fs::read_to_string("/proc/net/route").ok()?;
-    let interface = routes.lines().find_map(|line| {
-        let mut fields = line.split_whitespace();
-        let name = fields.next()?;
-        (fields.next()? == "00000000").then_some(name)
-    })?;
-    let megabits = read_number(&Path::new("/sys/class/net").join(interface).join("speed"))?;
-    Some(megabits * 125_000).filter(|&rate| rate > 0)
-}
-
 /// The process's resident memory in bytes.
 pub(crate) fn read_resident_memory() -> Option<u64> {
     Some(read_field(Path::new("/proc/self/status"), "VmRSS:")? << 10)
@@ -84,12 +86,10 @@ fn read_group_headroom(group: &Path) -> Option<u64> {
     let limits = ["memory.max", "memory.high", "memory.limit_in_bytes"];
     let limit = (limits.iter().filter_map(|it| read_number(&group.join(it)))).min()?;
     // The kernel reclaims the page cache before it enforces a limit, except for files in memory.
-    let sum_fields = |names: [&str; 2]| {
-        let amounts = names.map(|name| read_field(&group.join("memory.stat"), name));
-        Some(amounts[0]? + amounts[1].unwrap_or(0))
-    };
-    let used = sum_fields(["anon", "shmem"]).or_else(|| sum_fields(["total_rss", "total_shmem"]));
-    Some(limit.saturating_sub(used?))
+    let statistics = std::fs::read_to_string(group.join("memory.stat")).ok()?;
+    let read_amount = |name: &&str| parse_field(&statistics, name);
+    let names = (UNRECLAIMABLE_FIELDS.iter()).find(|names| read_amount(&names[0]).is_some())?;
+    Some(limit.saturating_sub(names.iter().filter_map(read_amount).sum()))
 }
 
 /// The directories of the process's control groups and of their ancestors: those of version 2, and
@@ -156,13 +156,16 @@ fn read_quota_cores(group: &Path) -> Option<f64> {
     Some(quota as f64 / period as f64)
 }
 
-fn read_number(path: &Path) -> Option<u64> {
+pub(super) fn read_number(path: &Path) -> Option<u64> {
     std::fs::read_to_string(path).ok()?.trim().parse().ok()
 }
 
 /// The number after `name` in a file with one name and value on each line.
 fn read_field(path: &Path, name: &str) -> Option<u64> {
-    let text = std::fs::read_to_string(path).ok()?;
+    parse_field(&std::fs::read_to_string(path).ok()?, name)
+}
+
+fn parse_field(text: &str, name: &str) -> Option<u64> {
     text.lines().find_map(|line| {
         let mut fields = line.split_whitespace();
         (fields.next()? == name).then(|| fields.next()?.parse().ok())?
@@ -175,7 +178,9 @@ mod tests {
 
     #[test]
     fn available_memory_is_within_each_kind_of_limit() {
-        let (version_1, version_2) = ("total_rss 300\ntotal_shmem 100\n", "anon 300\nshmem 100\n");
+        let version_1 = "rss 200\nshmem 50\ntotal_rss 300\ntotal_shmem 100\n";
+        let version_2 =
+            "anon 200\nfile 500\nshmem 50\nsock 120\nslab_reclaimable 70\nslab_unreclaimable 30\n";
         for (name, statistics) in [
             ("memory.max", version_2),
             ("memory.high", version_2),
