@@ -16,12 +16,15 @@ chmod 755 "$root"
 mkdir -p "$output_directory"
 
 install -D -s "$binary" "$root/usr/bin/quic-handoff"
-install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service
+install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service deploy/systemd/*.timer
 install -D -m 644 deploy/systemd/sysusers.conf "$root/usr/lib/sysusers.d/quic-handoff.conf"
 install -D -m 644 deploy/systemd/sysctl.conf "$root/usr/lib/sysctl.d/60-quic-handoff.conf"
 install -D -m 644 -t "$root/usr/share/doc/quic-handoff" ./*.md LICENSE-* deploy/grafana-dashboard.json \
     deploy/prometheus/alerts.yml
 cp -R docs "$root/usr/share/doc/quic-handoff"
+for role in node router connector; do
+    install -D deploy/systemd/needrestart.sh "$root/etc/needrestart/restart.d/quic-handoff-$role.service"
+done
 for entry in bash:bash-completion/completions/quic-handoff \
     zsh:zsh/vendor-completions/_quic-handoff \
     fish:fish/vendor_completions.d/quic-handoff.fish; do
@@ -29,7 +32,7 @@ for entry in bash:bash-completion/completions/quic-handoff \
 done
 
 archive=$output_directory/quic-handoff-$version-linux-$(uname -m).tar.gz
-tar -czf "$archive" -C "$root" --owner=0 --group=0 --sort=name usr
+tar -czf "$archive" -C "$root" --owner=0 --group=0 --sort=name etc usr
 echo "$archive"
 
 command -v dpkg-deb >/dev/null || exit 0
@@ -45,6 +48,7 @@ Section: net
 Priority: optional
 Description: QUIC server that moves live connections between machines
 CONTROL
+(cd "$root" && find etc -type f -printf '/%p\n' | sort) >"$root/DEBIAN/conffiles"
 # The package neither starts nor restarts a service: that is the job of a rollout.
 cat >"$root/DEBIAN/postinst" <<'SCRIPT'
 #!/bin/sh

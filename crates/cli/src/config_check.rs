@@ -1,11 +1,13 @@
-//! `config check`.
+//! `config check` and `config export`.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use humantime::format_rfc3339_seconds;
-use quic_handoff_config::{AnyConfig, NodeKeyring, Role, SiteCredentials, SiteKeyring};
+use quic_handoff_config::{
+    AnyConfig, NodeKeyring, Role, SiteCredentials, SiteKeyring, export_config,
+};
 use quic_handoff_gateway::ConnectorConfig;
 
 use crate::application::BuiltinApplication;
@@ -19,12 +21,35 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Copy a configuration file, and every file that it names, into a directory
+    Export {
+        /// The configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The directory, in which files of the same names are replaced
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+    },
 }
 
 pub fn run_config(command: Command) -> Result<()> {
-    let Command::Check { config } = command;
-    print_outcome(format_args!("valid: {}", check_config(&config)?));
+    match command {
+        Command::Check { config } => {
+            print_outcome(format_args!("valid: {}", check_config(&config)?))
+        }
+        Command::Export { config, directory } => export_files(&config, &directory)?,
+    }
     Ok(())
+}
+
+fn export_files(path: &Path, directory: &Path) -> Result<()> {
+    let copy_path = directory.join(path.file_name().unwrap_or_default());
+    Ok(match AnyConfig::load(path)? {
+        AnyConfig::Node(config) => export_config(&*config, &copy_path),
+        AnyConfig::Router(config) => export_config(&*config, &copy_path),
+        AnyConfig::Admin(config) => export_config(&config, &copy_path),
+        AnyConfig::Connector => export_config(&ConnectorConfig::load(path)?, &copy_path),
+    }?)
 }
 
 /// Returns a description of the file.

@@ -13,7 +13,7 @@ use quic_handoff_types::ServerId;
 
 use crate::gateway::{check_backend_argument, create_gateway_config, export_connector};
 use crate::lock::lock_path;
-use crate::output::print_outcome;
+use crate::output::{print_outcome, print_progress};
 
 pub const ADMIN_FILE: &str = "admin.toml";
 const MAX_SEEDS: usize = 8;
@@ -202,6 +202,9 @@ fn write_site(arguments: &Arguments, directory: &Path) -> Result<()> {
                 metrics_address,
                 backend,
             )?;
+            print_progress(format_args!(
+                "warning: every native client that reaches the service address can use --backend {backend}, which sees the connector's address. Unless the backend authenticates its clients, set tls.client_ca or an authorization callback in each node.toml (docs/gateway.md)"
+            ));
             create_gateway_config(address, backend, &arguments.allowed_origins)
         })
         .transpose()?;

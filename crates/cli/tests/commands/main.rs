@@ -2,6 +2,7 @@
 
 mod bandwidth;
 mod closed_pipes;
+mod config_export;
 mod configuration_errors;
 mod contract;
 mod crashes;

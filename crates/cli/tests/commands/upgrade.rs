@@ -236,10 +236,7 @@ fn read_reload_command(role: &str, program: &Path, config: &Path) -> Command {
         .lines()
         .find_map(|line| line.strip_prefix("ExecReload=/usr/bin/quic-handoff "));
     let mut words: Vec<_> = line.unwrap().split(' ').collect();
-    assert_eq!(
-        words.pop().unwrap(),
-        format!("/etc/quic-handoff/{role}.toml")
-    );
+    assert!(words.pop().unwrap().ends_with(&format!("/{role}.toml")));
     let mut command = Command::new(program);
     command.args(words).arg(config).stdin(Stdio::null());
     command

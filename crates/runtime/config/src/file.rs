@@ -1,5 +1,6 @@
 //! Reading of TOML, PEM and secret files, and writing of configuration files.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
@@ -76,11 +77,20 @@ pub fn export_config<T: ConfigFile + Serialize + Clone>(
     let directory = path.parent().unwrap_or(path);
     std::fs::create_dir_all(directory)
         .map_err(|cause| ConfigError::io("create", directory, cause))?;
-    for named_path in config.collect_paths() {
-        let copy_path = directory.join(named_path.file_name().unwrap_or_default());
-        std::fs::copy(&named_path, &copy_path)
+    // The source of each file in the directory.
+    let mut sources = BTreeMap::from([(path.to_owned(), PathBuf::new())]);
+    for (index, named_path) in config.collect_paths().into_iter().enumerate() {
+        let mut name = named_path.file_name().unwrap_or_default().to_owned();
+        while (sources.get(&directory.join(&name))).is_some_and(|source| source != named_path) {
+            name.push(format!(".{index}"));
+        }
+        let copy_path = directory.join(&name);
+        // A running process may read the previous copy meanwhile.
+        let staged_path = copy_path.with_added_extension(format!("{}.tmp", std::process::id()));
+        std::fs::copy(&named_path, &staged_path)
+            .and_then(|_| std::fs::rename(&staged_path, &copy_path))
             .map_err(|cause| ConfigError::io("copy", named_path, cause))?;
-        *named_path = copy_path;
+        sources.insert(copy_path.clone(), std::mem::replace(named_path, copy_path));
     }
     save_config(&config, path)
 }

@@ -1,4 +1,4 @@
-//! Runs the commands of `deploy/kubernetes/daemonset.yaml` with its container's privileges.
+//! Runs the commands of `deploy/kubernetes/node.yaml` with its container's privileges.
 
 use std::path::Path;
 use std::process::Command;
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quic_handoff_cluster::{ClusterOptions, SiteLayout, spawn_dependent_process};
 use quic_handoff_config::{ReplyMode, export_config};
 
-const MANIFEST: &str = include_str!("../../../deploy/kubernetes/daemonset.yaml");
+const MANIFEST: &str = include_str!("../../../deploy/kubernetes/node.yaml");
 const BINARY: &str = env!("CARGO_BIN_EXE_quic-handoff");
 
 /// The items of each inline list under `key`.
@@ -40,7 +40,7 @@ fn create_container_command(arguments: &[&str], directory: &Path) -> Command {
 
 #[test]
 #[ignore = "needs root"]
-fn daemon_set_reads_the_installed_keys_and_its_probes_reach_the_metrics_address() {
+fn pod_reads_the_installed_keys_and_its_probes_reach_the_metrics_address() {
     assert!(MANIFEST.contains("dnsPolicy: ClusterFirstWithHostNet"));
     let directory = tempfile::tempdir().unwrap();
     let options = ClusterOptions {
