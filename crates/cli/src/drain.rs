@@ -5,14 +5,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quic_handoff_admin::{
-    DrainOptions, DrainPhase, DrainPlan, DrainProgress, NodeStatus, TimeoutAction,
-};
+use quic_handoff_admin::{DrainOptions, DrainPhase, DrainPlan, NodeStatus, TimeoutAction};
 use quic_handoff_types::ServerId;
 
-use crate::output::{
-    format_list, print_json, print_json_outcome, print_outcome, print_progress, print_result,
-};
+use crate::output::{print_json, print_json_outcome, print_outcome, print_progress, print_result};
 use crate::site::{NodeSelection, parse_server_id};
 
 const EXIT_REFUSED: u8 = 3;
@@ -136,7 +132,7 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
     } else {
         let mut previous_line = String::new();
         client.run_drain(&options, |progress| {
-            let line = describe_drain(progress);
+            let line = progress.to_string();
             if line != previous_line {
                 print_progress(format_args!("node {server_id}: {line}"));
                 previous_line = line;
@@ -152,7 +148,7 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
         _ if progress.has_losses() => EXIT_LOST,
         _ => 0,
     };
-    let summary = format!("node {server_id}: {}", describe_drain(&progress));
+    let summary = format!("node {server_id}: {progress}");
     if arguments.json {
         print_json_outcome(&progress)?;
     }
@@ -162,76 +158,6 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
         print_outcome(summary);
     }
     Ok(ExitCode::from(exit_status))
-}
-
-/// One line with the phase, the counts, and any reasons for a failure.
-pub fn describe_drain(progress: &DrainProgress) -> String {
-    let phase = match progress.phase {
-        DrainPhase::Starting => "starting".to_owned(),
-        DrainPhase::Moving => "moving".to_owned(),
-        DrainPhase::WaitingForRouters => "waiting for traffic to stop".to_owned(),
-        DrainPhase::SafeToStop => format!(
-            "safe to stop after {:.0} ms",
-            progress.safe_to_stop_ms.unwrap_or(progress.elapsed_ms)
-        ),
-        DrainPhase::LimitReached => "limit reached".to_owned(),
-        DrainPhase::Refused
-            if progress.moved + progress.returned + progress.closed == 0
-                && !progress.has_losses() =>
-        {
-            return format!("refused: {}", progress.reasons.join("; "));
-        }
-        DrainPhase::Refused => "refused".to_owned(),
-        DrainPhase::TimedOut => format!("timed out after {:.0} ms", progress.elapsed_ms),
-        DrainPhase::Cancelled => "cancelled".to_owned(),
-    };
-    let mut line = format!(
-        "{phase}: {} moved, {} remaining",
-        progress.moved, progress.remaining
-    );
-    if progress.phase.is_finished() && progress.moved > 0 {
-        let unconfirmed = progress.moved.saturating_sub(progress.confirmed);
-        line += &format!(
-            ", {} confirmed, {unconfirmed} unconfirmed",
-            progress.confirmed
-        );
-    }
-    for (count, name) in [
-        (progress.returned, "moved back"),
-        (progress.unrecovered, "left on a failed target"),
-        (progress.lost, "lost"),
-        (progress.lost_groups, "groups lost"),
-        (progress.closed, "closed"),
-        (progress.aborted, "attempts aborted"),
-    ] {
-        if count > 0 {
-            line += &format!(", {count} {name}");
-        }
-    }
-    if progress.has_unknown_losses {
-        line += "; the number of lost connections is unknown";
-    }
-    if progress.phase.is_finished() && progress.moved > 0 {
-        line += &format!(
-            "; last commit after {:.0} ms; freeze time {:.1} ms median, {:.1} ms maximum",
-            progress.ownership_ms, progress.median_freeze_ms, progress.max_freeze_ms
-        );
-    }
-    if !progress.refusals.is_empty() {
-        let refusals = progress.refusals.iter();
-        line += "; refusals: ";
-        line += &format_list(refusals.map(|(reason, count)| format!("{count} {reason}")));
-    }
-    for target in &progress.failed_targets {
-        line += &format!(
-            "; node {} failed as a target: {}",
-            target.server_id, target.reason
-        );
-    }
-    for reason in &progress.reasons {
-        line += &format!("; {reason}");
-    }
-    line
 }
 
 fn describe_plan(plan: &DrainPlan) -> String {
@@ -269,16 +195,6 @@ fn describe_plan(plan: &DrainPlan) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn refusal_names_the_connections_that_its_first_batch_lost() {
-        let progress = DrainProgress {
-            phase: DrainPhase::Refused,
-            lost: 16,
-            ..DrainProgress::default()
-        };
-        assert!(describe_drain(&progress).contains("16 lost"));
-    }
 
     #[test]
     fn dry_run_says_that_connections_without_a_target_would_be_closed() {

@@ -9,7 +9,6 @@ use quic_handoff_types::{NodeLoad, ServerId};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::drain::describe_drain;
 use crate::output::{print_outcome, print_progress, print_result};
 use crate::rollout::is_taking_over;
 use crate::site::{NodeAddress, Site, select_nodes};
@@ -114,8 +113,7 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
             progress.phase.is_success()
                 && !progress.has_losses()
                 && progress.failed_targets.is_empty(),
-            "the transfer from node {source} to node {target} failed: {}",
-            describe_drain(&progress)
+            "the transfer from node {source} to node {target} failed: {progress}"
         );
         moved += progress.moved;
         max_freeze_ms = max_freeze_ms.max(progress.max_freeze_ms);

@@ -11,7 +11,6 @@ use std::time::Duration;
 use crate::connector::{
     ConnectorSummary, call_selected_connector, print_connector, summarize_connectors,
 };
-use crate::drain::describe_drain;
 use crate::output::{print_json, print_result, print_table};
 use crate::site::{NodeAddress, NodeSelection, Site};
 
@@ -103,7 +102,7 @@ fn print_node(status: &NodeStatus) -> Result<()> {
     let drain = status
         .drain
         .iter()
-        .map(|drain| ("drain", describe_drain(drain)));
+        .map(|drain| ("drain", drain.to_string()));
     let counters = (status.counters.iter())
         .filter(|(_, count)| **count > 0)
         .map(|(name, count)| (name.as_str(), count.to_string()));

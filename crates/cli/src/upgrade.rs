@@ -15,7 +15,7 @@ use quic_handoff_io::{WatchedProcess, is_supervised};
 use quic_handoff_router::RunningRouter;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::drain::{EXIT_LOST, describe_drain};
+use crate::drain::EXIT_LOST;
 use crate::logging::read_log_options;
 use crate::output::{print_outcome, print_progress};
 use crate::site::NodeSelection;
@@ -147,7 +147,7 @@ fn may_have_lost_connections(status: ExitStatus) -> bool {
 
 fn report_takeover(process: &ProcessStatus) -> Result<ExitCode> {
     for drain in &process.takeover_drains {
-        print_progress(describe_drain(drain));
+        print_progress(drain);
     }
     for problem in (process.takeover_losses.iter()).chain(&process.takeover_failure) {
         print_progress(format_args!("error: {problem}"));

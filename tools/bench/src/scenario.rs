@@ -147,6 +147,16 @@ impl Scenario {
         Self::size_for_connections(binary, affordable_count.min(FULL_CONNECTION_COUNT))
     }
 
+    /// Lightens a run whose threads get only `cpu_share` of their cores' time. The rest is taken in
+    /// bursts, after which each thread must catch up, so the load falls by more than the share.
+    pub fn adapt_to_cpu_share(&mut self, cpu_share: f64) {
+        let count = ((count_cores() * CONNECTIONS_PER_CORE) as f64 * cpu_share.powi(3)) as usize;
+        self.connection_count = (count / 100 * 100).max(100).min(self.connection_count);
+        self.background_count = self.connection_count;
+        // The kernel must be free to move a thread away from a core that is taken.
+        self.pins_threads = false;
+    }
+
     /// The benchmark's run with `connection_count` connections on each node.
     pub fn size_for_connections(binary: impl Into<PathBuf>, connection_count: usize) -> Self {
         let count_threads = |connections_per_thread: usize, cores_per_thread: usize| {
@@ -304,10 +314,7 @@ fn drain_source(
     if may_fail && !progress.phase.is_success() {
         return Ok(progress);
     }
-    ensure!(
-        progress.phase.is_success(),
-        "the drain failed: {progress:?}"
-    );
+    ensure!(progress.phase.is_success(), "the drain failed: {progress}");
     cluster.nodes[SOURCE].kill()?;
     report_stage(Stage::Draining(progress.moved, progress.moved));
     report_stage(Stage::Settling);
@@ -468,7 +475,7 @@ pub(crate) fn start_generator(
         match result {
             Ok(()) => return Ok(generator),
             Err(error) if progress.failed_count > 0 || Instant::now() > deadline => {
-                bail!("{error}: {:?}", generator.stop()?.failures);
+                bail!("{error}: {}", generator.stop()?.describe_failures());
             }
             Err(_) => {}
         }

@@ -140,7 +140,7 @@ impl Cluster {
         let progress = (self.connect_admin(index)?).run_drain(&DrainOptions::default(), |_| {})?;
         ensure!(
             progress.phase.is_success(),
-            "the drain of {} failed: {progress:?}",
+            "the drain of {} failed: {progress}",
             self.nodes[index].name()
         );
         Ok(progress)
@@ -233,8 +233,15 @@ impl Cluster {
             }
             if Instant::now() >= deadline {
                 let node = &self.nodes[index];
+                let reason = match status {
+                    Ok(status) => format!(
+                        "it is {}, and hears {} nodes and {} routers",
+                        status.state, status.node_count, status.router_count
+                    ),
+                    Err(error) => format!("{error:#}"),
+                };
                 bail!(
-                    "{} is not serving after {STARTUP_TIMEOUT:?}: {status:?}\n{}",
+                    "{} is not serving after {STARTUP_TIMEOUT:?}: {reason}\n{}",
                     node.name(),
                     node.read_log_tail()
                 );

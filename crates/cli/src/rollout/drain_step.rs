@@ -11,7 +11,6 @@ use super::hold::{Withdrawal, identify_finished_drain, is_held};
 use super::patch::{NodePatch, Outcome, POLL_INTERVAL};
 use super::schedule::Schedule;
 use super::session::{Probe, Session};
-use crate::drain::describe_drain;
 use crate::output::print_progress;
 
 /// How long a node may take to learn that its preferred target has restarted.
@@ -74,11 +73,7 @@ impl NodePatch<'_> {
             );
             return Ok(None);
         }
-        ensure!(
-            self.is_worth_repeating(&drain),
-            "drain {}",
-            describe_drain(&drain)
-        );
+        ensure!(self.is_worth_repeating(&drain), "drain {drain}");
         for &target in drain
             .targets
             .iter()
@@ -234,7 +229,7 @@ impl NodePatch<'_> {
     /// Losses stop the rollout. The node is empty, so it is still patched.
     pub fn record_drain(&self, drain: &DrainProgress) {
         let server_id = self.node.server_id;
-        print_progress(format_args!("node {server_id}: {}", describe_drain(drain)));
+        print_progress(format_args!("node {server_id}: {drain}"));
         (self.executor.ledger.lock_entries().report).add_drain(server_id, drain);
     }
 }

@@ -15,7 +15,6 @@ use super::schedule::Assignment;
 use super::session::{Probe, Session};
 use super::state::{NodeRecord, Stage};
 use super::target_check::TargetCheck;
-use crate::drain::describe_drain;
 use crate::output::print_progress;
 use crate::site::NodeAddress;
 
@@ -314,8 +313,7 @@ impl<'a> NodePatch<'a> {
             self.record_drain(&drain);
             ensure!(
                 drain.phase.is_success(),
-                "it was drained during the command, and has restarted since; the new drain {}",
-                describe_drain(&drain)
+                "it was drained during the command, and has restarted since; the new drain {drain}"
             );
         }
         self.record_failure(format_args!(

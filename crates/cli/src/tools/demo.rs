@@ -13,11 +13,14 @@ use signal_hook::iterator::Signals;
 use tempfile::TempDir;
 
 use super::browser_demo::run_browser_demo;
+use super::cpu_share::measure_cpu_share;
 use super::gateway_demo::run_gateway_demo;
 use crate::output::{print_json, print_progress, print_result};
 
 /// How often a stage's count is repeated when standard error is not a terminal.
 const LOG_INTERVAL: Duration = Duration::from_secs(2);
+/// From this share of its cores' time, the demo counts the machine as its own.
+const MIN_EXCLUSIVE_CPU_SHARE: f64 = 0.97;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -84,6 +87,12 @@ fn plan_scenario(arguments: &Arguments) -> Result<Scenario> {
     }
     scenario.peer_count = arguments.peers.into();
     scenario.dedicate_cores(count_cores());
+    let cpu_share = (arguments.connections.is_none())
+        .then(|| measure_cpu_share(count_cores()))
+        .filter(|share| *share < MIN_EXCLUSIVE_CPU_SHARE);
+    if let Some(cpu_share) = cpu_share {
+        scenario.adapt_to_cpu_share(cpu_share);
+    }
     print_progress(format_args!(
         "Draining {} live connections from node 1 of {}, with {:?} of routing lag, then killing it.",
         scenario.connection_count,
@@ -91,9 +100,14 @@ fn plan_scenario(arguments: &Arguments) -> Result<Scenario> {
         scenario.site.routing_lag
     ));
     if arguments.connections.is_none() && scenario.connection_count < FULL_CONNECTION_COUNT {
+        let shortage = cpu_share.map(|share| {
+            let percent = 100.0 * (1.0 - share);
+            format!(", of whose time a quota, the host or other programs take {percent:.0}%")
+        });
         print_progress(format_args!(
-            "Scaled down from {FULL_CONNECTION_COUNT} connections, because clients and servers share {} cores here.",
-            count_cores()
+            "Scaled down from {FULL_CONNECTION_COUNT} connections, because clients and servers share {} cores here{}.",
+            count_cores(),
+            shortage.unwrap_or_default()
         ));
     }
     if cfg!(debug_assertions) {

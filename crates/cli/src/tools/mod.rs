@@ -2,6 +2,7 @@
 
 mod browser_demo;
 mod cluster;
+mod cpu_share;
 mod demo;
 mod gateway_demo;
 

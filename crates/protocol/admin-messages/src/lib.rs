@@ -1,6 +1,7 @@
 //! The requests and responses of a node's admin API, without I/O.
 
 mod drain;
+mod drain_summary;
 mod handshake;
 mod request;
 mod status;

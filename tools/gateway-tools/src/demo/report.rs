@@ -50,7 +50,10 @@ impl DemoReport {
                 counters.disconnections,
                 counters.voice_addresses
             ) == (self.players, 0, self.players),
-            "the game server saw {counters:?} for {} players",
+            "the game server saw {} connections, {} disconnections and {} voice addresses for {} players",
+            counters.connections,
+            counters.disconnections,
+            counters.voice_addresses,
             self.players
         );
         Ok(())

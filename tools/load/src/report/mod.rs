@@ -196,9 +196,9 @@ impl Report {
         let failure_count = self.connect_failure_count + self.lost_count + self.violation_count;
         ensure!(
             failure_count == 0,
-            "{failure_count} of {} connections failed: {:?}",
+            "{failure_count} of {} connections failed: {}",
             self.connection_count,
-            self.failures
+            self.describe_failures()
         );
         let split_rooms = self.rooms.find_split_rooms();
         ensure!(
@@ -206,6 +206,12 @@ impl Report {
             "these rooms had two copies at once: {split_rooms:?}"
         );
         Ok(())
+    }
+
+    /// The reasons for failed connections, each with its count, on one line.
+    pub fn describe_failures(&self) -> String {
+        let reasons = (self.failures.iter()).map(|(reason, count)| format!("{reason} ({count})"));
+        Vec::from_iter(reasons).join("; ")
     }
 }
 
