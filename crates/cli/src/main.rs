@@ -13,6 +13,7 @@ mod init;
 mod keys;
 mod lock;
 mod logging;
+mod missing_nodes;
 mod node_control;
 mod output;
 mod rebalance;

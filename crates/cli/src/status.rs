@@ -5,12 +5,12 @@ use quic_handoff_admin::{MemberStatus, NodeStatus};
 use quic_handoff_gateway::connector::ConnectorRequest;
 use quic_handoff_types::{Cost, NodeLoad};
 use serde_json::json;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::connector::{
     ConnectorSummary, call_selected_connector, print_connector, summarize_connectors,
 };
+use crate::missing_nodes::{MissingEntry, list_missing_nodes};
 use crate::output::{print_json, print_result, print_table};
 use crate::site::{NodeAddress, NodeSelection, Site};
 
@@ -18,7 +18,7 @@ use crate::site::{NodeAddress, NodeSelection, Site};
 pub struct Arguments {
     #[command(flatten)]
     selection: NodeSelection,
-    /// List the members and connectors of the site, and the configured nodes that are absent
+    /// List the members and connectors of the site, and the nodes that are silent, dead or absent
     #[arg(long, conflicts_with = "node")]
     site: bool,
     /// Print one JSON object
@@ -31,16 +31,19 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
         let site = Site::load(&arguments.selection.config)?;
         let members = site.list_members()?;
         let absent_nodes = site.find_absent_nodes(&members);
-        let connectors = summarize_connectors(&collect_node_statuses(&site, &members));
+        let statuses = collect_node_statuses(&site, &members);
+        let connectors = summarize_connectors(&statuses);
+        let missing_nodes = list_missing_nodes(&members, &absent_nodes, &statuses);
         if arguments.json {
             print_json(&json!({
                 "site": site.name,
                 "members": members,
                 "absent_nodes": absent_nodes,
+                "missing_nodes": missing_nodes,
                 "connectors": connectors,
             }))
         } else {
-            print_members(&site.name, &members, &absent_nodes, &connectors)
+            print_members(&site.name, &members, &missing_nodes, &connectors)
         }
     } else if let Some(status) =
         call_selected_connector(&arguments.selection, ConnectorRequest::GetStatus)?
@@ -146,7 +149,7 @@ fn describe_load(load: Option<NodeLoad>) -> [String; 2] {
 fn print_members(
     site_name: &str,
     members: &[MemberStatus],
-    absent_nodes: &[SocketAddr],
+    missing_nodes: &[MissingEntry],
     connectors: &[ConnectorSummary],
 ) -> Result<()> {
     let header = [
@@ -181,11 +184,11 @@ fn print_members(
             member.release.clone(),
         ]
     });
-    let absent_rows = absent_nodes.iter().map(|address| {
+    let absent_rows = missing_nodes.iter().map(|node| {
         std::array::from_fn(|column| match column {
-            0 => "node".to_owned(),
-            1 => address.to_string(),
-            2 => "absent".to_owned(),
+            0 => (node.server_id).map_or("node".to_owned(), |id| format!("node {id}")),
+            1 => (node.address).map_or("-".to_owned(), |it| it.to_string()),
+            2 => (node.state).map_or("absent".to_owned(), |it| it.to_string()),
             _ => "-".to_owned(),
         })
     });
@@ -200,6 +203,6 @@ fn print_members(
         "site {site_name}: nodes {node_count}, routers {}, connections {}, absent nodes {}",
         members.len() - node_count,
         members.iter().map(|member| member.connections).sum::<u64>(),
-        absent_nodes.len()
+        missing_nodes.len()
     ))
 }

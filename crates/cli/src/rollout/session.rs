@@ -3,14 +3,16 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use quic_handoff_admin::{Client, NodeState, NodeStatus};
+use quic_handoff_admin::{Client, MissingState, NodeState, NodeStatus};
 use quic_handoff_types::ServerId;
 
 use crate::output::print_progress;
-use crate::site::{NodeAddress, Site};
+use crate::site::{NodeAddress, Site, select_nodes};
 
 /// The pause before a call is repeated. An unreachable host fails a call at once.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How many nodes at each end of the member list are asked about a missing one.
+const WITNESS_COUNT: usize = 3;
 
 /// A connection to one process of a node, which is opened again after a timeout.
 pub struct Session<'a> {
@@ -107,10 +109,21 @@ fn is_timeout(error: &anyhow::Error) -> bool {
 /// Whether a peer knows that the latest process of a node that does not answer had drained. That
 /// process must be `incarnation`, if it is given.
 pub fn has_stopped_gracefully(site: &Site, server_id: ServerId, incarnation: Option<u64>) -> bool {
+    let is_process = |other| incarnation.is_none_or(|it| it == other);
     let members = site.list_members().unwrap_or_default();
-    members.iter().any(|member| {
-        member.server_id == Some(server_id)
-            && member.state == NodeState::Drained
-            && incarnation.is_none_or(|it| it == member.incarnation)
-    })
+    if let Some(member) = members.iter().find(|it| it.server_id == Some(server_id)) {
+        return member.state == NodeState::Drained && is_process(member.incarnation);
+    }
+    // A node that has restarted since may not know. The last ones restart last, and the first ones
+    // run the new release.
+    let peers = select_nodes(&members);
+    let witnesses = peers.iter().rev().take(WITNESS_COUNT);
+    let witnesses = witnesses.chain(peers.iter().take(WITNESS_COUNT));
+    let reports: Vec<_> = (witnesses.filter_map(|&peer| site.connect(peer).ok()))
+        .flat_map(|(_, status)| status.missing_nodes)
+        .filter(|node| node.server_id == server_id)
+        .collect();
+    !reports.is_empty()
+        && (reports.iter())
+            .all(|it| it.state == MissingState::Stopped && is_process(it.incarnation))
 }

@@ -58,3 +58,31 @@ fn rebalance_does_not_use_the_view_of_an_isolated_node() {
     let plan = outcome.expect_success().parse_json();
     assert_eq!(plan["transfers"][0]["source"], 2, "{plan}");
 }
+
+#[test]
+fn site_status_lists_a_node_that_has_fallen_silent_until_it_returns() {
+    let mut site = TestSite::start_with(3, |_| {}, use_router_as_only_seed);
+    let list_missing = |site: &TestSite| {
+        let outcome = site.run_on_node(0, "status --site --json").expect_success();
+        outcome.parse_json()["missing_nodes"].take()
+    };
+    let wait_for_state = |site: &TestSite, state: &str| {
+        let address = site.layout.nodes[2].site.address;
+        let expected = json!([{ "server_id": 3, "address": address, "state": state }]);
+        wait_until(state, || list_missing(site) == expected);
+        let table = site.run_on_node(0, "status --site").expect_success().stdout;
+        let words = Vec::from_iter(table.split_whitespace()).join(" ");
+        assert!(
+            words.contains(&format!("node 3 {address} {state}")),
+            "{table}"
+        );
+    };
+    site.nodes[2].kill().unwrap();
+    wait_for_state(&site, "silent");
+    wait_until("node 3 is declared dead", || {
+        site.run_as_admin("declare-dead --node 3").exit_code == Some(0)
+    });
+    wait_for_state(&site, "dead");
+    site.restart_node(2).unwrap();
+    wait_until("no node is missing", || list_missing(&site) == json!([]));
+}

@@ -13,5 +13,6 @@ pub use drain::{
 pub use handshake::HandshakeSettings;
 pub use request::{Request, Response};
 pub use status::{
-    IdRotationStatus, MemberRole, MemberStatus, NodeState, NodeStatus, ProcessStatus,
+    IdRotationStatus, MemberRole, MemberStatus, MissingNode, MissingState, NodeState, NodeStatus,
+    ProcessStatus,
 };

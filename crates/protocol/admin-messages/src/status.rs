@@ -87,6 +87,45 @@ pub struct NodeStatus {
     /// The nodes that are silent, and neither drained nor proven dead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub silent_nodes: Vec<ServerId>,
+    /// Those nodes, and the ones that have died or stopped within the last hour and have not returned.
+    /// Release 0.1.1 does not report them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_nodes: Vec<MissingNode>,
+}
+
+/// A node process that is no longer heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingNode {
+    /// Its node's ID.
+    pub server_id: ServerId,
+    /// Its site address.
+    pub address: SocketAddr,
+    /// Identifies the process.
+    pub incarnation: u64,
+    /// What is known of it.
+    pub state: MissingState,
+}
+
+/// Why a node process is not heard, from the least to the most knowledge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissingState {
+    /// It may be dead, paused or cut off, and may hold connections.
+    Silent,
+    /// It is proven dead, and had not drained.
+    Dead,
+    /// It had drained.
+    Stopped,
+}
+
+impl fmt::Display for MissingState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Silent => "silent",
+            Self::Dead => "dead",
+            Self::Stopped => "stopped",
+        })
+    }
 }
 
 /// The process that runs a node.

@@ -174,7 +174,7 @@ impl Holders {
                 let unrecovered_count = holder.report.unrecovered_count.min(holder.count_held()[0]);
                 let reason = match holder.presence {
                     Presence::Gone if is_target(incarnation) || holder.may_hold_anything() => {
-                        "it stopped or restarted during the drain".to_owned()
+                        format!("it stopped answering for {ABSENCE_TIMEOUT:?}, or its process ended")
                     }
                     Presence::AbsentSince(_) if has_lost_batch && is_target(incarnation) => {
                         "it stopped answering during the drain".to_owned()

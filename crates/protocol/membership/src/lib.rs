@@ -31,7 +31,7 @@ use quic_handoff_routing::{
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, timing};
 
 use death::Deaths;
-pub use death::{QueryProgress, SurvivorQuery};
+pub use death::{Departure, QueryProgress, SurvivorQuery};
 use feed::{ChangeLog, MAX_NOTIFIED_PEERS, Subscription};
 use heartbeat::{Request, SuspectSelection};
 pub use member::{JoinStatus, MemberInfo};

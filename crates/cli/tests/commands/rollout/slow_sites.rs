@@ -45,3 +45,17 @@ fn node_that_dies_before_its_turn_does_not_stop_the_others() {
     let outcome = (site.run_rollout(&kill_node, "")).expect_failure(1, &["node 2: not patched"]);
     assert_eq!(outcome.parse_json()["patched"], json!([1, 3, 4]));
 }
+
+#[test]
+fn rollout_resumes_after_a_patched_node_has_drained_and_stopped() {
+    let mut site = TestSite::start(4);
+    site.run_rollout("test $QUIC_HANDOFF_SERVER_ID = 1", "")
+        .expect_failure(1, &["node 2"]);
+    site.drain(0).unwrap();
+    site.nodes[0].kill().unwrap();
+    wait_until("nodes 3 and 4 have dropped node 1", || {
+        (2..4).all(|index| !site.get_status(index).unwrap().missing_nodes.is_empty())
+    });
+    let outcome = site.run_rollout("true", "--resume").expect_success();
+    assert_eq!(outcome.parse_json()["patched"], json!([2, 3, 4]));
+}

@@ -9,6 +9,7 @@ mod agreement;
 mod coordinator;
 mod declaration;
 mod delivery;
+mod departures;
 mod drained;
 mod message;
 mod propagation;
@@ -28,6 +29,7 @@ use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{Instant, ServerId};
 
 use coordinator::Coordinator;
+pub use departures::Departure;
 use message::{Kind, Message};
 use propagation::iter_listed_processes;
 pub use query::{QueryProgress, SurvivorQuery};

@@ -4,9 +4,10 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use quic_handoff_admin::{
-    DrainOptions, DrainPhase, MemberRole, MemberStatus, NodeState, NodeStatus, Request, Response,
+    DrainOptions, DrainPhase, MemberRole, MemberStatus, MissingNode, MissingState, NodeState,
+    NodeStatus, Request, Response,
 };
-use quic_handoff_membership::MemberInfo;
+use quic_handoff_membership::{Departure, MemberInfo};
 use quic_handoff_routing::{MemberState, Role};
 use quic_handoff_types::Instant;
 
@@ -218,6 +219,9 @@ impl ControlThread {
             counters: metrics.list_counters(),
             data_path: self.describe_data_path(),
             silent_nodes: controller.membership().list_silent_nodes(),
+            missing_nodes: (controller.membership().list_departures(now).iter())
+                .map(describe_departure)
+                .collect(),
             silent_routers: (controller.membership().list_silent_routers())
                 .map(describe_member)
                 .collect(),
@@ -249,6 +253,19 @@ impl ControlThread {
         members
             .sort_by_key(|member| (member.server_id.is_none(), member.server_id, member.address));
         members
+    }
+}
+
+fn describe_departure(departure: &Departure) -> MissingNode {
+    MissingNode {
+        server_id: departure.server_id,
+        address: departure.endpoint.site_address,
+        incarnation: departure.endpoint.incarnation.0,
+        state: match (departure.is_drained, departure.is_dead) {
+            (true, _) => MissingState::Stopped,
+            (false, true) => MissingState::Dead,
+            (false, false) => MissingState::Silent,
+        },
     }
 }
 
