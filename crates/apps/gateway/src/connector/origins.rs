@@ -15,7 +15,7 @@ pub(super) struct Origin {
 
 #[derive(Default)]
 pub(super) struct Origins {
-    /// A link has none at first, and never gets one if its node is of an earlier release.
+    /// A link has none until its node has told it.
     by_link: FxHashMap<LinkId, Origin>,
     /// The instances of each worker that have a link, and the last one that has lost its links.
     instances: FxHashMap<u64, Vec<Instance>>,
