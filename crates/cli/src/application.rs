@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use quic_handoff::{Application, ApplicationError, WorkerContext};
 use quic_handoff_config::NodeConfig;
-use quic_handoff_gateway::{GatewayFactory, GatewaySettings};
+use quic_handoff_gateway::{GatewayFactory, GatewaySettings, HttpProxy};
 use quic_handoff_history::{ApplicationHistory, ApplicationRecord, HistoryWriter};
 use quic_handoff_probe::Probe;
 use quic_handoff_rooms::Rooms;
@@ -90,7 +90,8 @@ impl BuiltinApplication {
                 let factory = GatewayFactory::new(config, config_path)?;
                 start_process(config_path, takes_over, move |context| {
                     // The gateway checks the origin itself, against settings that a reload can change.
-                    Ok(WebTransport(factory.create_gateway(context)?).allow_any_origin())
+                    let layer = WebTransport(factory.create_gateway(context)?).allow_any_origin();
+                    Ok(layer.with_handler(HttpProxy::default()))
                 })?;
             }
         }

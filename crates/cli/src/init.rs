@@ -11,7 +11,7 @@ use quic_handoff_config::{
 };
 use quic_handoff_types::ServerId;
 
-use crate::gateway::{check_backend_argument, create_gateway_config, export_connector};
+use crate::gateway::{Backends, export_connector};
 use crate::lock::lock_path;
 use crate::output::{print_outcome, print_progress};
 
@@ -57,18 +57,17 @@ pub struct Arguments {
     )]
     server_names: Vec<String>,
     /// The application that nodes run
-    #[arg(long, value_name = "NAME", default_value = "probe")]
-    application: String,
-    /// The TCP and UDP address of the program behind the gateway application, as its connector reaches it
     #[arg(
         long,
-        value_name = "IP:PORT",
-        required_if_eq("application", "gateway"),
-        requires = "connector"
+        value_name = "NAME",
+        default_value = "probe",
+        requires_if("gateway", "connector")
     )]
-    backend: Option<SocketAddr>,
-    /// The address of the connector beside --backend, as nodes reach it
-    #[arg(long, value_name = "IP:PORT", requires = "backend")]
+    application: String,
+    #[command(flatten)]
+    backends: Backends,
+    /// The address of the connector beside the backends, as nodes reach it
+    #[arg(long, value_name = "IP:PORT", requires = "backends")]
     connector: Option<SocketAddr>,
     /// A web origin, such as `https://play.example`, whose pages may reach --backend. Repeat it for each [default: none]
     #[arg(
@@ -125,7 +124,9 @@ pub fn run_init(arguments: Arguments) -> Result<()> {
         "--mode relay needs at least one --router"
     );
     check_ports_are_disjoint(&arguments)?;
-    check_backend_argument(&arguments.application, arguments.backend)?;
+    arguments
+        .backends
+        .check_application(&arguments.application)?;
 
     // A path such as `missing/../site` resolves only once its directories exist.
     let describe_error = || format!("cannot create {}", directory.display());
@@ -191,8 +192,8 @@ fn write_site(arguments: &Arguments, directory: &Path) -> Result<()> {
             .map(|port| SocketAddr::from((address.ip(), port)))
             .find(|address| metrics_addresses.insert(*address))
     };
-    let gateway_application = (arguments.connector.zip(arguments.backend))
-        .map(|(address, backend)| {
+    let gateway_application = (arguments.connector)
+        .map(|address| {
             let metrics_address = allocate_metrics_address(address);
             export_connector(
                 &files,
@@ -200,12 +201,16 @@ fn write_site(arguments: &Arguments, directory: &Path) -> Result<()> {
                 address,
                 arguments.workers,
                 metrics_address,
-                backend,
+                &arguments.backends,
             )?;
+if let Some(backend) = arguments.backends.backend {
             print_progress(format_args!(
                 "warning: every native client that reaches the service address can use --backend {backend}, which sees the connector's address. Unless the backend authenticates its clients, set tls.client_ca or an authorization callback in each node.toml (docs/gateway.md)"
             ));
-            create_gateway_config(address, backend, &arguments.allowed_origins)
+}
+            let mut settings = arguments.backends.create_settings(address);
+            settings.allowed_origins = Some(arguments.allowed_origins.clone());
+            settings.to_application_config()
         })
         .transpose()?;
     for (server_id, &address) in (1..=u16::MAX).map(ServerId).zip(&arguments.nodes) {

@@ -21,6 +21,18 @@ impl LocalConnector {
     /// Starts a connector with `worker_count` threads for `backend`, and makes the nodes of
     /// `layout` gateways to it. Call it before the cluster is launched.
     pub fn start(layout: &mut SiteLayout, backend: SocketAddr, worker_count: u8) -> Result<Self> {
+        Self::start_with(layout, &[backend], worker_count, |address| {
+            GatewaySettings::with_static_route(DEFAULT_PROTOCOL, address, backend)
+        })
+    }
+
+    /// The same for several `backends`. `create_settings` gets the connector's address.
+    pub fn start_with(
+        layout: &mut SiteLayout,
+        backends: &[SocketAddr],
+        worker_count: u8,
+        create_settings: impl FnOnce(SocketAddr) -> GatewaySettings,
+    ) -> Result<Self> {
         let mut ports = PortRange::reserve(usize::from(worker_count) + 1)?;
         let address = ports.take_address(worker_count.into());
         let credentials = layout.files.issue_credentials(Role::Connector)?;
@@ -30,7 +42,7 @@ impl LocalConnector {
             ..ConnectorConfig::new(
                 &layout.admin.site_name,
                 address,
-                vec![backend.into()],
+                backends.iter().copied().map(Into::into).collect(),
                 credentials,
             )
         };
@@ -38,7 +50,7 @@ impl LocalConnector {
         save_config(&config, &path)?;
         let mut connector = Self {
             member: Member::new(&layout.binary, "connector", path),
-            settings: GatewaySettings::with_static_route(DEFAULT_PROTOCOL, address, backend),
+            settings: create_settings(address),
             _ports: ports,
         };
         connector.member.start()?;

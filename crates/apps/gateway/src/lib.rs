@@ -1,4 +1,4 @@
-//! Puts unmodified TCP and UDP programs behind a quic-handoff site.
+//! Puts unmodified TCP, UDP and HTTP/1.1 programs behind a quic-handoff site.
 //!
 //! ```text
 //! client --QUIC--> node: Gateway --link--> Connector --TCP, UDP--> backend
@@ -17,9 +17,10 @@ mod link;
 mod pacer;
 pub mod protocol;
 
-pub use application::{Gateway, GatewayFactory};
+pub use application::{Gateway, GatewayFactory, HttpProxy};
 pub use config::{
-    AuthorizationSettings, BackendRange, ConnectorConfig, ConnectorEntry, GatewaySettings, Route,
+    AuthorizationSettings, BackendRange, ConnectorConfig, ConnectorEntry, GatewaySettings,
+    HttpRoute, Route,
 };
 
 /// The ALPN protocol of a local gateway site.

@@ -1,7 +1,6 @@
 //! `cluster up`.
 
 use std::fs::File;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use quic_handoff_gateway_tools::LocalConnector;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::gateway::check_backend_argument;
+use crate::gateway::Backends;
 use crate::output::{print_progress, print_result};
 
 /// More workers than this gain nothing at the load that one machine can generate.
@@ -49,16 +48,22 @@ pub struct UpArguments {
     #[arg(long, value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..=30_000))]
     routing_lag_ms: u64,
     /// The application that nodes run
-    #[arg(long, value_name = "NAME", default_value = "probe")]
+    #[arg(
+        long,
+        value_name = "NAME",
+        default_value = "probe",
+        requires_if("gateway", "backends")
+    )]
     application: String,
-    /// The TCP and UDP address of the program behind the gateway application
-    #[arg(long, value_name = "IP:PORT", required_if_eq("application", "gateway"))]
-    backend: Option<SocketAddr>,
+    #[command(flatten)]
+    backends: Backends,
 }
 
 pub fn run_cluster(command: Command) -> Result<()> {
     let Command::Up(arguments) = command;
-    check_backend_argument(&arguments.application, arguments.backend)?;
+    arguments
+        .backends
+        .check_application(&arguments.application)?;
     let _lock = lock_directory(&arguments.directory)?;
     let description_path = arguments.directory.join(ClusterDescription::FILE_NAME);
     // A script must not mistake an earlier cluster's file for this one's.
@@ -79,8 +84,12 @@ pub fn run_cluster(command: Command) -> Result<()> {
             arguments.nodes,
         )
     })?;
-    let mut connector = (arguments.backend)
-        .map(|backend| LocalConnector::start(&mut layout, backend, 1))
+    let mut connector = Some(arguments.backends.list_addresses())
+        .filter(|addresses| !addresses.is_empty())
+        .map(|addresses| {
+            let create_settings = |address| arguments.backends.create_settings(address);
+            LocalConnector::start_with(&mut layout, &addresses, 1, create_settings)
+        })
         .transpose()?;
     let mut cluster = Cluster::launch(layout)?;
 

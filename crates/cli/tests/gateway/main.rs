@@ -9,6 +9,7 @@ mod end_orders;
 mod failures;
 mod forward;
 mod handover;
+mod http3;
 mod https_callback;
 mod limits;
 mod links;

@@ -6,6 +6,7 @@ mod callback;
 mod counters;
 mod dependency;
 mod factory;
+mod http;
 mod links;
 mod relay;
 mod session;
@@ -25,6 +26,7 @@ use quic_handoff_application::{
 
 pub use admission::{AuthorizationRequest, Verdict};
 pub use factory::GatewayFactory;
+pub use http::{HttpProxy, HttpProxyState};
 pub use links::LinkAddress;
 pub use relay::GatewayState;
 pub use sockets::SocketNetwork;

@@ -15,7 +15,9 @@ use super::counters::Counters;
 use super::links::Links;
 use super::session::{GatewaySession, Sink};
 use super::{AuthorizationRequest, LinkAddress, NetworkEvent, Verdict};
-use crate::protocol::{Attachment, DropReason, ErrorCode, Frame, NO_SESSION, Output};
+use crate::protocol::{
+    Attachment, DropReason, ErrorCode, Frame, NO_SESSION, Output, encode_http_session_info,
+};
 use crate::{GatewaySettings, Route};
 
 /// The client's first bidirectional stream. Another stream's bytes can arrive before its own.
@@ -127,6 +129,11 @@ impl Relay {
             self.close(connection, ErrorCode::Rejected, reason);
             return GatewayState::start_admission(Stage::Authorizing);
         }
+        if settings.route.is_none() && settings.authorization.is_none() {
+            let reason = "the gateway serves only HTTP requests";
+            self.close(connection, ErrorCode::Rejected, reason);
+            return GatewayState::start_admission(Stage::Authorizing);
+        }
         connection.defer_admission();
         let is_native = connection.request_path().is_none();
         let stage = match &settings.authorization {
@@ -149,6 +156,23 @@ impl Relay {
         {
             self.apply_verdict(&mut state, connection, &Verdict::Failed(cause));
         }
+        state
+    }
+
+    /// Requests an HTTP session from the connector `name`.
+    pub fn open_http_session(
+        &mut self,
+        connection: &mut dyn Connection,
+        name: &str,
+    ) -> GatewayState {
+        let mut state = GatewayState::start_admission(Stage::Opening(encode_http_session_info()));
+        let Some(index) = self.settings.find_connector(name) else {
+            self.close_unreachable(connection);
+            return state;
+        };
+        state.connector = (self.links).find_or_add(name, self.settings.connectors[index].address);
+        self.await_link(&mut state, connection);
+        self.attach(&mut state, connection);
         state
     }
 

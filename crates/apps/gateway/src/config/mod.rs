@@ -4,6 +4,7 @@ mod authorization;
 mod backend_range;
 mod connector;
 mod connector_entry;
+mod http_route;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -18,7 +19,10 @@ pub use backend_range::BackendRange;
 pub(crate) use backend_range::is_allowed;
 pub use connector::ConnectorConfig;
 pub use connector_entry::ConnectorEntry;
+pub use http_route::HttpRoute;
+pub(crate) use http_route::select_route;
 
+const DEFAULT_CONNECTOR: &str = "default";
 const MIN_RESUME_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The `[application.settings]` section of a node that runs the gateway.
@@ -33,6 +37,9 @@ pub struct GatewaySettings {
     pub route: Option<Route>,
     /// The callback that decides each connection's route.
     pub authorization: Option<AuthorizationSettings>,
+    /// The backends of HTTP/3 requests. Neither `authorization` nor the origins apply to them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub http_routes: Vec<HttpRoute>,
     /// The web origins, such as `https://play.example`, whose pages may open a session. Without the
     /// key, no page may.
     pub allowed_origins: Option<Vec<String>>,
@@ -66,6 +73,19 @@ pub struct Route {
     pub proxy_protocol: bool,
 }
 
+impl Route {
+    /// A route without a PROXY header.
+    pub fn new(connector: &str, backend: SocketAddr) -> Self {
+        Self {
+            connector: connector.to_owned(),
+            backend,
+            datagram_backend: None,
+            player_id: None,
+            proxy_protocol: false,
+        }
+    }
+}
+
 fn get_default_timeout() -> Duration {
     Duration::from_secs(5)
 }
@@ -73,23 +93,25 @@ fn get_default_timeout() -> Duration {
 impl GatewaySettings {
     /// Settings that send every client of `protocol` through one connector to `backend`.
     pub fn with_static_route(protocol: &str, connector: SocketAddr, backend: SocketAddr) -> Self {
-        let name = "default".to_owned();
+        Self {
+            route: Some(Route::new(DEFAULT_CONNECTOR, backend)),
+            ..Self::with_connector(protocol, connector)
+        }
+    }
+
+    /// Settings with one connector, which need a route to be valid.
+    pub fn with_connector(protocol: &str, connector: SocketAddr) -> Self {
         Self {
             protocols: vec![protocol.to_owned()],
-            route: Some(Route {
-                connector: name.clone(),
-                backend,
-                datagram_backend: None,
-                player_id: None,
-                proxy_protocol: false,
-            }),
+            route: None,
             connectors: vec![ConnectorEntry {
-                name,
+                name: DEFAULT_CONNECTOR.to_owned(),
                 address: connector,
                 host: None,
                 allowed_backends: Vec::new(),
             }],
             authorization: None,
+            http_routes: Vec::new(),
             allowed_origins: None,
             allow_any_origin: false,
             resume_timeout: get_default_timeout(),
@@ -156,14 +178,35 @@ impl GatewaySettings {
             "allow_any_origin = true contradicts the list in allowed_origins; remove one of them"
         );
         validate_resume_timeout(self.resume_timeout)?;
+        self.validate_http_routes()?;
         match (&self.route, &self.authorization) {
             (Some(route), None) => self
                 .check_route(route, false)
                 .map(drop)
                 .context("route is invalid"),
             (None, Some(authorization)) => authorization.validate(),
-            _ => bail!("set exactly one of route and authorization"),
+            (None, None) if !self.http_routes.is_empty() => Ok(()),
+            _ => bail!("set exactly one of route and authorization, or only http_routes"),
         }
+    }
+
+    fn validate_http_routes(&self) -> Result<()> {
+        for (index, route) in self.http_routes.iter().enumerate() {
+            (route.validate()).with_context(|| format!("http_routes[{index}] is invalid"))?;
+            ensure!(
+                self.find_connector(&route.connector).is_some(),
+                "http_routes[{index}] has connector = {:?}, which is not in connectors",
+                route.connector
+            );
+            ensure!(
+                !self.http_routes[..index]
+                    .iter()
+                    .any(|it| it.is_duplicate_of(route)),
+                "http_routes[{index}] has the host and the path_prefix {:?} of an earlier route",
+                route.path_prefix
+            );
+        }
+        Ok(())
     }
 
     /// Whether a page of `origin` may open a session.

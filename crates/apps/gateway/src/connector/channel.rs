@@ -66,9 +66,7 @@ impl<S: BackendStream> Channel<S> {
     }
 
     pub fn handle_readiness(&mut self, readiness: Readiness) {
-        self.readiness.is_readable |= readiness.is_readable;
-        self.readiness.is_writable |= readiness.is_writable;
-        self.readiness.is_closed |= readiness.is_closed;
+        self.readiness.add(readiness);
         if !self.is_connected
             && let Some(stream) = &mut self.stream
         {

@@ -42,6 +42,9 @@ pub struct OmittedBytes(Vec<(BufferId, usize)>);
 
 impl<B: Backend> Connector<B> {
     fn find_buffer(&mut self, (id, index): BufferId) -> Option<(u64, &mut VecDeque<u8>)> {
+        if let Some(pipe) = self.http.find_pipe(id) {
+            return pipe.get_buffers().into_iter().nth(index);
+        }
         let session = self.sessions.get_mut(&id.key)?;
         let channel_index = session.find_channel(id.channel?)?;
         session.channels[channel_index]
@@ -52,12 +55,15 @@ impl<B: Backend> Connector<B> {
 
     /// Starts to copy the buffers of the channels that exist now.
     pub fn start_copy(&self) -> CopyProgress {
-        let ids = self.sessions.values().flat_map(|session| {
-            session.channels.iter().flat_map(|channel| {
-                let (key, channel) = (session.key, Some(channel.number));
-                (0..BUFFER_COUNT).map(move |index| (SocketId { key, channel }, index))
-            })
+        let channels = self.sessions.values().flat_map(|session| {
+            let (key, channels) = (
+                session.key,
+                session.channels.iter().map(|it| Some(it.number)),
+            );
+            channels.map(move |channel| SocketId { key, channel })
         });
+        let ids = (channels.chain(self.http.list_channels()))
+            .flat_map(|id| (0..BUFFER_COUNT).map(move |index| (id, index)));
         CopyProgress {
             remaining_ids: ids.collect(),
             ranges: BTreeMap::new(),

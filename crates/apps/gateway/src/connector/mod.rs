@@ -7,6 +7,7 @@ mod copies;
 mod descriptors;
 mod downlink;
 mod handover;
+mod http;
 mod linger;
 mod origins;
 mod peer_queue;
@@ -42,6 +43,7 @@ pub use state::SessionSocket;
 
 use self::channel::Channel;
 use self::downlink::Attached;
+use self::http::{HttpSessions, get_connection_number};
 use self::linger::{Lingering, MAX_LINGERING_COUNT};
 use self::origins::{Origin, Origins};
 use self::session::BackendSession;
@@ -49,8 +51,8 @@ use crate::BackendRange;
 use crate::config::is_allowed;
 use crate::link::READ_BUFFER_SIZE;
 use crate::protocol::{
-    Attachment, Confirmation, DropCounts, DropReason, ErrorCode, Fence, Frame, NO_SESSION, Output,
-    SessionInfo,
+    Attachment, Confirmation, DropCounts, DropReason, ErrorCode, Fence, Frame, HTTP_SESSION_SUFFIX,
+    NO_SESSION, Output, SessionInfo,
 };
 
 /// How long newer datagrams wait for a previous owner. It is within the stall limit of a drain.
@@ -85,6 +87,14 @@ pub struct Readiness {
     pub is_writable: bool,
     /// The backend has sent FIN, a reset or an urgent byte, so a short read can leave more behind.
     pub is_closed: bool,
+}
+
+impl Readiness {
+    fn add(&mut self, other: Self) {
+        self.is_readable |= other.is_readable;
+        self.is_writable |= other.is_writable;
+        self.is_closed |= other.is_closed;
+    }
 }
 
 /// Opens non-blocking sockets to backends.
@@ -164,6 +174,8 @@ pub struct Connector<B: Backend> {
     allowed_backends: Vec<BackendRange>,
     resume_timeout: Duration,
     sessions: FxHashMap<ConnectionKey, BackendSession<B>>,
+    /// The channels of those sessions that carry HTTP requests.
+    http: HttpSessions<B::Stream>,
     outputs: FxHashMap<LinkId, Output>,
     /// The channels whose frames wait for a flush, each once.
     scheduled_channels: VecDeque<SocketId>,
@@ -194,6 +206,7 @@ impl<B: Backend> Connector<B> {
             allowed_backends,
             resume_timeout,
             sessions: FxHashMap::default(),
+            http: HttpSessions::default(),
             outputs: FxHashMap::default(),
             scheduled_channels: VecDeque::new(),
             buffer: vec![0; READ_BUFFER_SIZE],
@@ -223,6 +236,7 @@ impl<B: Backend> Connector<B> {
         metrics.add_counter("refused_sessions", help, &[], self.refused_count);
         let help = "Sessions that no node claimed within resume_timeout";
         metrics.add_counter("expired_sessions", help, &[], self.expired_count);
+        self.http.report_metrics(metrics);
         self.lingering.report_metrics(metrics);
         self.drops.report_metrics(metrics);
     }
@@ -315,10 +329,11 @@ impl<B: Backend> Connector<B> {
             _ => {}
         }
         let are_origins_known = self.origins.count_links() == self.outputs.len();
-        let Some(output) = self
-            .outputs
-            .get_mut(&link)
-            .filter(|_| session.fence.link() == Some(link))
+        if session.fence.link() != Some(link) || self.handle_http_frame(key, frame) {
+            return;
+        }
+        let (Some(session), Some(output)) =
+            (self.sessions.get_mut(&key), self.outputs.get_mut(&link))
         else {
             return;
         };
@@ -459,12 +474,17 @@ impl<B: Backend> Connector<B> {
         if self.is_cordoned {
             return Err(ErrorCode::ConnectorCordoned);
         }
-        let info: SessionInfo = postcard::from_bytes(info).map_err(|_| ErrorCode::SessionLost)?;
-        for backend in [info.backend, info.datagram_backend] {
-            if !is_allowed(&self.allowed_backends, backend) {
-                tracing::warn!(%backend, "refused a session: the backend is not in allowed_backends");
-                return Err(ErrorCode::BackendNotAllowed);
-            }
+        let (info, suffix): (SessionInfo, _) =
+            postcard::take_from_bytes(info).map_err(|_| ErrorCode::SessionLost)?;
+        let is_refused = |backend: &SocketAddr| !is_allowed(&self.allowed_backends, *backend);
+        if suffix == HTTP_SESSION_SUFFIX {
+            self.http.add_session(key);
+        } else if let Some(backend) = [info.backend, info.datagram_backend]
+            .into_iter()
+            .find(is_refused)
+        {
+            tracing::warn!(%backend, "refused a session: the backend is not in allowed_backends");
+            return Err(ErrorCode::BackendNotAllowed);
         }
         self.sessions
             .insert(key, BackendSession::new(key, Fence::new(claim, link), info));
@@ -473,7 +493,10 @@ impl<B: Backend> Connector<B> {
 
     /// Handles a readiness event of a backend socket.
     pub fn handle_readiness(&mut self, id: SocketId, readiness: Readiness) {
-        self.serve_socket(id, |channel| channel.handle_readiness(readiness));
+        match get_connection_number(id) {
+            Some(number) => self.handle_http_readiness(number, readiness),
+            None => self.serve_socket(id, |channel| channel.handle_readiness(readiness)),
+        }
     }
 
     fn serve_channels(&mut self, key: ConnectionKey) {
@@ -528,6 +551,7 @@ impl<B: Backend> Connector<B> {
             && entry.get().is_closed
             && entry.get().channels.is_empty()
         {
+            self.http.remove_session(key);
             let held_count = entry.remove().downlink.count_held_datagrams();
             self.drops.add(DropReason::NoSession, held_count);
         }
@@ -544,6 +568,7 @@ impl<B: Backend> Connector<B> {
         (barrier.map_or(Instant::NEVER, |barrier| barrier.deadline))
             .min(self.sweep_at)
             .min(self.lingering.next_timeout())
+            .min(self.http.next_timeout())
     }
 
     /// Resets the backend connections of the sessions that no node has claimed in time.
@@ -568,6 +593,7 @@ impl<B: Backend> Connector<B> {
                 expires_at.map_or(Instant::NEVER, |time| time.max(now + SWEEP_INTERVAL));
         }
         self.check_lingering_sessions(now);
+        self.check_http_timeouts(now);
     }
 
     /// A handoff's target that has closed its link has `resume_timeout` for the next. One that is only
@@ -605,7 +631,9 @@ impl<B: Backend> Connector<B> {
             let Some(id) = self.scheduled_channels.pop_front() else {
                 break;
             };
-            self.serve_socket(id, |channel| channel.is_scheduled = false);
+            if !self.serve_exchange(id, true) {
+                self.serve_socket(id, |channel| channel.is_scheduled = false);
+            }
         }
         let ready = self.outputs.iter().filter(|(_, it)| it.has_ready_channel());
         for link in ready.map(|(link, _)| *link).collect::<Vec<_>>() {
@@ -613,7 +641,9 @@ impl<B: Backend> Connector<B> {
                 self.outputs.get_mut(&link).and_then(Output::select_channel)
             {
                 let channel = Some(number);
-                self.serve_socket(SocketId { key, channel }, |_| {});
+                if !self.serve_exchange(SocketId { key, channel }, false) {
+                    self.serve_socket(SocketId { key, channel }, |_| {});
+                }
             }
         }
         for (link, output) in self

@@ -6,6 +6,7 @@ use anyhow::Context;
 use quic_handoff_application::ConnectionKey;
 use serde::Serialize;
 
+use super::http::get_connection_number;
 use super::linger::Linger;
 use super::{Backend, BackendSession, Connector, LinkId, SocketId};
 
@@ -30,7 +31,7 @@ impl<B: Backend> Connector<B> {
         let links: Vec<_> = self.outputs.keys().collect();
         let state = (&self.barriers, &self.scheduled_channels, self.is_cordoned);
         let summary = (self.sessions.len(), links, state, self.list_lingering());
-        let first_part = append_value(Vec::new(), &summary);
+        let first_part = append_value(Vec::new(), &(summary, &self.http));
         let mut sessions = self.sessions.values();
         std::iter::once(first_part).chain(std::iter::from_fn(move || {
             let mut part = Vec::with_capacity(2 * PART_SIZE);
@@ -57,7 +58,9 @@ impl<B: Backend> Connector<B> {
     pub fn list_sockets(
         &self,
     ) -> impl Iterator<Item = (SocketId, SessionSocket<&B::Stream, &B::DatagramSocket>)> {
-        self.sessions.iter().flat_map(|(&key, session)| {
+        let http_sockets =
+            (self.http.list_sockets()).map(|(id, it)| (id, SessionSocket::Stream(it)));
+        http_sockets.chain(self.sessions.iter().flat_map(|(&key, session)| {
             let streams = session.channels.iter().filter_map(|channel| {
                 let stream = SessionSocket::Stream(channel.stream.as_ref()?);
                 Some((Some(channel.number), stream))
@@ -65,7 +68,7 @@ impl<B: Backend> Connector<B> {
             let datagram_socket = session.datagram_socket.iter();
             (streams.chain(datagram_socket.map(|it| (None, SessionSocket::Datagram(it)))))
                 .map(move |(channel, socket)| (SocketId { key, channel }, socket))
-        })
+        }))
     }
 
     /// Reads the parts of [`save_sessions`](Self::save_sessions) into a new connector, and returns
@@ -74,8 +77,14 @@ impl<B: Backend> Connector<B> {
         &mut self,
         mut read_part: impl FnMut() -> anyhow::Result<Vec<u8>>,
     ) -> anyhow::Result<Vec<LinkId>> {
+        let first_part = read_part()?;
+        let (summary, rest) = postcard::take_from_bytes(&first_part)?;
         let (session_count, links, state, lingering): (usize, Vec<LinkId>, _, Vec<SavedLingering>) =
-            postcard::from_bytes(&read_part()?)?;
+            summary;
+        // Release 0.1.1 has no HTTP sessions.
+        if !rest.is_empty() {
+            self.http = postcard::from_bytes(rest)?;
+        }
         (self.barriers, self.scheduled_channels, self.is_cordoned) = state;
         self.sessions.reserve(session_count);
         while self.sessions.len() < session_count {
@@ -110,6 +119,8 @@ impl<B: Backend> Connector<B> {
 
     /// Makes the channels with unsent output join their links' queues, which are not saved.
     pub(super) fn schedule_unsent_output(&mut self) {
+        self.http
+            .schedule_unsent_output(&mut self.scheduled_channels);
         for session in self.sessions.values_mut() {
             for channel in (session.channels.iter_mut()).filter(|it| !it.pipe.is_output_sent()) {
                 channel.schedule(session.key, &mut self.scheduled_channels);
@@ -124,13 +135,19 @@ impl<B: Backend> Connector<B> {
         socket: SessionSocket<B::Stream, B::DatagramSocket>,
     ) -> io::Result<()> {
         let create_error = || io::Error::other(format!("{id:?} belongs to no session"));
-        let session = self.sessions.get_mut(&id.key).ok_or_else(create_error)?;
-        match socket {
-            SessionSocket::Stream(stream) => {
+        match (socket, get_connection_number(id)) {
+            (SessionSocket::Stream(stream), Some(number)) => {
+                *self.http.find_socket(number).ok_or_else(create_error)? = Some(stream);
+            }
+            (SessionSocket::Stream(stream), None) => {
+                let session = self.sessions.get_mut(&id.key).ok_or_else(create_error)?;
                 let index = id.channel.and_then(|number| session.find_channel(number));
                 session.channels[index.ok_or_else(create_error)?].stream = Some(stream);
             }
-            SessionSocket::Datagram(socket) => session.datagram_socket = Some(socket),
+            (SessionSocket::Datagram(socket), _) => {
+                let session = self.sessions.get_mut(&id.key).ok_or_else(create_error)?;
+                session.datagram_socket = Some(socket);
+            }
         }
         Ok(())
     }

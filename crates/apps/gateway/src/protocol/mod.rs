@@ -6,6 +6,7 @@
 mod datagrams;
 mod fence;
 mod frame;
+mod http;
 mod output;
 mod pipe;
 
@@ -18,6 +19,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use datagrams::{DatagramQueue, DropCounts, DropReason};
 pub use fence::{Attachment, Fence};
 pub use frame::{Data, Frame, NO_SESSION, read_frames};
+pub(crate) use http::{
+    HTTP_SESSION_SUFFIX, RequestOptions, encode_error_response, encode_http_session_info,
+};
 pub use output::Output;
 pub(crate) use pipe::{Confirmation, byte_queue, whole as whole_pipe};
 pub use pipe::{Pipe, WINDOW_SIZE};

@@ -6,5 +6,6 @@ mod config;
 mod connection;
 mod encoding;
 mod frames;
+mod http;
 mod model;
 mod simulation;
