@@ -42,7 +42,9 @@ pub fn exit_process(result: Result<()>) -> ! {
             print_progress(format_args!("error: {error:#}"));
             match error.downcast_ref() {
                 Some(
-                    quic_handoff::Error::LossyTakeover(_) | quic_handoff::Error::DiscardedInput(_),
+                    quic_handoff::Error::LossyTakeover(_)
+                    | quic_handoff::Error::DiscardedInput(_)
+                    | quic_handoff::Error::BalancerTimeout(_),
                 ) => EXIT_LOST,
                 _ if error.is::<quic_handoff_router::BalancerTimeoutError>() => EXIT_LOST,
                 _ => 1,

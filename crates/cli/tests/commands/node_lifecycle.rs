@@ -4,7 +4,8 @@ use std::fs::File;
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
-use quic_handoff_cluster::run_script;
+use quic_handoff_cluster::{PortRange, run_script};
+use quic_handoff_config::{ReplyMode, ServiceConfig};
 use rustix::process::Signal;
 
 use crate::support::*;
@@ -16,6 +17,67 @@ fn sigterm_drains_a_node_before_it_exits() {
     assert!(site.nodes[0].terminate(TIMEOUT).unwrap().success());
     assert_eq!(site.count_connections(1), 50);
     assert_eq!(verify_clients(clients).moved_count, 50);
+}
+
+#[test]
+fn node_whose_seed_has_left_needs_its_list_of_members_to_serve() {
+    let mut site = TestSite::start_with(
+        3,
+        |_| {},
+        |layout| {
+            let seeds = vec![layout.nodes[0].site.address.into()];
+            let nodes = layout.nodes.iter_mut().map(|node| &mut node.site);
+            let routers = layout.routers.iter_mut().map(|router| &mut router.site);
+            (nodes.chain(routers)).for_each(|site| site.seeds.clone_from(&seeds));
+        },
+    );
+    let config = &site.layout.nodes[2].site;
+    let name = format!("{}-3-{}.members", config.name, config.address);
+    let path = site.nodes[2].config_path().with_file_name(name);
+    wait_until("node 3 has listed the three other members", || {
+        std::fs::read_to_string(&path).is_ok_and(|text| text.matches(':').count() == 3)
+    });
+    (site.nodes.iter_mut()).for_each(|node| node.kill().unwrap());
+    site.routers[0].kill().unwrap();
+
+    let members = std::fs::read(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    site.nodes[2].start().unwrap();
+    wait_until("node 3 has logged why it waits", || {
+        has_logged(&site.nodes[2], "This node takes no clients")
+    });
+    assert!(site.nodes[2].terminate(TIMEOUT).unwrap().success());
+
+    std::fs::write(&path, members).unwrap();
+    site.routers[0].start().unwrap();
+    site.nodes[2].start().unwrap();
+    wait_until("node 3 is ready", || {
+        site.get_status(2).is_ok_and(|status| status.is_ready)
+    });
+}
+
+#[test]
+fn junk_on_the_service_address_does_not_delay_a_drain() {
+    let mut ports = PortRange::reserve(2).unwrap();
+    let addresses = [(); 2].map(|()| ports.take_address(1));
+    let site = TestSite::start_with(
+        2,
+        |options| options.router_count = 0,
+        |layout| {
+            for (node, address) in layout.nodes.iter_mut().zip(addresses) {
+                node.service = ServiceConfig::new(vec![address], ReplyMode::Direct);
+            }
+        },
+    );
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    std::thread::scope(|scope| {
+        let drain = scope.spawn(|| site.drain(0));
+        wait_until("the drain has ended", || {
+            socket.send_to(&[0x40; 100], addresses[0]).unwrap();
+            drain.is_finished()
+        });
+        drain.join().unwrap().unwrap();
+    });
 }
 
 #[test]

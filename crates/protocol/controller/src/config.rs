@@ -30,6 +30,8 @@ pub struct DrainPolicy {
     /// In `direct` mode, how long no packet must arrive on the service address before the node is
     /// safe to stop.
     pub balancer_quiet_period: Duration,
+    /// How long after its start a shutdown may still wait for that.
+    pub balancer_timeout: Duration,
     /// The time over which the workers spread their handoffs.
     pub min_duration: Duration,
 }

@@ -50,16 +50,20 @@ const MAX_POLL_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(2)
 /// This long before its deadline, a shutdown leaves the directory's registry whatever else it waits
 /// for. A process that exits in the registry blocks joins until its death is proven.
 const DEPARTURE_PERIOD: Duration = Duration::from_secs(1);
+/// While a balancer uses the node, a shutdown's deadline stays this far ahead. That outlasts a false
+/// alarm about the other nodes.
+const BALANCER_EXTENSION: Duration = Duration::from_secs(3);
 
 pub(crate) struct Drain {
     options: DrainOptions,
     stage: Stage,
     start_time: Instant,
     deadline: Instant,
+    /// Set for a shutdown, which nothing refuses: until when the empty node forwards for a balancer that still uses it.
+    balancer_deadline: Option<Instant>,
+    has_cut_off_clients: bool,
     /// The latest [`DrainCommand::SetPaceDeadline`].
     pace_deadline: Option<Instant>,
-    /// Set for a shutdown, which nothing refuses.
-    is_forced: bool,
     /// The state to return to after a refusal.
     initial_state: MemberState,
     targets: Vec<ServerId>,
@@ -133,7 +137,8 @@ impl Drain {
             start_time: now,
             deadline: now + Duration::from_millis(options.timeout_ms),
             pace_deadline: None,
-            is_forced: false,
+            balancer_deadline: None,
+            has_cut_off_clients: false,
             initial_state: site.state(),
             targets: Vec::new(),
             next_selection: now,
@@ -146,7 +151,7 @@ impl Drain {
             initial_totals: workers.sum_drains(),
             longest_pause: Duration::ZERO,
             has_pause_losses: false,
-            stop_conditions: StopConditions::new(now),
+            stop_conditions: StopConditions::new(now, workers),
             balancer_check: BalancerCheck::default(),
             health: TargetHealth::default(),
             overload_recall: OverloadRecall::default(),
@@ -158,8 +163,10 @@ impl Drain {
 
     /// Turns the drain into a shutdown that may use any target, and closes what is left at
     /// `deadline`.
-    pub(crate) fn force_shutdown(&mut self, deadline: Instant) {
-        if !std::mem::replace(&mut self.is_forced, true) {
+    pub(crate) fn force_shutdown(&mut self, deadline: Instant, balancer_deadline: Instant) {
+        if !self.is_forced() {
+            self.balancer_deadline = Some(balancer_deadline);
+            self.stop_conditions.is_shutdown = true;
             self.options.on_timeout = TimeoutAction::Close;
             self.options.targets.clear();
             self.deadline = deadline;
@@ -183,7 +190,11 @@ impl Drain {
     }
 
     pub(crate) fn is_forced(&self) -> bool {
-        self.is_forced
+        self.balancer_deadline.is_some()
+    }
+
+    pub(crate) fn has_cut_off_clients(&self) -> bool {
+        self.has_cut_off_clients
     }
 
     pub(crate) fn phase(&self) -> DrainPhase {
@@ -239,7 +250,7 @@ impl Drain {
             median_snapshot_bytes: totals.snapshot_sizes.0.value_at_quantile(0.5),
             max_snapshot_bytes: totals.snapshot_sizes.0.max(),
             reasons: Vec::new(),
-            options: (!self.is_forced).then(|| self.options.clone().into()),
+            options: (!self.is_forced()).then(|| self.options.clone().into()),
         }
     }
 
@@ -289,6 +300,11 @@ impl Drain {
         let unmet_condition = (self.stop_conditions).poll_unmet_condition(now, site, workers);
         let unmet_target_condition = self.poll_unmet_target_condition(now, site, workers);
         let unmet_condition = unmet_condition.or(unmet_target_condition);
+        if let Some(deadline) = self.balancer_deadline
+            && self.is_needed_by_balancer(site)
+        {
+            self.deadline = self.deadline.max(deadline.min(now + BALANCER_EXTENSION));
+        }
         match self.stage {
             Stage::Connecting => self.advance_connecting(now, site, workers),
             Stage::Confirming { announcement_time } => {
@@ -392,7 +408,7 @@ impl Drain {
         site.apply_policy(&self.options, &mut selection.plan);
         self.targets = selection.ready_targets;
         let reasons = selection.plan.reasons;
-        if !reasons.is_empty() && !self.is_forced {
+        if !reasons.is_empty() && !self.is_forced() {
             // Workers report at different times, so a group that moves between two can count twice.
             let may_be_transient = selection.plan.missing != Cost::default()
                 || workers.statuses().any(|it| it.groups.count > 0);
@@ -425,7 +441,7 @@ impl Drain {
         site: &mut SiteView,
         workers: &mut Workers,
     ) {
-        if self.is_forced {
+        if self.is_forced() {
             return self.start_round(now, workers);
         }
         if site.membership.count_serving_acknowledgers() < site.policy.min_serving_nodes
@@ -507,10 +523,10 @@ impl Drain {
             let is_last = self.initial_state == MemberState::Serving
                 && !site.has_peer_in_state(MemberState::Serving)
                 && !site.has_peer_in_state(MemberState::Draining);
-            if self.is_forced && site.is_only_node() {
+            if self.is_forced() && site.is_only_node() {
                 tracing::warn!("the site has no other node; `upgrade` would keep the connections");
                 self.deadline = now;
-            } else if self.is_forced
+            } else if self.is_forced()
                 && (is_last || site.is_needed_as_target(workers.count_connections()))
             {
                 tracing::warn!(
@@ -563,7 +579,7 @@ impl Drain {
         let is_safe = are_conditions_met && result == Ok(true);
         if site.keeps_registration && result.is_ok() {
             // The conditions include the departure from the registry only once that has started.
-            let is_exit_near = self.is_forced && now + DEPARTURE_PERIOD >= self.deadline;
+            let is_exit_near = self.is_forced() && now + DEPARTURE_PERIOD >= self.deadline;
             site.keeps_registration = !is_safe && !is_exit_near;
             return;
         }
@@ -581,7 +597,7 @@ impl Drain {
 
     /// A shutdown cannot be refused, and an upgrade in place keeps the machine's service address.
     fn needs_balancer_check(&self, site: &SiteView) -> bool {
-        self.is_full() && !self.is_forced && !self.is_closing && !self.is_upgrade(site)
+        self.is_full() && !self.is_forced() && !self.is_closing && !self.is_upgrade(site)
     }
 
     /// An unconfirmed client still uses this node's IDs. Once the node is drained, those are hashed to
@@ -619,26 +635,34 @@ impl Drain {
             && (site.paths.find_unreached_hash_target(&site.membership)).is_some()
     }
 
+    /// Whether a balancer still sends this empty node packets that it could send to another machine.
+    fn is_needed_by_balancer(&self, site: &SiteView) -> bool {
+        matches!(self.stage, Stage::Emptied)
+            && self.stop_conditions.has_balancer_traffic
+            && site.has_peer_in_state(MemberState::Serving)
+            && (site.membership.table().get_upgrade_peer(site.server_id)).is_none()
+    }
+
     /// Members pass no client packets through a drained node.
     fn is_needed_as_relay(&self, site: &SiteView) -> bool {
         !self.is_closing && site.membership.find_dependent_link().is_some()
     }
 
     fn is_last_node(&self, site: &SiteView) -> bool {
-        !self.is_forced
+        !self.is_forced()
             && site.policy.min_serving_nodes > 0
             && (site.iter_peers()).all(|(_, node)| node.state == MemberState::Drained)
     }
 
     /// Why too few nodes would now remain, if the drain can still be refused for that.
     fn find_min_serving_nodes_error(&self, site: &SiteView) -> Option<String> {
-        let can_refuse = self.is_full() && !self.is_forced && !self.is_closing;
+        let can_refuse = self.is_full() && !self.is_forced() && !self.is_closing;
         site.check_serving_nodes().err().filter(|_| can_refuse)
     }
 
     /// The state after a drain that has failed halfway. New clients need some node.
     fn select_state_after_failure(&self, site: &SiteView) -> MemberState {
-        match self.is_forced || site.has_peer_in_state(MemberState::Serving) {
+        match self.is_forced() || site.has_peer_in_state(MemberState::Serving) {
             true => MemberState::Cordoned,
             false => self.initial_state,
         }
@@ -681,7 +705,7 @@ impl Drain {
             site.set_state(self.initial_state);
             return self.finish(now, DrainPhase::Refused, vec![reason], workers);
         }
-        if may_close && (has_started || self.is_forced && self.phase() == DrainPhase::Starting) {
+        if may_close && (has_started || self.is_forced() && self.phase() == DrainPhase::Starting) {
             if !has_started {
                 site.set_state(MemberState::Draining);
                 self.start_round(now, workers);
@@ -702,6 +726,12 @@ impl Drain {
                 self.select_state_after_failure(site),
                 self.describe_remaining(now, workers),
             ),
+            // The peers would count a node that exits in any other state as crashed.
+            Stage::Emptied if self.is_forced() => {
+                self.has_cut_off_clients = self.is_needed_by_balancer(site);
+                let reasons = Vec::from_iter(unmet_condition.map(str::to_owned));
+                (MemberState::Drained, reasons)
+            }
             Stage::Emptied => (
                 self.select_state_after_failure(site),
                 Vec::from_iter(unmet_condition.map(str::to_owned)),

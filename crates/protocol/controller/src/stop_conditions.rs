@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_routing::{MemberState, MemberTable, NodeEntry};
-use quic_handoff_types::{Instant, ReplyMode};
+use quic_handoff_types::{ArrivalIntervals, Instant, ReplyMode};
 
 pub(crate) use self::balancer_check::BalancerCheck;
 use crate::site_view::SiteView;
@@ -26,6 +26,12 @@ const MIN_SAMPLE_COUNT: u32 = 50;
 
 /// The state of the conditions during one drain.
 pub(crate) struct StopConditions {
+    /// Whether the process exits once the conditions hold, and so must not mistake a gap for the end.
+    pub(crate) is_shutdown: bool,
+    /// Whether a balancer's quiet period had not ended at the latest poll, and a packet had begun it.
+    pub(crate) has_balancer_traffic: bool,
+    /// Those from before the drain, whose handoffs make every client send.
+    initial_arrivals: ArrivalIntervals,
     drain_start_time: Instant,
     /// The last time at which a balancer's health check could pass.
     ready_time: Instant,
@@ -43,12 +49,15 @@ pub(crate) struct StopConditions {
 /// Whether client packets may come to the node's own sockets on the service address.
 pub(crate) fn may_have_balancer(site: &SiteView, workers: &Workers) -> bool {
     site.reply_mode == ReplyMode::Direct
-        && (workers.get_last_service_packet().is_some() || !site.has_router())
+        && (workers.statuses().any(|it| it.ingress.has_service_traffic) || !site.has_router())
 }
 
 impl StopConditions {
-    pub(crate) fn new(drain_start_time: Instant) -> Self {
+    pub(crate) fn new(drain_start_time: Instant, workers: &Workers) -> Self {
         Self {
+            is_shutdown: false,
+            has_balancer_traffic: false,
+            initial_arrivals: workers.service_arrivals,
             drain_start_time,
             ready_time: drain_start_time,
             acknowledgement_time: None,
@@ -82,11 +91,19 @@ impl StopConditions {
         if site.state() == MemberState::Serving || site.is_only_route(workers.have_connections()) {
             self.ready_time = now;
         }
+        let mut quiet_period = site.policy.balancer_quiet_period;
+        if self.is_shutdown && !site.policy.balancer_timeout.is_zero() {
+            quiet_period = [self.initial_arrivals, workers.service_arrivals]
+                .iter()
+                .fold(quiet_period, |period, it| it.compute_quiet_period(period));
+        }
         let is_balancer_quiet = self.balancer_timer.poll_expiry(
             (last_service_packet.unwrap_or_default()).max(self.ready_time),
-            site.policy.balancer_quiet_period,
+            quiet_period,
             sample_time,
         );
+        self.has_balancer_traffic =
+            !is_balancer_quiet && last_service_packet.is_some_and(|it| now - it < quiet_period);
         let is_acknowledged = site.state() == MemberState::Drained
             && site.membership.is_state_applied_by_recent_routers()
             && site.membership.is_state_delivered_to_nodes();

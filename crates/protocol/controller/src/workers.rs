@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_types::{Instant, NodeLoad, ServerId, timing};
+use quic_handoff_types::{ArrivalIntervals, Instant, NodeLoad, ServerId, timing};
 use quic_handoff_worker_messages::{
     Command, ConfirmationCommand, ConnectionCommand, DrainCommand, GroupCommand, SiteCommand,
     Status, Usage,
@@ -28,6 +28,8 @@ pub(crate) struct Workers {
     /// Each worker's command count just after a [`ConnectionCommand::CollectUsage`] whose result is awaited.
     usage_command_counts: Option<Vec<u64>>,
     actions: VecDeque<Action>,
+    /// Of the client packets on the service address.
+    pub(crate) service_arrivals: ArrivalIntervals,
 }
 
 #[derive(Default)]
@@ -55,6 +57,7 @@ impl Workers {
             recalls: Vec::new(),
             usage_command_counts: None,
             actions: VecDeque::new(),
+            service_arrivals: ArrivalIntervals::default(),
         }
     }
 
@@ -98,6 +101,9 @@ impl Workers {
             .contains(&record.drain_command_count)
         {
             self.earlier_drains.add_drain(&record.status.drain);
+        }
+        if let Some(time) = status.ingress.last_service_packet {
+            (self.service_arrivals).record_arrival(time, sample_time - record.sample_time);
         }
         record.status = status;
         record.sample_time = sample_time;

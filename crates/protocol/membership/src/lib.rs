@@ -10,6 +10,7 @@ mod death;
 mod feed;
 mod foreign_keys;
 mod heartbeat;
+mod join;
 mod join_validation;
 mod link_check;
 mod load;
@@ -34,6 +35,7 @@ use death::Deaths;
 pub use death::{Departure, QueryProgress, SurvivorQuery};
 use feed::{ChangeLog, MAX_NOTIFIED_PEERS, Subscription};
 use heartbeat::{Request, SuspectSelection};
+pub use join::KnownMembers;
 pub use member::{JoinStatus, MemberInfo};
 
 use peer::Peer;
@@ -44,10 +46,6 @@ const TICK: Duration = timing::HEARTBEAT_INTERVAL;
 /// A tick that is this late shows a local pause, in which other members may have stopped hearing
 /// the local one.
 const MIN_PAUSE: Duration = TICK.saturating_mul(3);
-/// How many ticks a joining member waits for a seed before it forms a site of its own.
-const JOIN_TIMEOUT_TICKS: u64 = 5;
-/// The tick at which a member that has heard nobody logs a warning.
-const SEED_WARNING_TICKS: u64 = 25;
 /// Up to this many other nodes are all monitored.
 const MAX_FULLY_MONITORED_NODES: usize = 8;
 /// In a larger site, a node monitors this many neighbours on each side.
@@ -66,7 +64,7 @@ const SILENT_PEER_INTERVAL_TICKS: u32 = 10;
 pub struct MembershipConfig {
     /// What the local member announces.
     pub local: MemberInfo,
-    /// Site addresses of some other members. The local address may be among them.
+    /// Site addresses of some other members. A node may start a site only if this is empty or has its address.
     pub seeds: Vec<SocketAddr>,
     /// The keys that authenticate heartbeats.
     pub keyring: Arc<SiteKeyring>,
@@ -107,6 +105,7 @@ pub struct Membership {
     state_change_version: u32,
     bypass_version: u32,
     join_status: JoinStatus,
+    join: join::Join,
     join_error: Option<join_validation::JoinError>,
     /// Whether every node had answered while the local connection ID keys matched another member's.
     has_accepted_keys: bool,
@@ -163,12 +162,14 @@ impl Membership {
             site_mtu,
             routing_lag,
         } = config;
+        let is_seed = seeds.is_empty() || seeds.contains(&local.endpoint.site_address);
         seeds.retain(|&seed| seed != local.endpoint.site_address);
         Self {
             state_version: 0,
             state_change_version: 0,
             bypass_version: 0,
             join_status: JoinStatus::Joining,
+            join: join::Join::new(local.role, is_seed),
             join_error: None,
             has_accepted_keys: false,
             rejections: Default::default(),
@@ -491,49 +492,6 @@ impl Membership {
                 let request = self.requests.entry(address).or_default();
                 request.suspects = request.suspects.max(SuspectSelection::New);
             }
-        }
-    }
-
-    /// A seed that restarts may know no other member, so the others keep contacting it.
-    fn contact_seeds(&mut self) {
-        if self.tick_count == SEED_WARNING_TICKS && !self.seeds.is_empty() && self.peers.is_empty()
-        {
-            tracing::warn!(
-                seeds = ?self.seeds,
-                "no member in site.seeds answers; check that one is running, that its UDP port is open, and that it has the same keyring"
-            );
-        }
-        if self.join_status == JoinStatus::Joined && !self.tick_count.is_multiple_of(3) {
-            return;
-        }
-        for &seed in &self.seeds {
-            if !self.peers.get(&seed).is_some_and(Peer::is_heard) && self.may_contact_seed(seed) {
-                self.requests.entry(seed).or_default().includes_discovery = true;
-            }
-        }
-    }
-
-    fn advance_join(&mut self) {
-        if self.join_status != JoinStatus::Joining || self.deaths.is_reporter {
-            return;
-        }
-        let local_address = self.local.endpoint.site_address;
-        let mut is_checked =
-            self.has_member_list || self.seeds.is_empty() || self.tick_count > JOIN_TIMEOUT_TICKS;
-        for (&site_address, peer) in &self.peers {
-            if peer.info.role != self.local.role || self.local.role == Role::Router {
-                continue;
-            }
-            // Of two nodes that are both joining, the lower address keeps the server ID.
-            if peer.is_heard() && (peer.has_joined() || site_address < local_address) {
-                self.join_status = JoinStatus::Duplicate { site_address };
-                return;
-            }
-            is_checked &= peer.is_resolved();
-        }
-        if is_checked {
-            self.join_status = JoinStatus::Joined;
-            self.announce_change();
         }
     }
 

@@ -106,7 +106,7 @@ impl MemberInfo {
 /// The progress of the local member's join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JoinStatus {
-    /// It is checking its server ID. No other member's table includes it yet.
+    /// It is looking for the site, or checking its server ID. No other member's table includes it yet.
     Joining,
     /// It is a member.
     Joined,

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use crate::{Instant, timing};
+use crate::Instant;
 
-/// An interval up to this length is that of the samples, and not that of the packets.
-const SAMPLE_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL;
 /// A longer interval counts as this long, so that an idle night does not dominate the mean.
 const MAX_INTERVAL: Duration = Duration::from_secs(2);
 /// The inverse of the weight of the latest interval in the mean.
@@ -22,13 +20,14 @@ pub struct ArrivalIntervals {
 }
 
 impl ArrivalIntervals {
-    /// Records a sample, in which the latest packet had arrived at `arrival_time`.
-    pub fn record_arrival(&mut self, arrival_time: Instant) {
+    /// Records a sample, in which the latest packet had arrived at `arrival_time`. A gap of up to
+    /// `sample_interval` is that of the samples, and not that of the packets.
+    pub fn record_arrival(&mut self, arrival_time: Instant, sample_interval: Duration) {
         if self.latest_arrival < Some(arrival_time)
             && let Some(previous) = self.latest_arrival.replace(arrival_time)
         {
             let interval = (arrival_time - previous)
-                .saturating_sub(SAMPLE_INTERVAL)
+                .saturating_sub(sample_interval)
                 .min(MAX_INTERVAL);
             self.mean_interval =
                 (self.mean_interval * (SMOOTHING_DIVISOR - 1) + interval) / SMOOTHING_DIVISOR;
@@ -56,8 +55,8 @@ mod tests {
         for (interval_ms, expected_ms) in [(5_000, 6_000), (300, 3_200), (100, 1_000)] {
             for _ in 0..200 {
                 now += Duration::from_millis(interval_ms);
-                intervals.record_arrival(now);
-                intervals.record_arrival(now);
+                intervals.record_arrival(now, Duration::from_millis(100));
+                intervals.record_arrival(now, Duration::ZERO);
             }
             let period = intervals.compute_quiet_period(Duration::from_secs(1));
             assert_eq!(period.as_millis(), expected_ms);

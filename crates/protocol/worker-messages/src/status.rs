@@ -77,7 +77,9 @@ pub struct GroupStatus {
 /// The client packets that reach the worker.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct IngressStatus {
-    /// When a client packet last arrived at the node's own socket on the service address.
+    /// Whether anything has arrived at the node's own socket on the service address.
+    pub has_service_traffic: bool,
+    /// When a packet with a connection ID of this site last did. Junk has none.
     pub last_service_packet: Option<Instant>,
     /// When a client packet last arrived through the tunnel, from a router or a peer.
     pub last_tunnel_packet: Option<Instant>,

@@ -272,6 +272,7 @@ impl<A: Application> Worker<A> {
                 can_hold_groups: self.groups.directory.can_hold_groups(),
             },
             ingress: IngressStatus {
+                has_service_traffic: self.has_service_traffic,
                 last_service_packet: self.last_service_packet,
                 last_tunnel_packet: self.last_tunnel_packet,
                 unresolved_ids: self.handoff.list_unresolved_ids(),

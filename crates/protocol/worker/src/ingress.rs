@@ -26,7 +26,9 @@ impl<A: Application> Worker<A> {
         output: &mut impl Output,
     ) {
         let last_service_packet = self.last_service_packet.take();
+        let has_service_traffic = self.has_service_traffic;
         self.handle_service_datagrams(now, datagrams, output);
+        self.has_service_traffic = has_service_traffic;
         let arrival_time = std::mem::replace(&mut self.last_service_packet, last_service_packet);
         self.last_tunnel_packet = arrival_time.or(self.last_tunnel_packet);
     }

@@ -109,6 +109,7 @@ pub struct Worker<A: Application> {
     drain_close_count: u64,
     usage: Usage,
     balancer: Option<Balancer>,
+    has_service_traffic: bool,
     last_service_packet: Option<Instant>,
     last_tunnel_packet: Option<Instant>,
 }
@@ -174,6 +175,7 @@ impl<A: Application> Worker<A> {
             usage: Usage::default(),
             undelivered: Default::default(),
             balancer: None,
+            has_service_traffic: false,
             last_service_packet: None,
             last_tunnel_packet: None,
             handoff_wait: HandoffWait::default(),
@@ -363,7 +365,10 @@ impl<A: Application> Worker<A> {
             datagrams,
             |(_, _, bytes)| Some(bytes),
             |worker, (client_address, ecn, bytes), id| {
-                worker.last_service_packet = Some(now);
+                worker.has_service_traffic = true;
+                if id.is_some() {
+                    worker.last_service_packet = Some(now);
+                }
                 let arrival = Arrival::new(client_address, ecn);
                 worker.handle_client_packet(now, Packet { arrival, bytes }, id, output);
             },

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, Validation, require, require_range};
 use crate::file::{ConfigFile, load_config, save_config};
+use crate::router::RouterDrainConfig;
 use crate::site::get_default_worker_count;
 use crate::{
     FastPathConfig, HandoffConfig, ReplyMode, Role, ServiceConfig, SiteConfig, SiteCredentialFiles,
@@ -195,27 +196,37 @@ pub struct DrainConfig {
     /// In `direct` mode, how long no client packet must arrive before the node is safe to stop.
     #[serde(with = "crate::duration")]
     pub balancer_quiet_period: Duration,
+    /// The longest time after SIGTERM for which an empty node waits for that.
+    #[serde(with = "crate::duration")]
+    #[serde(skip_serializing_if = "is_default_balancer_timeout")]
+    pub balancer_timeout: Duration,
 }
 
 impl Default for DrainConfig {
     fn default() -> Self {
+        let balancer = RouterDrainConfig::default();
         Self {
             min_serving_nodes: 1,
             timeout: Duration::from_secs(30),
-            balancer_quiet_period: Duration::from_secs(1),
+            balancer_quiet_period: balancer.balancer_quiet_period,
+            balancer_timeout: balancer.balancer_timeout,
         }
     }
+}
+
+/// Release 0.1.1 refuses a file with the key.
+fn is_default_balancer_timeout(timeout: &Duration) -> bool {
+    *timeout == DrainConfig::default().balancer_timeout
 }
 
 impl DrainConfig {
     fn validate(&self) -> Validation {
         require_range("drain.min_serving_nodes", self.min_serving_nodes, 1, 65535)?;
-        require_range(
-            "drain.balancer_quiet_period",
-            self.balancer_quiet_period,
-            Duration::ZERO,
-            Duration::from_secs(600),
-        )?;
+        let balancer = RouterDrainConfig {
+            balancer_quiet_period: self.balancer_quiet_period,
+            balancer_timeout: self.balancer_timeout,
+        };
+        balancer.validate()?;
         require_range(
             "drain.timeout",
             self.timeout,

@@ -142,6 +142,14 @@ impl SiteConfig {
         addresses.filter(is_alias).collect()
     }
 
+    /// Whether `seeds` is empty or names this member, which may then start a site alone.
+    pub fn is_own_seed(&self) -> bool {
+        let mut addresses = (self.seeds.iter()).flat_map(|seed| seed.resolve().unwrap_or_default());
+        self.seeds.is_empty()
+            || addresses.any(|seed| [self.address, self.reachable_address()].contains(&seed))
+            || !self.list_seed_aliases().is_empty()
+    }
+
     /// The largest UDP payload that fits in `mtu`.
     pub fn max_datagram_size(&self) -> usize {
         let ip_header_size = if self.address.is_ipv4() { 20 } else { 40 };

@@ -62,6 +62,11 @@ pub enum Error {
         "the node has stopped, and discarded input of {0} connections that the application had not passed on"
     )]
     DiscardedInput(u64),
+    /// The node has stopped while a balancer still sent it the packets of other nodes' clients.
+    #[error(
+        "the node has stopped after drain.balancer_timeout = {0:?}, and cut off the clients that the balancer still sends to it; check that the balancer follows /ready"
+    )]
+    BalancerTimeout(std::time::Duration),
     /// An operator has told the site that this process is dead, so its clients have been reset.
     #[error("this process was declared dead by `declare-dead`; start the node again")]
     DeclaredDead,

@@ -48,7 +48,6 @@ mod error;
 mod exit_proof;
 #[cfg(feature = "failpoints")]
 mod failpoints;
-mod known_nodes_file;
 mod logging;
 mod mailbox;
 mod metrics;
@@ -58,6 +57,7 @@ mod process;
 mod reporter;
 mod settings;
 mod shared;
+mod state_files;
 mod takeover;
 mod worker;
 

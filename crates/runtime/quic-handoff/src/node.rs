@@ -14,10 +14,10 @@ use quic_handoff_routing::Incarnation;
 use quic_handoff_types::Random;
 
 use crate::control::{ControlThread, Event, Requester};
-use crate::known_nodes_file::KnownNodesFile;
 use crate::mailbox::create_mailbox;
 use crate::settings::Settings;
 use crate::shared::{Monitor, Shared};
+use crate::state_files::StateFiles;
 use crate::worker::WorkerThreads;
 use crate::{ApplicationError, Error, admin_api, takeover};
 
@@ -119,13 +119,13 @@ impl Node {
         if uses_groups {
             controller.set_seed_aliases(settings.list_seed_aliases());
         }
-        let mut known_nodes_file = None;
-        // The successor of an upgrade takes over the file of the old node.
-        if uses_groups && role != Role::Interim {
-            let (file, nodes) = KnownNodesFile::open(config_path, &settings.config)?;
-            controller.restore_known_nodes(nodes);
-            known_nodes_file = Some(file);
+        if settings.config.site.is_own_seed() {
+            controller.set_is_seed();
         }
+        // The successor of an upgrade takes over the files of the old node.
+        let open_files =
+            || StateFiles::open(config_path, &settings.config, uses_groups, &mut controller);
+        let state_files = (role != Role::Interim).then(open_files).transpose()?;
         let shared = Arc::new(Shared {
             config_path: std::path::absolute(config_path)?,
             application,
@@ -170,7 +170,7 @@ impl Node {
             .name("control".into())
             .spawn(move || {
                 let _resources = (workers, listener, monitoring_server);
-                control_thread.run(known_nodes_file.as_ref())
+                control_thread.run(state_files.as_ref())
             })?;
         Ok(Self {
             handle: NodeHandle(shared),

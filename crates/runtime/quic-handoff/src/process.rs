@@ -20,7 +20,8 @@ use crate::{ApplicationError, Error, Node, NodeHandle};
 /// `QUIC_HANDOFF_LOG_FORMAT` say. Signals:
 ///
 /// - SIGTERM or SIGINT drains the node, and then returns. Connections that no peer has taken
-///   within `drain.timeout` are closed.
+///   within `drain.timeout` are closed. While a balancer still uses the node, it forwards packets
+///   for up to `drain.balancer_timeout`.
 /// - A second SIGINT closes nothing and returns at once.
 /// - SIGHUP reloads the configuration, certificates and keyrings.
 pub fn run_node<A: Application>(

@@ -229,6 +229,7 @@ impl Settings {
     pub(crate) fn get_drain_policy(&self) -> DrainPolicy {
         DrainPolicy {
             min_serving_nodes: self.config.drain.min_serving_nodes,
+            balancer_timeout: self.config.drain.balancer_timeout,
             balancer_quiet_period: self.config.drain.balancer_quiet_period,
             min_duration: self.config.handoff.drain_duration.unwrap_or_default(),
         }

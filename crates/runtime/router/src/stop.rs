@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use quic_handoff_config::RouterDrainConfig;
-use quic_handoff_types::{ArrivalIntervals, Instant};
+use quic_handoff_types::{ArrivalIntervals, Instant, timing};
 
 /// A router that no balancer needs exits once it has forwarded nothing for this long.
 const IDLE_PERIOD: Duration = Duration::from_millis(300);
@@ -63,7 +63,8 @@ impl StopTimer {
     pub(crate) fn record_traffic(&mut self, now: Instant, traffic: Traffic) {
         let previous = std::mem::replace(&mut self.traffic, traffic);
         if traffic.client_packet_count != previous.client_packet_count {
-            self.client_arrivals.record_arrival(now);
+            self.client_arrivals
+                .record_arrival(now, timing::HEARTBEAT_INTERVAL);
         }
         if traffic.forwarded_count != previous.forwarded_count {
             self.last_forward_time = now;

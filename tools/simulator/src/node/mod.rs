@@ -527,6 +527,7 @@ pub(crate) fn get_capacity(scenario: &Scenario, server_id: u16) -> u32 {
 fn create_drain_policy(scenario: &Scenario) -> DrainPolicy {
     DrainPolicy {
         min_serving_nodes: 1,
+        balancer_timeout: Duration::from_secs(120),
         balancer_quiet_period: scenario.routing_lag + QUIET_PERIOD_MARGIN,
         min_duration: Duration::ZERO,
     }

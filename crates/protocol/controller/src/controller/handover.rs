@@ -16,6 +16,7 @@ use crate::stop_conditions::may_have_balancer;
 const POLICY: DrainPolicy = DrainPolicy {
     min_serving_nodes: 1,
     balancer_quiet_period: Duration::from_millis(20),
+    balancer_timeout: Duration::ZERO,
     min_duration: Duration::ZERO,
 };
 

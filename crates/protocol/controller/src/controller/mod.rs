@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPhase, DrainPlan, DrainProgress, NodeState};
-use quic_handoff_membership::{JoinStatus, Membership};
+use quic_handoff_membership::{JoinStatus, KnownMembers, Membership};
 use quic_handoff_routing::{GsoBatch, Incarnation, MemberState, OpenError, SiteKeyring};
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, ReplyMode, ServerId};
@@ -90,6 +90,21 @@ impl Controller {
         if let Some(groups) = &mut self.groups {
             groups.seed_aliases = addresses;
         }
+    }
+
+    /// See [`Membership::set_is_seed`].
+    pub fn set_is_seed(&mut self) {
+        self.site.membership.set_is_seed();
+    }
+
+    /// See [`Membership::restore_known_members`].
+    pub fn restore_known_members(&mut self, members: KnownMembers) {
+        self.site.membership.restore_known_members(members);
+    }
+
+    /// See [`Membership::poll_known_members`].
+    pub fn poll_known_members(&mut self) -> Option<KnownMembers> {
+        self.site.membership.poll_known_members()
     }
 
     /// Sets the last result of [`poll_known_nodes`](Self::poll_known_nodes) in the node's earlier
@@ -220,8 +235,13 @@ impl Controller {
             ));
         }
         if let Some(drain) = &mut self.drain {
-            drain.force_shutdown(now + timeout);
+            drain.force_shutdown(now + timeout, now + self.site.policy.balancer_timeout);
         }
+    }
+
+    /// Whether a shutdown has ended while a balancer still sent this node the packets of clients.
+    pub fn has_cut_off_clients(&self) -> bool {
+        self.drain.as_ref().is_some_and(Drain::has_cut_off_clients)
     }
 
     /// Makes [`plan_drain`](Self::plan_drain) check its targets again, as a drain would.

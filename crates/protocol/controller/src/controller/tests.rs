@@ -53,6 +53,13 @@ struct TestNode {
     dependency_errors: Vec<String>,
 }
 
+impl TestNode {
+    fn receive_from_balancer(&mut self, now: Instant) {
+        let ingress = &mut self.status.ingress;
+        (ingress.has_service_traffic, ingress.last_service_packet) = (true, Some(now));
+    }
+}
+
 fn get_address(index: usize) -> SocketAddr {
     SocketAddr::from(([10, 0, 0, 1], 4000 + 16 * index as u16))
 }
@@ -107,6 +114,7 @@ impl Site {
                     policy: DrainPolicy {
                         min_serving_nodes: 1,
                         balancer_quiet_period: Duration::from_secs(1),
+                        balancer_timeout: Duration::from_secs(20),
                         min_duration: Duration::ZERO,
                     },
                 };
@@ -519,7 +527,7 @@ fn simultaneous_shutdowns_leave_enough_serving_nodes_for_every_connection() {
 fn clock_jump_does_not_count_towards_the_balancer_quiet_period() {
     let mut site = Site::start(&[100, 0], |_, config| config.reply_mode = ReplyMode::Direct);
     site.start_drain(0, DrainOptions::default());
-    site.nodes[0].status.ingress.last_service_packet = Some(site.now);
+    site.nodes[0].receive_from_balancer(site.now);
     site.run_for(Duration::from_millis(600));
     site.now += Duration::from_secs(5);
     let safe_to_stop_ms = site.wait_for_drain(0).safe_to_stop_ms.unwrap();
@@ -548,7 +556,7 @@ fn direct_node_waits_until_balancer_traffic_stops() {
     let mut site = Site::start(&[100, 0], |_, config| config.reply_mode = ReplyMode::Direct);
     site.start_drain(0, DrainOptions::default());
     for _ in 0..6 {
-        site.nodes[0].status.ingress.last_service_packet = Some(site.now);
+        site.nodes[0].receive_from_balancer(site.now);
         site.run_for(Duration::from_millis(500));
     }
     let safe_to_stop_ms = site.wait_for_drain(0).safe_to_stop_ms.unwrap();

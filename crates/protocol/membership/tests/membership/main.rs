@@ -4,6 +4,7 @@ mod altered_heartbeats;
 mod cut_links;
 mod deaths;
 mod join_validation;
+mod joins;
 mod large_sites;
 mod load;
 mod membership;

@@ -25,12 +25,12 @@ use quic_handoff_worker_messages::Status;
 
 use crate::Error;
 use crate::exit_proof::InterimProver;
-use crate::known_nodes_file::KnownNodesFile;
 use crate::metrics::Metrics;
 use crate::node::Supervision;
 use crate::peer_link::dial_peer;
 use crate::settings::Settings;
 use crate::shared::Shared;
+use crate::state_files::StateFiles;
 use crate::worker::{Message, SocketCounters};
 pub(crate) use requests::MAX_WAIT;
 use requests::PendingRequest;
@@ -152,7 +152,7 @@ impl ControlThread {
     }
 
     /// Runs until the node has shut down, is aborted or fails.
-    pub(crate) fn run(mut self, known_nodes_file: Option<&KnownNodesFile>) -> Result<(), Error> {
+    pub(crate) fn run(mut self, state_files: Option<&StateFiles>) -> Result<(), Error> {
         let _span = self.shared.create_span().entered();
         let endpoint = self.shared.hello.endpoint;
         tracing::info!(site_address = %endpoint.site_address, incarnation = %endpoint.incarnation, workers = endpoint.worker_count, application = self.shared.application.name, "joining the site");
@@ -173,8 +173,8 @@ impl ControlThread {
             self.expire_reservation(now);
             let previous_table = self.controller.membership().table().clone();
             self.controller.handle_timeout(now);
-            if let Some((file, nodes)) = known_nodes_file.zip(self.controller.poll_known_nodes()) {
-                file.save(nodes);
+            if let Some(files) = state_files {
+                files.save_changes(&mut self.controller);
             }
             self.publish_state();
             self.answer_requests(now);
@@ -195,17 +195,17 @@ impl ControlThread {
             if self.controller.membership().is_declared_dead() {
                 return Err(Error::DeclaredDead);
             }
-            if self.is_shutting_down
-                && self
-                    .controller
-                    .drain_phase()
-                    .is_some_and(DrainPhase::is_finished)
-            {
+            let is_finished = (self.controller.drain_phase()).is_some_and(DrainPhase::is_finished);
+            let is_joining = self.controller.membership().join_status() == JoinStatus::Joining;
+            if self.is_shutting_down && (is_finished || is_joining) {
                 tracing::info!("stopping");
                 if self.shared.has_application_panicked.load(Ordering::Relaxed) {
                     return Err(Error::Panic("worker"));
                 }
                 return match self.count_discarded_inputs(now) {
+                    0 if self.controller.has_cut_off_clients() => Err(Error::BalancerTimeout(
+                        self.shared.get_settings().config.drain.balancer_timeout,
+                    )),
                     0 => Ok(()),
                     count => Err(Error::DiscardedInput(count)),
                 };
@@ -319,7 +319,9 @@ impl ControlThread {
         let drain = &self.shared.get_settings().config.drain;
         tracing::info!(timeout = ?drain.timeout, "draining in order to stop; a second SIGINT stops the node at once");
         self.notify_supervisor("STOPPING=1");
-        self.notify_stop_timeout(drain.timeout + drain.balancer_quiet_period);
+        self.notify_stop_timeout(
+            (drain.timeout + drain.balancer_quiet_period).max(drain.balancer_timeout),
+        );
         self.is_shutting_down = true;
         if self.shared.lock_process().has_had_peer {
             self.controller.inherit_peer();
@@ -340,7 +342,7 @@ impl ControlThread {
         if self.is_shutting_down && progress_time >= self.next_extension_time {
             self.next_extension_time = progress_time + EXTENSION_INTERVAL;
             let drain = &self.shared.get_settings().config.drain;
-            self.notify_stop_timeout(drain.balancer_quiet_period);
+            self.notify_stop_timeout(drain.balancer_quiet_period.max(drain.balancer_timeout));
         }
     }
 

@@ -25,6 +25,7 @@ pub(crate) fn create_interim_config(config: &NodeConfig) -> Result<NodeConfig, E
     // The site has as many serving machines without it.
     interim.drain.min_serving_nodes = 0;
     interim.drain.balancer_quiet_period = BALANCER_QUIET_PERIOD;
+    interim.drain.balancer_timeout = Duration::ZERO;
     Ok(interim)
 }
 

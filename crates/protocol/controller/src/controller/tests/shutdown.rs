@@ -25,6 +25,58 @@ fn one_node_serves_for_the_shutdowns_of_a_cordoned_site() {
     }
 }
 
+/// Node 0 gets SIGTERM with a `drain.timeout` of 3 s. A client packet arrives at its service address
+/// after each `interval`, until `removal_delay` after the signal. Returns the seconds until the exit.
+fn shut_down_behind_balancer(site: &mut Site, interval: Duration, removal_delay: Duration) -> u64 {
+    let (start_time, mut packet_time) = (site.now + 10 * interval, site.now);
+    while !(site.nodes[0].controller.drain_phase()).is_some_and(DrainPhase::is_finished) {
+        if site.now >= start_time {
+            (site.nodes[0].controller).start_shutdown(site.now, Duration::from_secs(3));
+        }
+        if packet_time <= site.now && site.now <= start_time + removal_delay {
+            site.nodes[0].receive_from_balancer(site.now);
+            packet_time += interval;
+        }
+        site.run_step();
+    }
+    (site.now - start_time).as_secs()
+}
+
+#[test]
+fn empty_node_forwards_until_the_balancer_has_removed_it_or_reports_the_timeout() {
+    for (interval_ms, removal_s, expected) in [
+        (10, 10, (11, false)),
+        (2_000, 10, (16, false)),
+        (10, 100, (20, true)),
+    ] {
+        let mut site = Site::start(&[100, 0], |_, config| config.reply_mode = ReplyMode::Direct);
+        let (interval, delay) = (
+            Duration::from_millis(interval_ms),
+            Duration::from_secs(removal_s),
+        );
+        let exit_s = shut_down_behind_balancer(&mut site, interval, delay);
+        assert_eq!(
+            (exit_s, site.nodes[0].controller.has_cut_off_clients()),
+            expected
+        );
+        site.run_for(Duration::from_millis(100));
+        site.nodes[0].is_paused = true;
+        site.run_for(Duration::from_secs(2));
+        assert_eq!(
+            site.nodes[1].controller.membership().count_silent_nodes(),
+            0
+        );
+    }
+}
+
+#[test]
+fn only_node_does_not_wait_for_the_balancer_timeout() {
+    let mut site = Site::start(&[100], |_, config| config.reply_mode = ReplyMode::Direct);
+    let (interval, delay) = (Duration::from_millis(10), Duration::from_secs(100));
+    assert!(shut_down_behind_balancer(&mut site, interval, delay) < 10);
+    assert!(!site.nodes[0].controller.has_cut_off_clients());
+}
+
 #[test]
 fn pause_does_not_end_the_wait_for_input() {
     let mut site = Site::start(&[1, 0], |_, _| {});
