@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use h3::proto::varint::VarInt;
 use quic_handoff_application::{
-    Address, Connection, ConnectionKey, DatagramError, Direction, GroupError, Incoming, MessageId,
-    ServerId, StreamError, StreamId,
+    Address, Connection, ConnectionKey, DatagramError, DatagramExpiry, Direction, GroupError,
+    Incoming, MessageId, PathStatistics, ServerId, StreamError, StreamId,
 };
 use quic_handoff_http3::{Endpoint, encode_integers};
 use smallvec::SmallVec;
@@ -90,6 +90,10 @@ impl Connection for SessionHandle<'_, '_> {
 
     fn round_trip_time(&self) -> Duration {
         self.connection.round_trip_time()
+    }
+
+    fn path_statistics(&self) -> PathStatistics {
+        self.connection.path_statistics()
     }
 
     fn age(&self) -> Duration {
@@ -177,6 +181,14 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn send_datagram(&mut self, parts: &[&[u8]]) -> Result<(), DatagramError> {
+        self.send_datagram_with_expiry(parts, DatagramExpiry::default())
+    }
+
+    fn send_datagram_with_expiry(
+        &mut self,
+        parts: &[&[u8]],
+        expiry: DatagramExpiry,
+    ) -> Result<(), DatagramError> {
         self.session.admit(self.endpoint, self.connection);
         let limit = self.max_datagram_size().ok_or(DatagramError::Unsupported)?;
         let length = parts.iter().map(|part| part.len()).sum();
@@ -188,7 +200,8 @@ impl Connection for SessionHandle<'_, '_> {
         quarter_id.encode(&mut &mut prefix[..]);
         let mut all_parts = SmallVec::<[&[u8]; 8]>::from_elem(&prefix[..quarter_id.size()], 1);
         all_parts.extend_from_slice(parts);
-        self.connection.send_datagram(&all_parts)
+        self.connection
+            .send_datagram_with_expiry(&all_parts, expiry)
     }
 
     fn has_datagram_capacity(&self, length: usize) -> bool {

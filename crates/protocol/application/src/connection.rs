@@ -2,8 +2,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::{
-    Address, ConnectionKey, DatagramError, GroupError, Incoming, MessageId, ServerId, StreamError,
-    StreamId,
+    Address, ConnectionKey, DatagramError, DatagramExpiry, GroupError, Incoming, MessageId,
+    PathStatistics, ServerId, StreamError, StreamId,
 };
 
 /// A running connection, as the application sees it.
@@ -69,6 +69,13 @@ pub trait Connection {
     /// The smoothed round-trip time.
     fn round_trip_time(&self) -> Duration;
 
+    /// The round trip, loss and congestion window of the client's path, and the datagram queue.
+    fn path_statistics(&self) -> PathStatistics {
+        let mut statistics = PathStatistics::default();
+        statistics.round_trip_time = self.round_trip_time();
+        statistics
+    }
+
     /// The time since the connection began. This clock moves with the connection, so its readings
     /// can be saved as they are.
     fn age(&self) -> Duration;
@@ -125,8 +132,18 @@ pub trait Connection {
     /// The longest datagram that fits the path, or `None` if the client accepts no datagrams.
     fn max_datagram_size(&self) -> Option<usize>;
 
-    /// Queues one unreliable datagram, the concatenation of `parts`.
+    /// Queues one unreliable datagram, the concatenation of `parts`. It expires
+    /// [on a path that is too slow](DatagramExpiry::OnSlowPath).
     fn send_datagram(&mut self, parts: &[&[u8]]) -> Result<(), DatagramError>;
+
+    /// Like [`send_datagram`](Self::send_datagram), with another `expiry`.
+    fn send_datagram_with_expiry(
+        &mut self,
+        parts: &[&[u8]],
+        _expiry: DatagramExpiry,
+    ) -> Result<(), DatagramError> {
+        self.send_datagram(parts)
+    }
 
     /// Whether [`send_datagram`](Self::send_datagram) can queue `length` bytes without dropping an
     /// earlier datagram.

@@ -23,5 +23,6 @@ pub use group::{Group, JoinError, MAX_GROUP_NAME_LENGTH, Members, Notice};
 pub use message::{Address, Delivery, GroupError, MAX_MESSAGE_LENGTH, MessageId};
 pub use metrics::{MetricFamily, MetricKind, Metrics};
 pub use quic_handoff_types::{
-    ConnectionKey, DatagramError, Incoming, Instant, ServerId, StreamError, StreamId, WorkerId,
+    ConnectionKey, DatagramError, DatagramExpiry, Incoming, Instant, PathStatistics, ServerId,
+    StreamError, StreamId, WorkerId,
 };

@@ -143,6 +143,8 @@ pub struct Counters {
     pub site_datagram_gaps: (u64, u64),
     /// DATAGRAM frames that a full queue or a smaller path MTU made a connection drop.
     pub dropped_datagram_frames: u64,
+    /// Application datagrams that expired before they could be sent.
+    pub expired_datagram_frames: u64,
     /// Stateless resets sent.
     pub stateless_resets: u64,
     /// Retry, Version Negotiation and refusal packets sent.

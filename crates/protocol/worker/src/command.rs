@@ -301,6 +301,7 @@ impl<A: Application> Worker<A> {
             node_load: Some(self.handoff.capacity().sum_node_load()),
             counters: quic_handoff_worker_messages::Counters {
                 dropped_datagram_frames: self.core.transport.buffers.dropped_datagram_count,
+                expired_datagram_frames: self.core.transport.buffers.expired_datagram_count,
                 site_datagram_gaps: self.receiver.count_gaps(),
                 query_panics: self.core.query_panics.sum_counts(),
                 ..self.core.counters

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_application::{
-    self as application, Address, DatagramError, Direction, GroupError, Incoming, MessageId,
-    Shutdown, StreamError,
+    self as application, Address, DatagramError, DatagramExpiry, Direction, GroupError, Incoming,
+    MessageId, PathStatistics, Shutdown, StreamError,
 };
 use quic_handoff_transport::{self as transport, BufferPool};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, StreamId};
@@ -67,6 +67,10 @@ impl application::Connection for ConnectionHandle<'_> {
         self.transport.round_trip_time()
     }
 
+    fn path_statistics(&self) -> PathStatistics {
+        self.transport.path_statistics(self.now)
+    }
+
     fn age(&self) -> Duration {
         self.metadata.compute_age(self.now)
     }
@@ -125,7 +129,15 @@ impl application::Connection for ConnectionHandle<'_> {
     }
 
     fn send_datagram(&mut self, parts: &[&[u8]]) -> Result<(), DatagramError> {
-        self.transport.send_datagram(parts, self.buffers)
+        self.send_datagram_with_expiry(parts, DatagramExpiry::default())
+    }
+
+    fn send_datagram_with_expiry(
+        &mut self,
+        parts: &[&[u8]],
+        expiry: DatagramExpiry,
+    ) -> Result<(), DatagramError> {
+        (self.transport).send_datagram_with_expiry(self.now, parts, expiry, self.buffers)
     }
 
     fn has_datagram_capacity(&self, length: usize) -> bool {

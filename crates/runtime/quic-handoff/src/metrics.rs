@@ -411,6 +411,11 @@ fn collect_connection_counters(controller: &Controller, drains: &DrainTotals) ->
             sum(|status| status.counters.dropped_datagram_frames),
         ),
         Metric::new(
+            "expired_datagram_frames",
+            "Application datagrams that expired before they could be sent",
+            sum(|status| status.counters.expired_datagram_frames),
+        ),
+        Metric::new(
             "application_panics",
             "Panics of the application that had no connection to close",
             sum(|status| status.counters.application_panics),

@@ -1,21 +1,26 @@
-//! The backend's datagrams that wait for a frozen connection, or for room in its queue.
+//! The backend's datagrams that wait for a frozen connection, or for room in its queue. They
+//! enter that queue with their age, and expire there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quic_handoff_application::{Connection, ConnectionKey, Instant};
+use quic_handoff_application::{Connection, ConnectionKey, DatagramExpiry, Instant};
 
 use crate::protocol::{DatagramQueue, DropCounts, DropReason};
 
-/// A burst has this long to fit the client's congestion window. Later it is of no use in real time.
-const MAX_AGE: Duration = Duration::from_secs(1);
 const MAX_BYTES: usize = 4 << 20;
 /// The least time between attempts to empty the queues.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
+struct Backlog {
+    datagrams: DatagramQueue,
+    is_path_too_slow: bool,
+}
+
+#[derive(Default)]
 pub(super) struct Backlogs {
-    queues: BTreeMap<ConnectionKey, DatagramQueue>,
+    queues: BTreeMap<ConnectionKey, Backlog>,
     retry_at: Instant,
     pub drops: DropCounts,
 }
@@ -32,11 +37,12 @@ impl Backlogs {
     ) {
         if let Some(connection) = connection
             && !self.queues.contains_key(&key)
-            && try_send(connection, payload, &mut self.drops)
+            && try_send(connection, payload, Duration::ZERO, &mut self.drops)
         {
             return;
         }
-        let dropped_count = (self.queues.entry(key).or_default()).push(now, payload, MAX_BYTES);
+        let dropped_count =
+            (self.queues.entry(key).or_default().datagrams).push(now, payload, MAX_BYTES);
         self.drops.add(DropReason::QueueFull, dropped_count);
     }
 
@@ -56,33 +62,50 @@ impl Backlogs {
         }
     }
 
-    /// Sends the waiting datagrams that fit, and drops those that are too old.
-    pub fn resume(&mut self, now: Instant, connection: &mut dyn Connection) {
-        let Some(queue) = self.queues.get_mut(&connection.key()) else {
+    /// Sends the waiting datagrams that fit.
+    pub fn resume(&mut self, connection: &mut dyn Connection) {
+        let Some(backlog) = self.queues.get_mut(&connection.key()) else {
             return;
         };
-        while let Some((arrival_time, payload)) = queue.peek() {
-            if !try_send(connection, payload, &mut self.drops) {
-                if now < arrival_time + MAX_AGE {
-                    return;
-                }
-                self.drops.add(DropReason::QueueFull, 1);
+        // `list_due_keys` keeps it current while any datagram waits.
+        let now = self.retry_at - RETRY_INTERVAL;
+        while let Some((arrival_time, payload)) = backlog.datagrams.peek() {
+            if !try_send(connection, payload, now - arrival_time, &mut self.drops) {
+                backlog.is_path_too_slow = connection.path_statistics().is_too_slow;
+                return;
             }
-            queue.pop();
+            backlog.datagrams.pop();
         }
         self.queues.remove(&connection.key());
     }
 
+    /// Returns the datagrams that are worth passing to another owner. They would lose their age on
+    /// the way, so a path that is too slow gets none: the connection's own queue is full.
     pub fn remove(&mut self, key: ConnectionKey) -> DatagramQueue {
-        self.queues.remove(&key).unwrap_or_default()
+        let backlog = self.queues.remove(&key).unwrap_or_default();
+        if backlog.is_path_too_slow {
+            self.drops.add(DropReason::Expired, backlog.datagrams.len());
+            return DatagramQueue::default();
+        }
+        backlog.datagrams
     }
 }
 
 /// Returns `false` if the datagram must wait.
 #[inline]
-fn try_send(connection: &mut dyn Connection, payload: &[u8], drops: &mut DropCounts) -> bool {
+fn try_send(
+    connection: &mut dyn Connection,
+    payload: &[u8],
+    age: Duration,
+    drops: &mut DropCounts,
+) -> bool {
     let has_capacity = connection.has_datagram_capacity(payload.len());
-    if has_capacity && connection.send_datagram(&[payload]).is_err() {
+    let expiry = DatagramExpiry::OnSlowPath { age };
+    if has_capacity
+        && connection
+            .send_datagram_with_expiry(&[payload], expiry)
+            .is_err()
+    {
         drops.add(DropReason::TooLong, 1);
     }
     has_capacity

@@ -328,7 +328,7 @@ impl Relay {
 
     /// Sends the waiting datagrams of a connection that runs again.
     pub fn resume_backlog(&mut self, connection: &mut dyn Connection) {
-        self.backlogs.resume(Instant::default(), connection);
+        self.backlogs.resume(connection);
     }
 
     /// Sends the waiting datagrams that fit now, and returns the time for the next attempt.
@@ -336,9 +336,7 @@ impl Relay {
         let now = connections.now();
         for key in self.backlogs.list_due_keys(now) {
             // A frozen connection keeps its datagrams until it is activated or removed.
-            let _ = connections.access(key, &mut |_, connection| {
-                self.backlogs.resume(now, connection)
-            });
+            let _ = connections.access(key, &mut |_, connection| self.backlogs.resume(connection));
         }
         self.backlogs.next_timeout()
     }

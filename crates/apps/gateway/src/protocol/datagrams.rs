@@ -62,9 +62,10 @@ pub enum DropReason {
     TooLong,
     BackendError,
     BackendOverflow,
+    Expired,
 }
 
-const LABELS: [&str; 8] = [
+const LABELS: [&str; 9] = [
     "no_session",
     "queue_full",
     "link_down",
@@ -73,6 +74,7 @@ const LABELS: [&str; 8] = [
     "too_long",
     "backend_error",
     "backend_overflow",
+    "expired",
 ];
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Connection, ConnectionKey, Connections, DatagramError, Direction, Incoming, Instant, ServerId,
-    StreamError, StreamId, Unavailable,
+    Connection, ConnectionKey, Connections, DatagramError, DatagramExpiry, Direction, Incoming,
+    Instant, PathStatistics, ServerId, StreamError, StreamId, Unavailable,
 };
 use quic_handoff_gateway::application::GatewayState;
 
@@ -37,6 +37,9 @@ pub struct FakeConnection {
     pub timer: Option<Duration>,
     pub streams: BTreeMap<StreamId, Stream>,
     pub datagrams: Vec<Vec<u8>>,
+    pub last_expiry: Option<DatagramExpiry>,
+    pub is_datagram_queue_full: bool,
+    pub statistics: PathStatistics,
     pub close_code: Option<u64>,
     pub is_closed: bool,
     pub is_webtransport: bool,
@@ -51,6 +54,9 @@ impl FakeConnection {
             timer: None,
             streams: BTreeMap::new(),
             datagrams: Vec::new(),
+            last_expiry: None,
+            is_datagram_queue_full: false,
+            statistics: PathStatistics::default(),
             close_code: None,
             is_closed: false,
             is_webtransport: false,
@@ -171,6 +177,23 @@ impl Connection for FakeConnection {
     fn send_datagram(&mut self, parts: &[&[u8]]) -> Result<(), DatagramError> {
         self.datagrams.push(parts.concat());
         Ok(())
+    }
+
+    fn send_datagram_with_expiry(
+        &mut self,
+        parts: &[&[u8]],
+        expiry: DatagramExpiry,
+    ) -> Result<(), DatagramError> {
+        self.last_expiry = Some(expiry);
+        self.send_datagram(parts)
+    }
+
+    fn has_datagram_capacity(&self, _length: usize) -> bool {
+        !self.is_datagram_queue_full
+    }
+
+    fn path_statistics(&self) -> PathStatistics {
+        self.statistics
     }
 
     fn is_closed(&self) -> bool {

@@ -1,5 +1,6 @@
 //! A minimal HTTP/3 client against the probe application, with a handoff at every step.
 
+mod expiry;
 mod reader;
 mod requests;
 mod session_end;

@@ -19,6 +19,8 @@ pub struct BufferPool {
     free_lists: [Vec<Box<[u8]>>; SIZE_CLASS_COUNT],
     /// The datagrams that the worker's connections have dropped from their queues.
     pub dropped_datagram_count: u64,
+    /// The datagrams that have expired in those queues.
+    pub expired_datagram_count: u64,
     /// When any of those connections last got a packet or was activated.
     pub(crate) last_activity_at: Instant,
 }

@@ -83,10 +83,6 @@ impl Ring {
         prefetch_prefix(storage, length.min(storage.len()));
     }
 
-    pub(crate) fn to_vec(&self) -> Vec<u8> {
-        self.get_slices(0, self.len()).concat()
-    }
-
     /// Removes the bytes after the first `length`, which is not 0.
     pub(crate) fn truncate(&mut self, length: usize) {
         self.length = self.len().min(length) as u32;
@@ -150,7 +146,7 @@ mod tests {
         ring.append(&bytes, pool);
         ring.advance(99_900, pool);
         assert_eq!(
-            (ring.storage.len(), ring.to_vec()),
+            (ring.storage.len(), ring.get_slices(0, ring.len()).concat()),
             (256, bytes[99_900..].to_vec())
         );
         let address = ring.storage.as_ptr();

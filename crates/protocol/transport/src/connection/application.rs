@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quic_handoff_types::{DatagramError, Incoming, StreamError, StreamId};
+use quic_handoff_types::{
+    DatagramError, DatagramExpiry, Incoming, Instant, PathStatistics, StreamError, StreamId,
+};
 
 use super::{CloseReason, Connection};
 use crate::buffer::BufferPool;
@@ -171,11 +173,27 @@ impl Connection {
         frame_size.checked_sub(1 + get_varint_length(frame_size as u64))
     }
 
-    /// Queues one datagram, the concatenation of `parts`. A full queue drops its oldest datagram.
-    #[inline]
+    /// [`Self::send_datagram_with_expiry`] with [`DatagramExpiry::Never`], which needs no clock.
     pub fn send_datagram(
         &mut self,
         parts: &[&[u8]],
+        buffers: &mut BufferPool,
+    ) -> Result<(), DatagramError> {
+        self.send_datagram_with_expiry(
+            buffers.last_activity_at,
+            parts,
+            DatagramExpiry::Never,
+            buffers,
+        )
+    }
+
+    /// Queues one datagram, the concatenation of `parts`. A full queue drops its oldest datagram.
+    #[inline]
+    pub fn send_datagram_with_expiry(
+        &mut self,
+        now: Instant,
+        parts: &[&[u8]],
+        expiry: DatagramExpiry,
         buffers: &mut BufferPool,
     ) -> Result<(), DatagramError> {
         let limit = self.max_datagram_size().ok_or(DatagramError::Unsupported)?;
@@ -185,7 +203,7 @@ impl Connection {
         }
         let overhead = self.recovery.mtu() - limit;
         self.recovery.record_datagram_need(length + overhead);
-        self.datagrams.send(parts, buffers);
+        self.datagrams.send(now, parts, expiry, buffers);
         Ok(())
     }
 
@@ -219,6 +237,14 @@ impl Connection {
     /// The smoothed round-trip time.
     pub fn round_trip_time(&self) -> Duration {
         self.recovery.rtt()
+    }
+
+    /// The measurements of the active path, and the state of the datagram queue.
+    pub fn path_statistics(&self, now: Instant) -> PathStatistics {
+        let mut statistics = self.recovery.path_statistics();
+        self.datagrams
+            .fill_statistics(now, self.recovery.get_round_trip(), &mut statistics);
+        statistics
     }
 
     /// The largest UDP payload that is known to fit the path.

@@ -113,7 +113,7 @@ impl Connection {
             recovery: Some(recovery.to_snapshot(base)),
             ack_frequency: ack_frequency.as_ref().map(|state| state.to_snapshot(base)),
             streams: Some(streams.to_snapshot(progress)),
-            datagrams: Some(datagrams.to_snapshot()),
+            datagrams: Some(datagrams.to_snapshot(base)),
             session: Some(session.to_snapshot()),
             keys: keys.as_ref().map(|keys| keys.to_snapshot(base)),
             local_ids: Some(local_ids.to_snapshot()),
@@ -158,6 +158,7 @@ impl Connection {
         self.are_reset_tokens_changed = true;
         self.recovery.resume(base, now, frozen_for);
         self.streams.set_send_budget(self.recovery.send_budget());
+        self.datagrams.resume(base, now, frozen_for);
         self.idle.rebase_timers(base, now, frozen_for);
         self.paths.postpone_timers(now - base);
         if let Some(keys) = &mut self.keys {
@@ -348,6 +349,7 @@ impl Prepared {
             )?,
             datagrams: Datagrams::from_snapshot(
                 require_present(datagrams, "datagrams")?,
+                base,
                 context.buffers,
             )?,
             session: TlsParameters::from_snapshot(require_present(session, "session")?)?,

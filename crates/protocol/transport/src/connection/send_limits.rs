@@ -37,11 +37,18 @@ impl Connection {
         self.paths.active.send_allowance() < required
     }
 
+    /// Whether stream data precedes the datagrams in the next packet.
+    #[inline]
+    pub(super) fn is_stream_turn(&self) -> bool {
+        self.datagrams.is_stream_turn() && self.streams.has_pending_frames()
+    }
+
     /// Whether the next DATAGRAM frame needs a packet size that only an earlier owner has tested. It does
     /// not wait for that test, and its packet has no stream data, which a smaller path MTU would stall.
     #[inline]
     pub(super) fn is_next_datagram_untested(&self) -> bool {
         self.recovery.is_size_untested(self.recovery.mtu())
+            && !self.is_stream_turn()
             && (self.datagrams.peek_unsent_length()).is_some_and(|length| {
                 let overhead = self.recovery.mtu() - self.max_datagram_size().unwrap_or(0);
                 self.recovery.is_size_untested(length + overhead)

@@ -86,6 +86,10 @@ impl Connection {
                 || self.paths.iter_mut().any(|path| path.has_pending_frames());
         }
 
+        if self.datagrams.has_pending_frames() {
+            (self.datagrams).drop_expired(now, self.recovery.get_round_trip(), context.buffers);
+        }
+
         let (permission, size_limit) = match self.paths.active.is_validated() {
             true => self.check_congestion(now),
             false => self.check_allowance(now)?,
@@ -208,31 +212,42 @@ impl Connection {
         permission: Permission,
     ) -> bool {
         let is_window_limited = permission == Permission::Data && self.paths.active.is_validated();
-        let mut is_written = false;
+        let (is_stream_turn, is_untested) =
+            (self.is_stream_turn(), self.is_next_datagram_untested());
+        let mut stream_bytes = match is_stream_turn {
+            true => self.write_stream_frames(context.now, writer),
+            false => 0,
+        };
+        let mut datagram_bytes = 0;
         if self.datagrams.has_pending_frames() {
-            let max_size = self.max_datagram_size().unwrap_or(0);
-            let is_untested = self.is_next_datagram_untested();
-            is_written = self
-                .datagrams
-                .write_frames(writer, max_size, context.buffers);
-            // Stream data would take each part of the congestion window that becomes free, and the
-            // datagram would wait for as long as a download lasts.
-            if !is_written && self.datagrams.has_pending_frames() && is_window_limited
-                || is_untested
-            {
-                return is_written;
-            }
+            let (max_size, rtt) = (
+                self.max_datagram_size().unwrap_or(0),
+                self.recovery.get_round_trip(),
+            );
+            datagram_bytes =
+                (self.datagrams).write_frames(writer, max_size, context.now, rtt, context.buffers);
         }
+        // Stream data would take each part of the congestion window that becomes free, and the
+        // datagram would wait for as long as a download lasts.
+        let is_datagram_blocked =
+            datagram_bytes == 0 && self.datagrams.has_pending_frames() && is_window_limited;
+        if !is_stream_turn && !is_datagram_blocked && !is_untested {
+            stream_bytes = self.write_stream_frames(context.now, writer);
+        }
+        let has_stream_data = self.streams.has_pending_frames();
+        (self.datagrams).record_shares(datagram_bytes, stream_bytes, has_stream_data);
+        datagram_bytes + stream_bytes > 0
+    }
+
+    /// Returns the size of the frames.
+    #[inline]
+    fn write_stream_frames(&mut self, now: Instant, writer: &mut Writer) -> usize {
+        let start = writer.position();
         if self.streams.has_pending_frames() {
             let rtt = self.recovery.rtt();
-            is_written |= self.streams.write_frames(
-                writer,
-                self.recovery.frames(Space::Application),
-                context.now,
-                rtt,
-            );
+            (self.streams).write_frames(writer, self.recovery.frames(Space::Application), now, rtt);
         }
-        is_written
+        writer.position() - start
     }
 
     #[inline]

@@ -42,6 +42,7 @@ impl Recovery {
             pto_count,
             is_ecn_enabled: _,
             restart: _,
+            counts,
         } = self;
         let encode_space = |space: Space| {
             let PacketSpace { sent, received } = handshake.as_ref()?[space as usize].as_ref()?;
@@ -64,6 +65,8 @@ impl Recovery {
             peer_max_ack_delay_micros: *peer_max_ack_delay_micros,
             peer_ack_delay_exponent: (*peer_ack_delay_exponent).into(),
             is_ack_delay_requested: *is_ack_delay_requested,
+            sent_packet_count: counts.sent,
+            lost_packet_count: counts.lost,
             initial: encode_space(Space::Initial),
             handshake: encode_space(Space::Handshake),
         }
@@ -89,6 +92,8 @@ impl Recovery {
             peer_max_ack_delay_micros,
             peer_ack_delay_exponent,
             is_ack_delay_requested,
+            sent_packet_count,
+            lost_packet_count,
             ref initial,
             ref handshake,
         } = *saved;
@@ -176,6 +181,10 @@ impl Recovery {
             pto_count: pto_count as u8,
             is_ecn_enabled: config.is_ecn_enabled,
             restart: Default::default(),
+            counts: super::PacketCounts {
+                sent: sent_packet_count,
+                lost: lost_packet_count,
+            },
         })
     }
 

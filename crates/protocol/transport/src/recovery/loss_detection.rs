@@ -219,6 +219,7 @@ impl Recovery {
             if packet.has_any(MTU_PROBE) {
                 self.mtu.on_probe_lost(packet.size);
             } else if packet.has_any(IN_FLIGHT) {
+                self.counts.lost = self.counts.lost.saturating_add(1);
                 if space == Space::Application {
                     let history = self.loss_history.get_or_insert_default();
                     if !self.congestion.is_in_recovery(packet.sent_at) {

@@ -18,6 +18,7 @@ mod received_packets;
 mod rtt;
 mod sent_frame;
 mod sent_packets;
+mod statistics;
 
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ use self::received_packets::ReceivedPackets;
 use self::rtt::RttEstimator;
 pub use self::sent_frame::{FrameLog, Outcome, SentFrame};
 use self::sent_packets::{ACK_ELICITING, ECT0, IN_FLIGHT, MTU_PROBE, SentPackets};
+use self::statistics::PacketCounts;
 
 /// [RFC 9000 §18.2](https://www.rfc-editor.org/rfc/rfc9000#section-18.2).
 const MAX_ACK_DELAY_MICROS: u32 = (1 << 14) * 1000;
@@ -145,6 +147,7 @@ pub struct Recovery {
     pto_count: u8,
     is_ecn_enabled: bool,
     restart: Restart,
+    counts: PacketCounts,
 }
 
 impl Recovery {
@@ -179,6 +182,7 @@ impl Recovery {
             pto_count: 0,
             is_ecn_enabled: config.is_ecn_enabled,
             restart: Restart::default(),
+            counts: PacketCounts::default(),
         }
     }
 
@@ -356,6 +360,7 @@ impl Recovery {
             flags |= MTU_PROBE;
             self.mtu.on_probe_sent();
         } else if info.is_ack_eliciting {
+            self.counts.sent = self.counts.sent.saturating_add(1);
             (self.mtu).on_packet_sent(self.application.sent.next_number, size);
         }
         let state = self.find_space_mut(space).expect(DISCARDED_SPACE);

@@ -84,6 +84,16 @@ impl RttEstimator {
         self.smoothed
     }
 
+    /// The least sample, the greater of the latest and the smoothed one, and the variation.
+    #[inline]
+    pub fn get_spread(&self) -> [Duration; 3] {
+        let (least, greatest) = (
+            self.minimum.min(self.smoothed),
+            self.latest.max(self.smoothed),
+        );
+        [least, greatest, self.variation].map(|micros| Duration::from_micros(micros.into()))
+    }
+
     /// The probe timeout without max_ack_delay and backoff
     /// ([RFC 9002 §6.2.1](https://www.rfc-editor.org/rfc/rfc9002#section-6.2.1)).
     #[inline]

@@ -15,6 +15,7 @@ mod closing;
 mod confirmation;
 mod congestion;
 mod connection_ids;
+mod datagram_expiry;
 mod datagram_queue;
 mod estimators;
 mod handoff;

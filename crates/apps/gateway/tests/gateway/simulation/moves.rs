@@ -118,6 +118,47 @@ fn datagram_that_the_source_returns_stays_ahead_of_newer_ones() {
     assert_eq!(simulation.clients[0].connection.datagrams, [[0], [1], [2]]);
 }
 
+/// Client 0's queue has had no room for datagram 1 for 300 ms.
+fn create_datagram_backlog(is_too_slow: bool) -> Simulation {
+    let mut simulation = Simulation::start_traffic(0);
+    simulation.act_as_client(0, |_| Some(Event::Datagram(&[0])));
+    simulation.run_until_idle();
+    let connection = &mut simulation.clients[0].connection;
+    (
+        connection.is_datagram_queue_full,
+        connection.statistics.is_too_slow,
+    ) = (true, is_too_slow);
+    simulation.send_from_backend(1);
+    simulation.exchange_frames(0);
+    simulation.now += Duration::from_millis(300);
+    simulation.exchange_frames(0);
+    simulation.clients[0].connection.is_datagram_queue_full = false;
+    simulation
+}
+
+#[test]
+fn waiting_datagram_enters_the_connection_with_its_age() {
+    let mut simulation = create_datagram_backlog(false);
+    simulation.now += Duration::from_millis(1);
+    simulation.exchange_frames(0);
+    let age = Duration::from_millis(301);
+    let expected = quic_handoff_application::DatagramExpiry::OnSlowPath { age };
+    assert_eq!(simulation.clients[0].connection.last_expiry, Some(expected));
+}
+
+#[test]
+fn waiting_datagram_follows_a_handoff_unless_the_path_is_too_slow() {
+    for (is_too_slow, expected_count) in [(false, 2), (true, 1)] {
+        let mut simulation = create_datagram_backlog(is_too_slow);
+        simulation.move_client(1);
+        simulation.run_until_idle();
+        assert_eq!(
+            simulation.clients[0].connection.datagrams.len(),
+            expected_count
+        );
+    }
+}
+
 #[test]
 fn newer_datagrams_wait_only_briefly_for_a_silent_source() {
     let mut simulation = Simulation::move_past_a_datagram();
