@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_directory::{Process, SiteNode};
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_routing::{
     Channel, DEFAULT_SITE_MTU, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation, MemberState,
     MemberTable, NodeEntry, SiteKey, SiteKeyring,
@@ -349,7 +349,7 @@ fn build_config(id: WorkerId, incarnation: Incarnation, tls: TlsSettings) -> Wor
         reply_mode: ReplyMode::Direct,
         site_mtu: DEFAULT_SITE_MTU,
         limits: WorkerLimits::default(),
-        handoff: quic_handoff_ownership::Config {
+        handoff: quic_handoff_handoff::Config {
             drain_duration: Duration::ZERO,
             ..Default::default()
         },

@@ -9,9 +9,13 @@ use arbitrary::Arbitrary;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
 use quic_handoff_fuzz::Patch;
-use quic_handoff_ownership::{
-    Candidate, Config, HandoffEndpoint, Host, Member, Outcome, Refusal, Route, Snapshot, Step,
+use quic_handoff_handoff::{
+    Candidate, Config, CopyHost, HandoffHost, Outcome, ProtocolStack, Refusal, Snapshot,
+    SourceHost, Step, TargetHost,
 };
+use quic_handoff_health::HealthHost;
+use quic_handoff_locator::{LocatorConfig, LocatorHost, Member, Search};
+use quic_handoff_peer::{PeerOutput, Route};
 use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId};
 use rand::SeedableRng;
 
@@ -41,26 +45,63 @@ struct PermissiveHost {
     outbox: VecDeque<Vec<u8>>,
 }
 
-impl Host for PermissiveHost {
-    type Packet = ();
-    type Frozen = ();
-    type Prepared = ();
-
-    fn read_clock(&mut self) -> Instant {
-        self.now
-    }
+impl PeerOutput for PermissiveHost {
     fn send_message(&mut self, _: WorkerId, _: Route, message: &[u8]) {
         self.outbox.push_back(message.to_vec());
     }
+}
+
+impl LocatorHost for PermissiveHost {
+    type Packet = ();
+
+    fn forward_packet(&mut self, _: ConnectionKey, _: WorkerId, (): ()) {}
+
+    fn find_local_epoch(&mut self, key: ConnectionKey) -> Option<u64> {
+        self.get_epoch(key)
+    }
+}
+
+impl HealthHost for PermissiveHost {
+    fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {
+        self.keys.contains(&key).then_some(0)
+    }
+
     fn list_connections(&mut self, keys: &mut Vec<ConnectionKey>) {
         keys.extend(&self.keys);
     }
+
+    fn poll_client_response(
+        &mut self,
+        _: ConnectionKey,
+    ) -> Option<quic_handoff_types::ClientResponse> {
+        Some(Default::default())
+    }
+
+    fn require_full_size_confirmation(&mut self, _: ConnectionKey) {}
+}
+
+impl HandoffHost for PermissiveHost {
+    fn read_clock(&mut self) -> Instant {
+        self.now
+    }
+
+    fn flush_messages(&mut self) {}
+
+    fn reach_step(&mut self, _: Step) {}
+}
+
+impl CopyHost for PermissiveHost {}
+
+impl SourceHost for PermissiveHost {
+    type Frozen = ();
+
     fn check_candidate(&mut self, key: ConnectionKey) -> Candidate {
         self.get_epoch(key)
             .map_or(Candidate::Gone, |_| Candidate::Movable {
                 snapshot_size: SNAPSHOT_SIZE,
             })
     }
+
     fn freeze(&mut self, key: ConnectionKey, _: ServerId) -> Result<((), Snapshot), Refusal> {
         self.keys.retain(|&running| running != key);
         Ok((
@@ -71,49 +112,48 @@ impl Host for PermissiveHost {
             },
         ))
     }
+
     fn resume(&mut self, key: ConnectionKey, (): (), _: Duration) {
         self.keys.push(key);
     }
-    fn activate(&mut self, key: ConnectionKey, (): (), _: u64, _: Duration) {
-        self.keys.push(key);
-    }
-    fn poll_client_response(
-        &mut self,
-        _: ConnectionKey,
-    ) -> Option<quic_handoff_types::ClientResponse> {
-        Some(Default::default())
-    }
 
-    fn require_full_size_confirmation(&mut self, _: ConnectionKey) {}
-
-    fn get_epoch(&mut self, key: ConnectionKey) -> Option<u64> {
-        self.keys.contains(&key).then_some(0)
-    }
-    fn flush_messages(&mut self) {}
     fn mark_output(&mut self) -> u64 {
         0
     }
-    fn is_output_blocked(&mut self, _: ConnectionKey) -> bool {
-        false
-    }
+
     fn poll_output(&mut self, _: ConnectionKey, _: u64) -> bool {
         true
     }
-    fn get_free_capacity(&mut self) -> usize {
-        100
+
+    fn is_output_blocked(&mut self, _: ConnectionKey) -> bool {
+        false
     }
-    fn prepare(&mut self, _: ConnectionKey, _: &[u8]) -> Result<(), Refusal> {
-        Ok(())
-    }
-    fn reach_step(&mut self, _: Step) {}
+
     fn commit(&mut self, _: ConnectionKey, (): (), _: WorkerId) -> Duration {
         Duration::from_secs(4)
     }
+
     fn finish(&mut self, _: ConnectionKey, _: Outcome<'_>) {}
+}
+
+impl TargetHost for PermissiveHost {
+    type Prepared = ();
+
+    fn get_free_capacity(&mut self) -> usize {
+        100
+    }
+
+    fn prepare(&mut self, _: ConnectionKey, _: &[u8]) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn activate(&mut self, key: ConnectionKey, (): (), _: u64, _: Duration) {
+        self.keys.push(key);
+    }
+
     fn discard(&mut self, _: ConnectionKey, (): (), _: WorkerId) -> Duration {
         Duration::from_secs(1)
     }
-    fn forward_packet(&mut self, _: ConnectionKey, _: WorkerId, (): ()) {}
 }
 
 fn get_worker(index: usize) -> WorkerId {
@@ -154,12 +194,13 @@ libfuzzer_sys::fuzz_target!(|actions: Vec<(bool, Action)>| {
             worker_count: 1,
             ..Config::default()
         };
-        let mut endpoint = HandoffEndpoint::new(
+        let mut endpoint = ProtocolStack::new(
             get_worker(index),
             config,
+            LocatorConfig::default(),
             Random::seed_from_u64(index as u64),
         );
-        endpoint.set_members(&[0, 1].map(|id| Member {
+        endpoint.locator.set_members(&[0, 1].map(|id| Member {
             server_id: ServerId(id),
             worker_count: 1,
         }));
@@ -177,9 +218,10 @@ libfuzzer_sys::fuzz_target!(|actions: Vec<(bool, Action)>| {
         let sender = usize::from(is_target);
         match action {
             Action::Wait { millis } => now += Duration::from_millis(millis.into()),
-            Action::Lookup(key) => workers[sender].0.hold_for_lookup(
+            Action::Lookup(key) => workers[sender].0.locator.hold_packet(
                 now,
                 ConnectionKey::from_bits(key.into()),
+                Search::default(),
                 (),
                 100,
             ),

@@ -132,13 +132,17 @@ fn run_actions(credit: u8, actions: &[(u8, Action)], has_handoffs: bool) -> Memo
     connection
 }
 
-libfuzzer_sys::fuzz_target!(
-    |input: (bool, u8, Vec<(u8, Action)>)| {
-        let (opens_session, credit, mut actions) = input;
-        if opens_session {
-            let create_write = |message_index| Action::Write { message_index, patch: None };
-            actions.splice(..0, [(2, create_write(1)), (0, create_write(2))]);
-        }
-        assert_eq!(run_actions(credit, &actions, false), run_actions(credit, &actions, true));
+libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<(u8, Action)>)| {
+    let (opens_session, credit, mut actions) = input;
+    if opens_session {
+        let create_write = |message_index| Action::Write {
+            message_index,
+            patch: None,
+        };
+        actions.splice(..0, [(2, create_write(1)), (0, create_write(2))]);
     }
-);
+    assert_eq!(
+        run_actions(credit, &actions, false),
+        run_actions(credit, &actions, true)
+    );
+});

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 
 pub(crate) const SOCKET_VARIABLE: &str = "QUIC_HANDOFF_FAILPOINT_SOCKET";
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use quic_handoff_checker::{Drain, FaultKind};
 use quic_handoff_cluster::Member;
+use quic_handoff_handoff::Step;
 use quic_handoff_history::read_wall_clock;
-use quic_handoff_ownership::Step;
 use rustix::process::Signal;
 
 use crate::connector_handover::wait_until;

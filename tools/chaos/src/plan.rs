@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_gateway::connector::HandoverStep;
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 
 use crate::node_upgrade::UpgradeFault;
 

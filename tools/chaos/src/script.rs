@@ -8,9 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_admin::{DrainOptions, DrainPhase, DrainProgress};
 use quic_handoff_checker::{Drain, Fault, FaultKind, Run};
 use quic_handoff_cluster::Member;
+use quic_handoff_handoff::Step;
 use quic_handoff_history::{print_progress, read_wall_clock};
 use quic_handoff_load::Generator;
-use quic_handoff_ownership::Step;
 use quic_handoff_types::ServerId;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 
 use crate::{Action, Direction, LinkConditions, Member, Outcome, Trigger};
 

@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
 use quic_handoff_load::workload::CipherSuite;
-use quic_handoff_ownership::Step;
 use quic_handoff_types::Random;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -75,17 +75,15 @@ impl NodeProcess {
     /// Adds the counters of a process that ends to the totals. No connection's code has panicked.
     pub(crate) fn record_exit(&self, simulation: &mut SimulationState) {
         for Status {
-            counters,
-            statistics,
-            ..
+            counters, ingress, ..
         } in self.list_statuses()
         {
             let totals = &mut simulation.recorder.totals;
             totals.dropped_packet_count +=
-                counters.dropped_packets + statistics.dropped_packet_count;
+                counters.dropped_packets + ingress.lookups.dropped_packet_count;
             totals.invalid_packet_count += counters.invalid_packets;
             totals.forwarded_packet_count += counters.forwarded_packets;
-            totals.lookup_count += statistics.lookup_count;
+            totals.lookup_count += ingress.lookups.lookup_count;
             if counters.closes.panic > 0 {
                 let description =
                     format_args!("{} connections ended in a panic", counters.closes.panic);

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::{RoomLifetimes, Workload};
-use quic_handoff_ownership::Step;
 use quic_handoff_types::Random;
 use rand::{RngExt, SeedableRng};
 

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_routing::IdFormat;
 
 /// One simulation. Running it twice gives the same result.

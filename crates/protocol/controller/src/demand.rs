@@ -1,7 +1,7 @@
 //! Converts other nodes' spare capacity into connections of this node.
 
+use quic_handoff_handoff::MAX_CONNECTION_UTILIZATION;
 use quic_handoff_membership::MemberInfo;
-use quic_handoff_ownership::MAX_CONNECTION_UTILIZATION;
 use quic_handoff_types::{Cost, NodeLoad};
 
 /// The mean cost of a node's connections.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_ownership::GroupPriority;
+use quic_handoff_handoff::GroupPriority;
 use quic_handoff_types::{Instant, ServerId};
 use quic_handoff_worker_messages::DrainCommand;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
-use quic_handoff_ownership::TargetReport;
+use quic_handoff_health::TargetReport;
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ServerId, timing};
 use quic_handoff_worker_messages::REGISTRATION_DEPENDENCY;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPlan, PlannedTarget, RejectedTarget};
-use quic_handoff_ownership::compute_placement_weight;
+use quic_handoff_handoff::compute_placement_weight;
 use quic_handoff_types::{Cost, NodeLoad, ServerId};
 
 use crate::demand::{Demand, get_spare};

@@ -1,8 +1,8 @@
 //! Chooses a drain's targets among the live nodes, and starts the checks that they must pass.
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPlan, TimeoutAction};
+use quic_handoff_handoff::compute_spare_with_reserve;
 use quic_handoff_membership::MemberInfo;
-use quic_handoff_ownership::compute_spare_with_reserve;
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, NodeLoad, ServerId};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
-use quic_handoff_ownership::TargetReport;
+use quic_handoff_health::TargetReport;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::{Instant, ServerId};
 use quic_handoff_worker_messages::ConfirmationCommand;

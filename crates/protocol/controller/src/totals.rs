@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quic_handoff_ownership::{Distribution, DrainStatus, Refusal};
+use quic_handoff_handoff::{Distribution, DrainStatus, Refusal};
 
 /// The handoffs in which this node was the source.
 #[derive(Clone, Debug, Default)]

@@ -33,7 +33,9 @@ impl UnconfirmedArrivalMover {
         site: &mut SiteView,
         workers: &mut Workers,
     ) {
-        let counts = workers.statuses().map(|it| it.confirmations.stranded_count);
+        let counts = workers
+            .statuses()
+            .map(|it| it.confirmations.unreached_arrival_count);
         let connection_count = counts.sum::<usize>() as u64;
         if connection_count == 0 {
             self.previous_attempt = None;

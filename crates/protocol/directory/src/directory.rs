@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quic_handoff_ownership::Backoff;
+use quic_handoff_peer::Backoff;
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{Instant, Random, ServerId, WorkerId};
 use rand::RngExt;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quic_handoff_ownership::Backoff;
+use quic_handoff_peer::Backoff;
 use quic_handoff_types::{Instant, Random, timing};
 use rand::seq::IndexedRandom;
 

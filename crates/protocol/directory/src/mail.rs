@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_ownership::Backoff;
+use quic_handoff_peer::Backoff;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use serde::{Deserialize, Serialize};
 

@@ -99,7 +99,7 @@ pub enum DrainCommand {
     /// Sets the time beyond which neither that nor `handoff.drain_duration` delays a handoff.
     SetPaceDeadline(Instant),
     /// Sets the groups that move before anything else does.
-    SetGroupPriority(quic_handoff_ownership::GroupPriority),
+    SetGroupPriority(quic_handoff_handoff::GroupPriority),
     /// Sets whether the drain asks its targets for the capacity that they keep in reserve.
     SetNeedsReserve(bool),
 }

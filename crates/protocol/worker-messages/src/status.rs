@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quic_handoff_ownership::{ConfirmationStatus, DrainStatus, Statistics, TableSizes};
+use quic_handoff_handoff::{DrainStatus, Statistics, TableSizes};
+use quic_handoff_health::ConfirmationStatus;
+use quic_handoff_locator::LookupStatistics;
 use quic_handoff_routing::{Incarnation, SurvivorReport};
 use quic_handoff_types::{Instant, NodeLoad, ServerId, WorkerId};
 
@@ -85,6 +87,8 @@ pub struct IngressStatus {
     pub last_tunnel_packet: Option<Instant>,
     /// The issuers and serials of some connection IDs whose owner no lookup finds.
     pub unresolved_ids: Vec<(WorkerId, u32)>,
+    /// Totals of the lookups since the worker started.
+    pub lookups: LookupStatistics,
 }
 
 /// The worker's probes of other nodes.

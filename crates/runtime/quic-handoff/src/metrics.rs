@@ -13,7 +13,7 @@ use prometheus_client::metrics::{MetricType, info::Info};
 use prometheus_client::registry::Registry;
 use quic_handoff_admin::NodeState;
 use quic_handoff_controller::{Controller, DrainTotals};
-use quic_handoff_ownership::{Distribution, Refusal};
+use quic_handoff_handoff::{Distribution, Refusal};
 use quic_handoff_routing::Role;
 use quic_handoff_types::Cost;
 use quic_handoff_worker_messages::Status;
@@ -463,12 +463,12 @@ fn collect_connection_counters(controller: &Controller, drains: &DrainTotals) ->
         Metric::new(
             "lookups",
             "Searches of the site for a connection's owner",
-            sum(|status| status.statistics.lookup_count),
+            sum(|status| status.ingress.lookups.lookup_count),
         ),
         Metric::new(
             "failed_lookups",
             "Lookups that no node answered",
-            sum(|status| status.statistics.failed_lookup_count),
+            sum(|status| status.ingress.lookups.failed_lookup_count),
         ),
     ]
 }
@@ -517,7 +517,7 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
                 ),
                 (
                     "lookup",
-                    sum(|status| status.statistics.dropped_packet_count),
+                    sum(|status| status.ingress.lookups.dropped_packet_count),
                 ),
                 (
                     "rejected_site_datagram",

@@ -177,7 +177,7 @@ impl Settings {
 
     pub(crate) fn create_worker_config(&self, index: u8, incarnation: Incarnation) -> WorkerConfig {
         let config = &self.config;
-        let mut handoff = quic_handoff_ownership::Config {
+        let mut handoff = quic_handoff_handoff::Config {
             worker_count: self.get_worker_count(),
             ..Default::default()
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use rand::RngExt;
 
 use super::{Builder, DRAIN_DELAY, TARGET, milliseconds};

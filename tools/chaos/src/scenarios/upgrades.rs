@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 
 use super::{Builder, DRAIN_DELAY, milliseconds};
 use crate::node_upgrade::{UpgradeFault, UpgradeStep};

@@ -114,7 +114,7 @@ impl NodeProcess {
                 reply_mode,
                 site_mtu: scenario.site_mtu,
                 limits,
-                handoff: quic_handoff_ownership::Config {
+                handoff: quic_handoff_handoff::Config {
                     worker_count: scenario.worker_count,
                     drain_duration: scenario.drain_duration,
                     ..Default::default()

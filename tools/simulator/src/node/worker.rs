@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quic_handoff_checker::OwnerChange;
 use quic_handoff_gateway::connector::LinkId;
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_routing::{Channel, Incarnation};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
 use quic_handoff_worker::{Output, Worker};

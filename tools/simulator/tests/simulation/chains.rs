@@ -1,7 +1,7 @@
 //! Successive and simultaneous drains.
 
 use quic_handoff_admin::DrainPhase;
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_simulator::{Action, Direction, Scenario, Trigger};
 
 use crate::{

@@ -1,7 +1,7 @@
 //! Targets that cannot serve the connections, and clients that confirm nothing.
 
 use quic_handoff_admin::DrainPhase;
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, Member, Scenario, TargetDefect, Trigger, generate_scenario,
 };

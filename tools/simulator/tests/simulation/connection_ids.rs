@@ -1,6 +1,6 @@
 //! Connection ID formats for external balancers, and QUIC-LB config rotation.
 
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_routing::IdFormat;
 use quic_handoff_simulator::{Action, Ingress, Scenario, Trigger, run_scenario};
 

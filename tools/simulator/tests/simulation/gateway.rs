@@ -1,6 +1,6 @@
 //! The gateway on the nodes, with the backend's record as the application history.
 
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_simulator::{Action, Member, Scenario, create_mixed_workload, generate_scenario};
 
 use crate::{at_step, create_drain, millis, run_lossless, run_passing};

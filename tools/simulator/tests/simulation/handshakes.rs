@@ -1,7 +1,7 @@
 //! Handshakes that move.
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{Action, Direction, Ingress, Member, Scenario, Trigger};
 
 use crate::{at_step, create_drain, millis, run_lossless, run_passing};

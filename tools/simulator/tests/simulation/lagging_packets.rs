@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger,
 };

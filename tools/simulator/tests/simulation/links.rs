@@ -1,7 +1,7 @@
 //! Faults on the link between source and target.
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, create_mixed_workload,
 };

@@ -1,8 +1,8 @@
 //! The counts of a drain whose targets restart, pass connections on or die.
 
 use quic_handoff_admin::{DrainPhase, DrainProgress};
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{Action, Member, Scenario, Trigger, create_rooms_workload};
 
 use crate::{create_drain, create_echo_workload, millis, run_passing};

@@ -36,8 +36,8 @@ mod targets;
 use std::time::Duration;
 
 use quic_handoff_admin::DrainPhase;
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{Action, Outcome, Scenario, Trigger, run_scenario};
 
 const MAX_STALL: Duration = Duration::from_millis(300);

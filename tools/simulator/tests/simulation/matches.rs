@@ -2,8 +2,8 @@
 
 use quic_handoff_admin::DrainPhase;
 use quic_handoff_checker::Promise::{P4, P5};
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, LinkConditions, Member, Scenario, Trigger, generate_scenario, run_scenario,
 };

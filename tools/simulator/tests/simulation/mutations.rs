@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_checker::Promise;
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, generate_scenario,
     run_scenario,

@@ -1,7 +1,7 @@
 //! Large connections, whose buffers are copied before their freeze.
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, LinkConditions, Member, Scenario, Trigger, create_rooms_workload,
 };

@@ -66,7 +66,7 @@ fn create_released_return(seed: u64) -> Scenario {
     let mut scenario = create_scenario(seed, 3);
     let trigger = Trigger::Step {
         node: 2,
-        step: quic_handoff_ownership::Step::Committed,
+        step: quic_handoff_handoff::Step::Committed,
         skip_count: 0,
     };
     let (member, duration) = (Member::Node(2), millis(257));

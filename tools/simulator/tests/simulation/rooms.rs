@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, Member, Outcome, Scenario, Trigger, create_rooms_workload,
     generate_scenario,

@@ -1,7 +1,7 @@
 //! Slow and failing routers.
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Scenario, Trigger, create_mixed_workload,
 };

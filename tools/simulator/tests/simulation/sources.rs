@@ -1,7 +1,7 @@
 //! Faults on the source.
 
+use quic_handoff_handoff::Step;
 use quic_handoff_load::Outcome::{Completed, Lost};
-use quic_handoff_ownership::Step;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, Member, Scenario, Trigger, create_mixed_workload,
 };

@@ -1,7 +1,7 @@
 //! Targets that refuse or fail.
 
 use quic_handoff_admin::DrainPhase;
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_simulator::{Action, Direction, Member, Scenario, Trigger};
 
 use crate::{

@@ -14,8 +14,8 @@ use std::net::SocketAddr;
 
 use quic_handoff_admin_messages::TimeoutAction;
 use quic_handoff_application::Descriptor;
+use quic_handoff_handoff::{DrainStatus, Refusal};
 use quic_handoff_membership::{MemberInfo, MembershipConfig};
-use quic_handoff_ownership::{DrainStatus, Refusal};
 use quic_handoff_routing::{Endpoint, Incarnation, Role, SiteKey};
 use quic_handoff_worker_messages::{
     ConnectionCommand, ConnectionStatus, DrainCommand, ProbeCommand, SiteCommand, TransferStatus,

@@ -3,32 +3,35 @@
 mod ping_budget;
 mod reply_route;
 mod router_delay;
+mod socket_pool;
+mod transmit_window;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_ownership::Route;
+use quic_handoff_peer::{PeerOutput, Route};
 use quic_handoff_routing::{
-    Channel, Destination, Endpoint, IngressId, MemberState, MemberTable, NodeEntry, RecordHeader,
-    RecordKind, Role, SiteSender,
+    Channel, Destination, Endpoint, ForwardTag, IngressId, MemberState, MemberTable, NodeEntry,
+    RecordHeader, RecordKind, Role, SiteKeyring, SiteSender,
 };
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, ReplyMode, ServerId, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::Output;
-use super::path_probes::is_path_probe;
-use super::transmit_window::TransmitWindow;
-use ping_budget::PingBudget;
-use reply_route::RouterSockets;
-pub(crate) use reply_route::{ReplyRoute, RouterRotation};
-use router_delay::RouterDelays;
+use self::ping_budget::PingBudget;
+pub(crate) use self::reply_route::ReplyRoute;
+use self::reply_route::{RouterRotation, RouterSockets};
+use self::router_delay::RouterDelays;
+pub use self::socket_pool::{SendSockets, SocketPool};
+pub(crate) use self::transmit_window::CLOSED_WINDOW_POLL_INTERVAL;
+use self::transmit_window::TransmitWindow;
+use crate::output::Output;
 
 pub(crate) struct Egress {
     id: WorkerId,
     worker_count: u8,
     pub(crate) reply_mode: ReplyMode,
-    pub(crate) sender: SiteSender,
+    sender: SiteSender,
     pub(crate) window: TransmitWindow,
     members: Arc<MemberTable>,
     /// Where each node was last seen. Membership can be wrong about a death, and a handoff in
@@ -36,7 +39,7 @@ pub(crate) struct Egress {
     last_endpoints: FxHashMap<ServerId, Endpoint>,
     routers: RouterSockets,
     ping_budget: PingBudget,
-    pub(crate) router_delays: RouterDelays,
+    router_delays: RouterDelays,
     /// Whether only some workers of the node have connections. Each then uses all router workers.
     pub(crate) is_node_concentrated: bool,
     /// For the replies that belong to no connection.
@@ -68,6 +71,20 @@ impl Egress {
 
     pub(crate) fn members(&self) -> &MemberTable {
         &self.members
+    }
+
+    pub(crate) fn set_keyring(&mut self, keyring: Arc<SiteKeyring>) {
+        self.sender.set_keyring(keyring);
+    }
+
+    pub(crate) fn max_peer_message_length(&self) -> usize {
+        self.sender.max_peer_message_length()
+    }
+
+    /// Whether a source may ask for its connections later than their arrival suggests.
+    pub(crate) fn is_any_node_draining(&self) -> bool {
+        let nodes = self.members.nodes();
+        nodes.iter().any(|it| it.state == MemberState::Draining)
     }
 
     /// Whether `node` was last seen with another incarnation.
@@ -185,6 +202,24 @@ impl Egress {
         self.router_delays.get_send_interval(now, &router)
     }
 
+    /// Queues a probe for the member at `destination`, which passes it on to `worker`.
+    pub(crate) fn send_relayed_probe(
+        &mut self,
+        destination: &Destination,
+        worker: WorkerId,
+        tag: ForwardTag,
+        padding: &[u8],
+    ) {
+        let (kind, relay_to) = (RecordKind::ForwardProbe(tag), Some(worker));
+        let header = RecordHeader { kind, relay_to };
+        (self.sender).push_from_channel(Channel::Handoff, destination, header, padding);
+    }
+
+    /// Handles one of this worker's own records, which a router has returned.
+    pub(crate) fn handle_echo(&mut self, now: Instant, echo: &[u8]) {
+        self.router_delays.handle_echo(now, echo);
+    }
+
     /// Queues a record for `worker`, and returns whether there was a way to.
     pub(crate) fn send_record(
         &mut self,
@@ -296,4 +331,24 @@ fn select_router_worker(id: WorkerId, worker_count: u8, key: ConnectionKey, coun
     let position = (usize::from(id.index) << 16 | fraction) * count;
     let index = (position / usize::from(worker_count)) >> 16;
     (index + usize::from(id.server_id.0)) % count.max(1)
+}
+
+/// Marks the sequence number of a probe, which shares its records with forwarded packets.
+pub(crate) const PROBE_SEQUENCE_FLAG: u64 = 1 << 63;
+
+/// Whether `sequence` is the number of a path probe, and not of a forwarded packet.
+#[inline]
+pub(crate) fn is_path_probe(sequence: u64) -> bool {
+    sequence & PROBE_SEQUENCE_FLAG != 0
+}
+
+impl PeerOutput for Egress {
+    fn send_message(&mut self, destination: WorkerId, route: Route, message: &[u8]) {
+        self.send_record(
+            destination,
+            route,
+            RecordKind::Peer { origin: self.id },
+            message,
+        );
+    }
 }

@@ -28,7 +28,7 @@ pub(crate) struct PingBudget {
 impl PingBudget {
     /// Records an authentic client packet that entered the site at `ingress`.
     #[inline]
-    pub(crate) fn record_packet(&mut self, now: Instant, ingress: IngressId) {
+    pub(super) fn record_packet(&mut self, now: Instant, ingress: IngressId) {
         self.received_at.insert(ingress, now);
         self.latest_received_at = now;
         self.spent_token_count = self.spent_token_count.saturating_sub(1);

@@ -125,7 +125,7 @@ pub(crate) struct RouterSockets {
 }
 
 impl RouterSockets {
-    pub(crate) fn update(&mut self, members: &MemberTable) {
+    pub(super) fn update(&mut self, members: &MemberTable) {
         // Without any known router, the last ones are the only hope.
         if members.routers().is_empty() {
             return;
@@ -146,7 +146,7 @@ impl RouterSockets {
     /// reachable. A balancer that translates addresses may have moved the flow to any other router,
     /// and a client that only listens never shows to which one. So they take turns.
     #[inline]
-    pub(crate) fn select_fallback(
+    pub(super) fn select_fallback(
         &self,
         key: ConnectionKey,
         ingress: Option<IngressId>,
@@ -162,7 +162,7 @@ impl RouterSockets {
     /// The ingresses for the PINGs of one doubling of a silence, in reverse order. Half of the other
     /// routers would reach each one in two doublings. `limit_count` returns how many of those to use.
     #[cold]
-    pub(crate) fn select_ping_ingresses(
+    pub(super) fn select_ping_ingresses(
         &self,
         key: ConnectionKey,
         ingress: IngressId,
@@ -198,17 +198,17 @@ impl RouterSockets {
     }
 
     #[inline]
-    pub(crate) fn has_several(&self) -> bool {
+    pub(super) fn has_several(&self) -> bool {
         self.entries.len() > 1
     }
 
     /// Whether a reachable router sends from the service address of `ingress`.
-    pub(crate) fn can_reply(&self, ingress: IngressId) -> bool {
+    pub(super) fn can_reply(&self, ingress: IngressId) -> bool {
         (self.entries.iter()).any(|entry| entry.is_reachable && has_address_of(entry, ingress))
     }
 
     #[inline]
-    pub(crate) fn get_sockets(&mut self, ingress: Option<IngressId>) -> &[Destination] {
+    pub(super) fn get_sockets(&mut self, ingress: Option<IngressId>) -> &[Destination] {
         let Some(ingress) = ingress else {
             return &self.default;
         };

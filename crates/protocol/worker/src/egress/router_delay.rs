@@ -94,7 +94,7 @@ impl RouterDelays {
         }
     }
 
-    pub(crate) fn handle_echo(&mut self, now: Instant, mut echo: &[u8]) -> Option<()> {
+    pub(super) fn handle_echo(&mut self, now: Instant, mut echo: &[u8]) -> Option<()> {
         let incarnation = Incarnation(echo.try_get_u64().ok()?);
         let thread = (self.threads).get_mut(&(incarnation, echo.try_get_u8().ok()?))?;
         let rtt = now - Instant::from_micros(echo.try_get_u64().ok()?);

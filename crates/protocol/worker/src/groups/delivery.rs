@@ -5,42 +5,54 @@ use std::sync::Arc;
 
 use quic_handoff_application::{Application, Delivery, MessageId, Notice};
 use quic_handoff_directory::{Holder, MailAction, Process, Recipient};
+use quic_handoff_handoff::ProtocolStack;
+use quic_handoff_locator::OwnerLocator;
+use quic_handoff_peer::{ApplicationMessage, Route};
 use quic_handoff_routing::{MemberState, MemberTable};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
 use super::Groups;
-use crate::core::Core;
-use crate::table::Phase;
-use crate::{Output, Worker};
+use crate::connections::{Core, Phase};
+use crate::packet::HeldPacket;
 
 /// Messages cause further messages. After this many actions the worker serves its packets.
 const MAX_ACTION_COUNT: usize = 1_024;
 
-impl<A: Application> Worker<A> {
-    pub(super) fn poll_mail(&mut self, now: Instant, output: &mut impl Output) {
+impl<A: Application> Groups<A> {
+    pub(crate) fn poll_mail<F, R>(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        protocols: &mut ProtocolStack<HeldPacket, F, R>,
+    ) {
         for _ in 0..MAX_ACTION_COUNT {
-            let core = &mut self.core;
             match core.requests.mail.poll_action(now) {
                 None => return,
                 Some(MailAction::Locate(Recipient::Connection(key), was_wrong)) => {
-                    self.locate_connection(now, key, was_wrong);
+                    self.locate_connection(core, now, &mut protocols.locator, key, was_wrong);
                 }
                 Some(MailAction::Locate(recipient @ Recipient::Group(name), _)) => {
-                    match self.groups.keys_by_name.contains_key(&name) {
-                        true => self.groups.set_location(core, now, recipient, core.id),
-                        false => self.groups.directory.send_query(name, false),
+                    match self.keys_by_name.contains_key(&name) {
+                        true => self.set_location(core, now, recipient, core.id),
+                        false => self.directory.send_query(name, false),
                     }
                 }
                 Some(MailAction::Send(worker, bytes)) if worker == core.id => {
-                    self.groups.handle_mail(&mut self.core, now, worker, &bytes);
+                    self.handle_mail(core, now, worker, &bytes);
                 }
                 Some(MailAction::Send(worker, bytes)) => {
-                    let (handoff, host) = &mut self.borrow_handoff(now, output);
-                    handoff.send_mail(now, worker, &bytes, host);
+                    if let Some(peer) = protocols.links.get_peer(worker) {
+                        protocols.links.send(
+                            peer,
+                            Route::Direct,
+                            &ApplicationMessage(&bytes),
+                            &mut core.egress,
+                        );
+                    }
                 }
                 Some(MailAction::PrioritizeGroup(name)) => {
-                    if let Some(&key) = self.groups.keys_by_name.get(&name) {
-                        self.handoff.prioritize_group(key);
+                    if let Some(&key) = self.keys_by_name.get(&name) {
+                        protocols.handoff.prioritize_group(key);
                     }
                 }
                 Some(MailAction::Report(number, result)) => {
@@ -61,22 +73,24 @@ impl<A: Application> Worker<A> {
         }
     }
 
-    fn locate_connection(&mut self, now: Instant, key: ConnectionKey, was_wrong: bool) {
+    fn locate_connection(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        locator: &mut OwnerLocator<HeldPacket>,
+        key: ConnectionKey,
+        was_wrong: bool,
+    ) {
         if was_wrong {
-            self.handoff.forget_redirect(key);
+            locator.forget_redirect(key);
         }
-        let local = self.core.table.find_by_key(key).map(|_| self.core.id);
-        match local.or(self.handoff.get_redirect(now, key)) {
-            Some(worker) => {
-                self.groups
-                    .set_location(&mut self.core, now, Recipient::Connection(key), worker)
-            }
-            None => self.handoff.start_lookup(now, key),
+        let local = core.table.find_by_key(key).map(|_| core.id);
+        match local.or(locator.get_owner(now, key)) {
+            Some(worker) => self.set_location(core, now, Recipient::Connection(key), worker),
+            None => locator.start_lookup(now, key),
         }
     }
-}
 
-impl<A: Application> Groups<A> {
     pub(crate) fn set_group_members(
         &mut self,
         core: &mut Core<A>,

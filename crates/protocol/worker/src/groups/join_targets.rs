@@ -14,9 +14,9 @@ const CHECK_LIFETIME: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(crate) struct JoinTargets {
     /// A node without an entry has the default.
-    pub(crate) targets: BTreeMap<ServerId, JoinTarget>,
+    pub(super) targets: BTreeMap<ServerId, JoinTarget>,
     /// When a join last needed a new check of each node.
-    pub(crate) dial_requests: BTreeMap<ServerId, Instant>,
+    pub(super) dial_requests: BTreeMap<ServerId, Instant>,
 }
 
 impl JoinTargets {
@@ -47,7 +47,7 @@ impl JoinTargets {
 /// The address families of a group's members. Each confirmation query for a joiner needs them, and a
 /// scan for each query would make the work of joins grow with the square of the group's size.
 #[derive(Default)]
-pub(super) struct FamilyCache {
+pub(crate) struct FamilyCache {
     families: [bool; 2],
     expires_at: Instant,
 }

@@ -10,14 +10,13 @@ use std::time::Duration;
 
 use quic_handoff_application::{Application, JoinError, Notice};
 use quic_handoff_directory::{GroupId, NameHash, Recipient, Resolution};
-use quic_handoff_ownership::Backoff;
+use quic_handoff_peer::Backoff;
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::detours::compute_detour_time;
 use super::{GroupEntry, Groups};
-use crate::core::Core;
+use crate::connections::Core;
 
 /// It outlasts the founding of a site, the detection of a dead node and the group's move from a draining node.
 pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,14 +25,16 @@ const PRIORITY_DELAY: Duration = Duration::from_secs(1);
 /// After this wait, a join moves within its node although the client is silent. Its acknowledged
 /// requests would otherwise fail with the join. A connection that its source may recall still stays.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least wait before a join goes through a third node.
+const MIN_RELAY_DELAY: Duration = Duration::from_millis(100);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) struct Join {
-    pub name: String,
-    pub deadline: Instant,
+pub(crate) struct Join {
+    pub(super) name: String,
+    pub(super) deadline: Instant,
     /// From when it may move to a third node.
-    pub detour_at: Instant,
+    pub(super) relay_at: Instant,
     hash: NameHash,
     retry: Backoff,
     /// Whether its latest query is unanswered.
@@ -43,12 +44,12 @@ pub(super) struct Join {
 }
 
 #[derive(Default)]
-pub(super) struct Joins {
-    pub entries: FxHashMap<ConnectionKey, Join>,
+pub(crate) struct Joins {
+    pub(super) entries: FxHashMap<ConnectionKey, Join>,
     by_name: BTreeSet<(NameHash, ConnectionKey)>,
     schedule: BTreeSet<(Instant, ConnectionKey)>,
     /// The connections that should move, each after the worker that holds its group.
-    pub moves: Vec<(WorkerId, ConnectionKey)>,
+    pub(super) moves: Vec<(WorkerId, ConnectionKey)>,
 }
 
 impl Joins {
@@ -92,7 +93,7 @@ impl<A: Application> Groups<A> {
             hash: NameHash::new(&name),
             name,
             deadline: now + timeout,
-            detour_at: compute_detour_time(now, timeout),
+            relay_at: compute_relay_time(now, timeout),
             retry: Backoff::start(now, FIRST_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
             is_asking: false,
             holder: None,
@@ -107,7 +108,7 @@ impl<A: Application> Groups<A> {
         (self.joins.list_keys(name).into_iter()).for_each(|key| self.joins.wake(key));
     }
 
-    pub(crate) fn is_joining(&self, key: ConnectionKey) -> bool {
+    pub(super) fn is_joining(&self, key: ConnectionKey) -> bool {
         self.joins.entries.contains_key(&key)
     }
 
@@ -274,4 +275,10 @@ impl<A: Application> Groups<A> {
             None => {}
         }
     }
+}
+
+/// When a join that starts on this worker at `now`, with `timeout` left, may go through a third node. It waits
+/// as long as it has lasted, so it takes at most six if no node has a link to its group's node.
+fn compute_relay_time(now: Instant, timeout: Duration) -> Instant {
+    now + MIN_RELAY_DELAY.max(JOIN_TIMEOUT.saturating_sub(timeout))
 }

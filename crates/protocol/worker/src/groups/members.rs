@@ -11,13 +11,10 @@ use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 use rustc_hash::FxHashMap;
 
 use super::{GroupEntry, Groups};
-use crate::access::Access;
-use crate::core::Core;
-use crate::prefetch::PREFETCH_GROUP_SIZE;
-use crate::table::Metadata;
+use crate::connections::{Access, Core, Metadata, PREFETCH_GROUP_SIZE};
 
 pub(crate) struct GroupHandle<'a, State> {
-    pub(super) entry: &'a mut GroupEntry<State>,
+    entry: &'a mut GroupEntry<State>,
     keys_by_member: &'a FxHashMap<ConnectionKey, ConnectionKey>,
     connections: Access<'a, State>,
 }

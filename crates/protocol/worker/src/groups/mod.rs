@@ -2,50 +2,45 @@
 
 mod balance;
 mod delivery;
-mod detours;
+mod join_moves;
 mod join_targets;
 mod joins;
 mod members;
-mod requests;
-mod transfer;
+mod suspension;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_application::{Application, Group, Members, Notice};
 use quic_handoff_directory::{Directory, GroupId, Holder, NameHash, Process};
-use quic_handoff_ownership::Route;
-use quic_handoff_routing::{Incarnation, MemberState, MemberTable, RecordKind};
+use quic_handoff_peer::Route;
+use quic_handoff_routing::{Incarnation, MemberTable, RecordKind};
 use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId};
+use quic_handoff_worker_messages::{GroupCommand, GroupStatus};
 use rand::SeedableRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::join_targets::{FamilyCache, JoinTargets};
 use self::joins::Joins;
-use self::requests::Request;
-pub(crate) use self::requests::Requests;
-pub(crate) use self::transfer::{FrozenUnit, PreparedUnit, Unit};
-use super::core::Core;
-use super::host::HandoffHost;
-use super::table::{ConnectionTable, Metadata, Phase, Slot};
-use super::{Output, Worker};
+pub(crate) use self::suspension::{DetachedGroup, GroupAges};
+use crate::connections::{Core, Metadata, Phase, Request, Slot};
 
 /// Requests cause further requests. After this many generations the worker serves its packets.
 const MAX_REQUEST_GENERATIONS: usize = 8;
 
 pub(crate) struct Groups<A: Application> {
-    pub(crate) directory: Directory,
+    directory: Directory,
     /// Each group has a key like a connection's, by which a handoff knows it.
     entries: FxHashMap<ConnectionKey, GroupEntry<A::State>>,
     /// The groups without members that [`Self::end_groups`] has ended. No closed connection shows that.
-    pub(crate) discarded_count: u64,
+    discarded_count: u64,
     /// Clients choose names, so the hash is keyed.
     keys_by_name: HashMap<NameHash, ConnectionKey>,
     keys_by_member: FxHashMap<ConnectionKey, ConnectionKey>,
     timers: BTreeSet<(Instant, ConnectionKey)>,
     joins: Joins,
-    pub(crate) join_targets: JoinTargets,
+    join_targets: JoinTargets,
     /// When the worker next compares its load with that of the others.
     balance_at: Instant,
     /// The latest member table, for its proofs of death.
@@ -102,15 +97,74 @@ impl<A: Application> Groups<A> {
         }
     }
 
+    pub(crate) fn handle_command(&mut self, now: Instant, command: GroupCommand) {
+        match command {
+            GroupCommand::SetSite(site) => self.directory.set_site(now, site),
+            GroupCommand::SetJoinTarget(peer, target) => {
+                _ = self.join_targets.targets.insert(peer, target)
+            }
+        }
+    }
+
+    /// Returns `None` if the message is malformed.
+    pub(crate) fn handle_directory_message(
+        &mut self,
+        now: Instant,
+        origin: WorkerId,
+        bytes: &[u8],
+    ) -> Option<()> {
+        self.directory.handle_message(now, origin, bytes)
+    }
+
+    pub(crate) fn get_status(&self) -> GroupStatus {
+        let running = self.entries.values().filter(|entry| entry.group.is_some());
+        let sizes: BTreeSet<_> = running.map(|entry| entry.members.len()).collect();
+        GroupStatus {
+            count: self.count_groups(),
+            max_size: sizes.last().copied(),
+            sizes,
+            discarded_count: self.discarded_count,
+            can_hold_groups: self.can_hold_groups(),
+        }
+    }
+
+    /// Summarizes the groups that are running.
+    pub(crate) fn list_summaries<'a>(
+        &'a self,
+        core: &'a Core<A>,
+    ) -> impl Iterator<Item = GroupSummary<'a>> {
+        let (table, requests) = (&core.table, &core.requests);
+        // A member that has just ended is about to leave.
+        let is_absent = |key: &&ConnectionKey| {
+            let entry = table.find_by_key(**key).and_then(|slot| table.get(slot));
+            !entry.is_some_and(|entry| matches!(entry.phase, Phase::Running(..)))
+                && requests.list_senders().all(|sender| sender != **key)
+        };
+        let running = self.entries.values().filter(|entry| entry.group.is_some());
+        running.map(move |entry| GroupSummary {
+            name: &entry.name,
+            absent_member_count: entry.members.iter().filter(is_absent).count(),
+        })
+    }
+
+    /// Whether the node is registered in the directory of groups.
+    pub(crate) fn can_hold_groups(&self) -> bool {
+        self.directory.can_hold_groups()
+    }
+
+    /// Whether the node has yet to leave that directory's registry.
+    pub(crate) fn is_departure_pending(&self) -> bool {
+        self.directory.is_departure_pending()
+    }
+
+    /// When a join last needed a new check of each node.
+    pub(crate) fn dial_requests(&self) -> &BTreeMap<ServerId, Instant> {
+        &self.join_targets.dial_requests
+    }
+
     /// The groups in any state.
     pub(crate) fn count_groups(&self) -> usize {
         self.entries.len()
-    }
-
-    /// The most members of a running group, if any runs.
-    pub(crate) fn list_sizes(&self) -> BTreeSet<usize> {
-        let running = self.entries.values().filter(|entry| entry.group.is_some());
-        running.map(|entry| entry.members.len()).collect()
     }
 
     #[inline]
@@ -187,132 +241,8 @@ pub struct GroupSummary<'a> {
     pub absent_member_count: usize,
 }
 
-impl<A: Application> Worker<A> {
-    /// Summarizes the groups that are running.
-    pub fn list_groups(&self) -> impl Iterator<Item = GroupSummary<'_>> {
-        let (groups, table, requests) = (&self.groups, &self.core.table, &self.core.requests);
-        // A member that has just ended is about to leave.
-        let is_absent = |key: &&ConnectionKey| {
-            let entry = table.find_by_key(**key).and_then(|slot| table.get(slot));
-            !entry.is_some_and(|entry| matches!(entry.phase, Phase::Running(..)))
-                && requests.list_senders().all(|sender| sender != **key)
-        };
-        let running = groups
-            .entries
-            .values()
-            .filter(|entry| entry.group.is_some());
-        running.map(move |entry| GroupSummary {
-            name: &entry.name,
-            absent_member_count: entry.members.iter().filter(is_absent).count(),
-        })
-    }
-
-    /// Runs the groups, the joins and the messages. It costs one comparison in a worker without any.
-    #[inline]
-    pub(super) fn poll_groups(&mut self, now: Instant, output: &mut impl Output) {
-        if self.groups.next_group_timeout(&self.core) > now {
-            return;
-        }
-        self.poll_mail(now, output);
-        self.balance_groups(now, output);
-        self.groups.run_groups(&mut self.core, now);
-        let mut moves = std::mem::take(&mut self.groups.joins.moves);
-        if moves.is_empty() {
-            return;
-        }
-        let server_id = self.core.id.server_id;
-        let dependencies = self.core.list_dependencies();
-        let (handoff, host) = &mut self.borrow_handoff(now, output);
-        for (worker, key) in &mut moves {
-            *worker = (host.select_detour(*key, worker.server_id)).unwrap_or(*worker);
-        }
-        moves.retain(|&(worker, key)| match worker.server_id {
-            peer if peer == server_id => {
-                host.can_change_worker(key)
-                    || host.groups.joins.is_overdue(now, key) && !host.may_be_recalled(key)
-            }
-            peer => host.check_join_target(peer, &dependencies, key),
-        });
-        moves.sort_unstable();
-        for moves in moves.chunk_by(|left, right| left.0 == right.0) {
-            let keys: Vec<_> = moves.iter().map(|(_, key)| *key).collect();
-            handoff.move_connections(now, moves[0].0, &keys, host);
-        }
-    }
-}
-
-impl<A: Application, O: Output> HandoffHost<'_, A, O> {
-    /// A connection's source takes it back if its client hears nothing from this node, and would
-    /// not find it on another worker. A closed connection's client confirms nothing, and its unread
-    /// input can still hold joins.
-    fn can_change_worker(&mut self, key: ConnectionKey) -> bool {
-        let table = &mut self.core.table;
-        let running = (table.find_by_key(key)).and_then(|slot| table.get_running(slot));
-        running.is_some_and(|(_, connection, _)| connection.is_closed())
-            || (self.poll_connection_response(key)).is_some_and(|it| it.is_confirmed)
-    }
-
-    /// Whether the client has yet to confirm a move from another node, which alone requires a full-size packet.
-    fn may_be_recalled(&mut self, key: ConnectionKey) -> bool {
-        let table = &mut self.core.table;
-        let running = (table.find_by_key(key)).and_then(|slot| table.get_running(slot));
-        running.is_some_and(|(_, connection, _)| connection.awaits_full_size_confirmation())
-    }
-
-    /// See [`Host::can_return`](quic_handoff_ownership::Host::can_return). A member that has joined
-    /// here would take its group to a node that the group has not come from.
-    pub(super) fn can_return_group(&mut self, key: ConnectionKey, source: ServerId) -> bool {
-        let groups = &self.groups;
-        let entry = groups
-            .find_group(key)
-            .and_then(|it| groups.entries.get(&it));
-        let Some(entry) = entry.filter(|entry| entry.joined_members.contains(&key)) else {
-            return true;
-        };
-        if (groups.members.get_node(source)).is_none_or(|node| node.state == MemberState::Cordoned)
-        {
-            return false;
-        }
-        let group_key = entry.metadata.key;
-        let entry = (self.groups.entries.get_mut(&group_key)).expect("it has just been found");
-        let families = (entry.families).get_or_scan(self.now, || {
-            find_families(&mut self.core.table, self.now, &entry.members)
-        });
-        let dependencies = self.core.application.list_dependencies();
-        (self.groups.join_targets).check_target(self.now, source, &dependencies, families)
-    }
-
-    fn check_join_target(
-        &mut self,
-        peer: ServerId,
-        dependencies: &[String],
-        key: ConnectionKey,
-    ) -> bool {
-        let families = find_families(&mut self.core.table, self.now, &[key]);
-        (self.groups.join_targets).check_target(self.now, peer, dependencies, families)
-    }
-}
-
-/// Whether one of the running connections `keys` has an IPv4 client, and whether one has an IPv6 client.
-fn find_families<State>(
-    table: &mut ConnectionTable<State>,
-    now: Instant,
-    keys: &[ConnectionKey],
-) -> [bool; 2] {
-    let mut families = [false; 2];
-    for key in keys {
-        if let Some((_, connection, _)) = table
-            .find_by_key(*key)
-            .and_then(|slot| table.get_running(slot))
-        {
-            families[usize::from(connection.get_client_response(now).is_ipv6)] = true;
-        }
-    }
-    families
-}
-
 impl<A: Application> Groups<A> {
-    fn run_groups(&mut self, core: &mut Core<A>, now: Instant) {
+    pub(crate) fn run_groups(&mut self, core: &mut Core<A>, now: Instant) {
         let timers = self.timers.iter().take_while(|timer| timer.0 <= now);
         for (deadline, key) in timers.copied().collect::<Vec<_>>() {
             self.timers.remove(&(deadline, key));
@@ -329,7 +259,7 @@ impl<A: Application> Groups<A> {
         self.handle_requests(core, now);
     }
 
-    /// When [`Worker::poll_groups`] has work.
+    /// When the groups, the joins or the messages have work.
     #[inline]
     pub(crate) fn next_group_timeout(&self, core: &Core<A>) -> Instant {
         let requests = &core.requests;
@@ -369,7 +299,7 @@ impl<A: Application> Groups<A> {
     }
 
     /// Carries out what connections have asked for in their callbacks.
-    fn handle_requests(&mut self, core: &mut Core<A>, now: Instant) {
+    pub(crate) fn handle_requests(&mut self, core: &mut Core<A>, now: Instant) {
         for _ in 0..MAX_REQUEST_GENERATIONS {
             if core.requests.is_empty() {
                 return;

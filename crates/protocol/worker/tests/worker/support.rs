@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_application::{Application, Connection, Descriptor, Event, RestoreError};
-use quic_handoff_ownership::Step;
+use quic_handoff_handoff::Step;
 use quic_handoff_routing::{
     Channel, DEFAULT_SITE_MTU, IdConfig, IdFormat, IdKeyring, Incarnation, SiteKey, SiteKeyring,
 };

@@ -253,7 +253,7 @@ impl Output for Sockets {
     }
 
     #[cfg(feature = "failpoints")]
-    fn reach_step(&mut self, step: quic_handoff_ownership::Step) {
+    fn reach_step(&mut self, step: quic_handoff_handoff::Step) {
         self.failpoints.reach_step(step);
     }
 }

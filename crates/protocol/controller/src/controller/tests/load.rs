@@ -1,6 +1,6 @@
 //! Drains in a site whose nodes report their load.
 
-use quic_handoff_ownership::TargetReport;
+use quic_handoff_health::TargetReport;
 use quic_handoff_types::{Cost, NodeLoad};
 use quic_handoff_worker_messages::{ConfirmationCommand, DrainCommand};
 

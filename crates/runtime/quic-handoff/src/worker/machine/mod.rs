@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use quic_handoff_config::NodeConfig;
-use quic_handoff_ownership::{LoadBoard, Machine};
+use quic_handoff_handoff::{LoadBoard, Machine};
 use quic_handoff_types::{Cost, timing};
 
 use self::link::LinkMonitor;

@@ -1,0 +1,318 @@
+//! One frozen batch: its messages, its timers and what its outcome does to each connection.
+
+use std::time::Duration;
+
+use quic_handoff_locator::Redirect;
+use quic_handoff_peer::{Backoff, Peer, Route, Window, get_relayed_route, list_routes};
+use quic_handoff_types::Instant;
+
+use super::precopy::ChunkSender;
+use super::queue::DrainQueue;
+use super::scheduler::Purpose;
+use crate::config::compute_cooldown;
+use crate::context::Context;
+use crate::host::{Outcome, SourceHost};
+use crate::machine::{HandoffId, Preparation, SourceState};
+use crate::message::{Decision, Message};
+use crate::offer::OfferEntry;
+use crate::refusal::Refusal;
+use crate::step::Step;
+use crate::transfer::OutgoingTransfer;
+
+const OUTPUT_POLL_INTERVAL: Duration = Duration::from_micros(200);
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a worker that wakes with a batch in doubt waits at least.
+const ANSWER_TIMEOUT_AFTER_PAUSE: Duration = Duration::from_secs(1);
+/// The longest time until the first repetition of COMMIT, however slow the target has been.
+const MAX_FIRST_COMMIT_INTERVAL: Duration = Duration::from_millis(30);
+
+/// What the source keeps for a batch besides its state, which is in the state machine.
+pub(super) struct Batch {
+    pub handoff_id: HandoffId,
+    pub target: Peer,
+    pub purpose: Purpose,
+    /// Whether it is apart from any drain.
+    pub is_directed: bool,
+    pub needs_confirmation: bool,
+    /// Whether the target's release answers queries about the clients.
+    pub reports_confirmations: bool,
+    /// The connections that the target has not refused.
+    pub entries: Vec<OfferEntry>,
+    pub transfer: OutgoingTransfer,
+    /// The copy that the snapshots depend on.
+    pub chunks: Option<ChunkSender>,
+    /// It covers the last packets of the connections.
+    pub output_mark: u64,
+    pub frozen_at: Instant,
+    /// The time from the freeze until the first READY.
+    pub frozen_until_ready: Duration,
+    /// When READY last showed that the target is there.
+    pub last_ready_at: Option<Instant>,
+    /// The schedule of COMMIT's retransmissions.
+    pub retransmission: Backoff,
+    /// When the source stops waiting.
+    pub deadline: Instant,
+}
+
+impl Batch {
+    pub fn next_timeout<F>(&self, now: Instant, state: &SourceState<F>) -> Instant {
+        self.deadline.min(match state {
+            SourceState::Offered(_) => (self.chunks.iter().map(|chunks| chunks.next_timeout()))
+                .fold(self.transfer.next_timeout(), Instant::min),
+            SourceState::Ready(..) => now + OUTPUT_POLL_INTERVAL,
+            SourceState::Committed(_) => self.retransmission.due_at,
+        })
+    }
+
+    /// Waits for `timeout` from now, but not beyond the stall budget.
+    pub fn extend_deadline<H>(&mut self, context: &Context<'_, H>, timeout: Duration) {
+        let limit = self.frozen_at + context.shared.config.stall_budget;
+        self.deadline = limit.min(context.now + timeout);
+    }
+
+    /// Sends the fragments that are due.
+    pub fn send_fragments<H: SourceHost>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        connections: &[H::Frozen],
+        window: &Window,
+    ) {
+        if let (Some(chunks), [frozen]) = (&mut self.chunks, connections) {
+            chunks.retransmit_chunks(context);
+            chunks.send_frozen_chunks(context, frozen, window);
+        }
+        while let Some((fragment, is_retransmission)) =
+            self.transfer
+                .poll_fragment(context.now, self.handoff_id, window)
+        {
+            context.shared.statistics.retransmitted_fragment_count += u64::from(is_retransmission);
+            context.send(self.target, Route::Direct, &Message::Fragment(fragment));
+        }
+    }
+
+    /// Sends what lets the target repair one lost message without a round trip.
+    pub fn send_redundancy<H: SourceHost>(&self, context: &mut Context<'_, H>) {
+        if let Some(chunks) = &self.chunks {
+            chunks.retransmit_last(context);
+        }
+        self.transfer.send_parity(self.handoff_id, |parity| {
+            context.send(self.target, Route::Direct, &Message::Parity(parity));
+        });
+        context.host.flush_messages();
+    }
+
+    /// Whether the connections' last packets have left the machine, so that COMMIT cannot make two
+    /// machines send at once.
+    pub fn poll_output(&self, host: &mut impl SourceHost) -> bool {
+        (self.entries.iter()).all(|entry| host.poll_output(entry.key, self.output_mark))
+    }
+
+    /// Gives the target time to answer a COMMIT that this worker was too late to repeat.
+    pub fn extend_deadline_after_pause(&mut self, now: Instant) {
+        let is_expired_by_proof = self.deadline == Instant::default();
+        if now - self.retransmission.due_at > MAX_COMMIT_INTERVAL && !is_expired_by_proof {
+            self.deadline = self.deadline.max(now + ANSWER_TIMEOUT_AFTER_PAUSE);
+        }
+    }
+
+    /// Whether a connection's last packets will not leave the machine soon.
+    pub fn is_output_blocked(&self, host: &mut impl SourceHost) -> bool {
+        (self.entries.iter()).any(|entry| host.is_output_blocked(entry.key))
+    }
+
+    /// Sends COMMIT, and then the held packets.
+    pub fn commit<H: SourceHost>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        preparation: Preparation,
+        connections: Vec<H::Frozen>,
+        repeat_interval: Duration,
+    ) {
+        context.host.reach_step(Step::Committed);
+        let now = context.refresh_clock();
+        self.retransmission = Backoff::start(
+            now,
+            repeat_interval.min(MAX_FIRST_COMMIT_INTERVAL),
+            MAX_COMMIT_INTERVAL,
+        );
+        self.send_commit(context, preparation, 0);
+        // Dropping a thousand members or megabytes takes milliseconds. Within one process, however,
+        // the application must see `remove` before `activate`.
+        if self.purpose == Purpose::Large
+            && self.target.worker.server_id != context.shared.local.server_id
+        {
+            context.host.flush_messages();
+        }
+        let mut idle_timeout = Duration::ZERO;
+        for (entry, frozen) in self.entries.iter().zip(connections) {
+            self.insert_redirect(context, entry, Route::Direct);
+            let min_timeout = context.host.find_min_idle_timeout(&frozen);
+            let timeout = context.host.commit(entry.key, frozen, self.target.worker);
+            idle_timeout = idle_timeout.max(timeout);
+            if let Some(min_timeout) = min_timeout.filter(|_| self.needs_confirmation) {
+                (context.health).record_idle_timeout(self.target.worker.server_id, min_timeout);
+            }
+        }
+        self.deadline = now + idle_timeout.min(context.shared.config.max_in_doubt_timeout);
+        context.host.flush_messages();
+        context.host.reach_step(Step::CommitSent);
+    }
+
+    /// Sends COMMIT by the routes of `attempt`.
+    pub fn send_commit<H: SourceHost>(
+        &self,
+        context: &mut Context<'_, H>,
+        preparation: Preparation,
+        attempt: u8,
+    ) {
+        for route in list_routes(attempt) {
+            let commit = Decision {
+                preparation,
+                frozen_for: self.frozen_until_ready,
+                attempt,
+                is_relayed: route != Route::Direct,
+            };
+            context.send(self.target, route, &Message::Commit(commit));
+        }
+    }
+
+    fn insert_redirect<H>(&self, context: &mut Context<'_, H>, entry: &OfferEntry, route: Route) {
+        for (key, epoch) in entry.list_connections() {
+            let redirect = Redirect {
+                owner: self.target.worker,
+                epoch: epoch.saturating_add(1),
+                route,
+            };
+            context.owners.insert_redirect(context.now, key, redirect);
+        }
+    }
+
+    /// Resumes one connection that was never committed.
+    pub fn resume<H: SourceHost>(
+        &self,
+        context: &mut Context<'_, H>,
+        queue: &mut DrainQueue,
+        entry: &OfferEntry,
+        frozen: H::Frozen,
+        reason: Refusal,
+    ) {
+        let frozen_for = context.refresh_clock() - self.frozen_at;
+        context.host.resume(entry.key, frozen, frozen_for);
+        record_return(context, queue, entry, frozen_for, reason);
+    }
+
+    /// Restores the connections after RELEASE.
+    pub fn finish_released<H: SourceHost>(
+        &self,
+        context: &mut Context<'_, H>,
+        queue: &mut DrainQueue,
+    ) {
+        for entry in &self.entries {
+            let frozen_for = context.refresh_clock() - self.frozen_at;
+            let outcome = Outcome::Released {
+                snapshot: &self.transfer.payload[entry.range.clone()],
+                // It must exceed the epoch of the redirects to the target that others have cached.
+                epoch: entry.epoch.saturating_add(2),
+                frozen_for,
+            };
+            (entry.list_connections()).for_each(|(key, _)| context.owners.remove_redirect(key));
+            context.host.finish(entry.key, outcome);
+            if context.host.get_epoch(entry.key).is_none() {
+                // The application has refused the state that it had saved.
+                record_loss(context, queue, entry);
+                continue;
+            }
+            // The check of an earlier arrival has ended with the COMMIT.
+            for (key, epoch) in entry.list_connections() {
+                context
+                    .health
+                    .record_activation(context.now, key, epoch.saturating_add(2));
+            }
+            record_return(
+                context,
+                queue,
+                entry,
+                frozen_for,
+                Refusal::TargetUnresponsive,
+            );
+        }
+    }
+
+    /// Drops the connections after the target activated them. `done` is its DONE, if that arrived.
+    pub fn finish_done<H: SourceHost>(
+        &self,
+        context: &mut Context<'_, H>,
+        queue: &mut DrainQueue,
+        done: Option<Decision>,
+    ) {
+        let frozen_for =
+            (context.now - self.frozen_at).min(done.map_or(Duration::MAX, |done| done.frozen_for));
+        let relayed_route = done
+            .filter(|done| done.is_relayed)
+            .and_then(|done| get_relayed_route(done.attempt));
+        for entry in &self.entries {
+            if let Some(route) = relayed_route {
+                self.insert_redirect(context, entry, route);
+            }
+            context.host.finish(entry.key, Outcome::Done);
+            context.shared.statistics.moved_count += entry.count_connections();
+            if !queue.remove(entry.key) && self.is_directed {
+                context.shared.statistics.directed_count += entry.count_connections();
+                continue;
+            }
+            queue.status.moved_count += entry.count_connections();
+            let copied_bytes = self.chunks.as_ref().map_or(0, |chunks| chunks.sent_bytes);
+            let size = (entry.range.len() + copied_bytes) as u64;
+            queue.status.snapshot_bytes += size;
+            queue.status.snapshot_sizes.record(size);
+            (entry.list_connections())
+                .for_each(|_| queue.status.freeze_times.record_duration(frozen_for));
+        }
+        if self.needs_confirmation {
+            // Each member of a group has its own path, and can leave the group at any time.
+            let connections = self.entries.iter().flat_map(OfferEntry::list_connections);
+            let keys: Vec<_> = connections.map(|(key, _)| key).collect();
+            let groups = self.entries.iter().filter(|entry| entry.members.is_some());
+            context.health.record_moves(
+                context.now,
+                self.target,
+                &keys,
+                groups.count(),
+                self.reports_confirmations,
+                self.is_directed,
+            );
+        }
+        context.host.reach_step(Step::DoneReceived);
+    }
+
+    /// Drops the connections of a batch whose outcome is unknown. Their redirects stay, because
+    /// the target may own them.
+    pub fn finish_lost<H: SourceHost>(&self, context: &mut Context<'_, H>, queue: &mut DrainQueue) {
+        for entry in &self.entries {
+            context.host.finish(entry.key, Outcome::Lost);
+            record_loss(context, queue, entry);
+        }
+    }
+}
+
+fn record_loss<H>(context: &mut Context<'_, H>, queue: &mut DrainQueue, entry: &OfferEntry) {
+    context.shared.statistics.lost_count += entry.count_connections();
+    context.shared.statistics.lost_group_count += u64::from(entry.members.is_some());
+    queue.remove(entry.key);
+    queue.status.lost_count += entry.count_connections();
+}
+
+/// Counts a connection that runs on the source again, and queues its next attempt.
+fn record_return<H>(
+    context: &mut Context<'_, H>,
+    queue: &mut DrainQueue,
+    entry: &OfferEntry,
+    frozen_for: Duration,
+    reason: Refusal,
+) {
+    context.shared.statistics.aborted_count += entry.count_connections();
+    queue.status.aborted_count += entry.count_connections();
+    queue.status.freeze_times.record_duration(frozen_for);
+    let retry_at = context.now + compute_cooldown(frozen_for);
+    queue.delay_until(context, entry.key, reason, retry_at);
+}

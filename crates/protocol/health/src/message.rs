@@ -1,0 +1,245 @@
+//! The bodies of QUERY and REPORT, and the target's answer to a QUERY. It keeps no state.
+//!
+//! A QUERY has a key (8 bytes) and an [`Instruction`] (1) for each connection. Its REPORT has a
+//! byte of flags and the elapsed probe timeouts (1) for each, in the same order. If a client may have
+//! caused its connection's close, the flags are [`IS_CLOSED_BY_SERVER`] alone,
+//! and the second byte is a hash of the client's address. Likewise [`IS_RUNNING`] alone
+//! is followed by the index of another worker of the target, to which the connection has moved. One further
+//! byte says that only a full-size packet has counted as a confirmation.
+
+use bytes::{Buf, BufMut};
+use quic_handoff_peer::{Payload, Peer};
+use quic_handoff_types::{ClientResponse, ConnectionKey};
+
+use crate::context::{Context, Departure};
+use crate::host::HealthHost;
+
+/// The most connections in a QUERY, which then fits the smallest message size.
+pub(crate) const MAX_QUERY_COUNT: usize = 48;
+
+const QUERY_TYPE: u8 = 10;
+const REPORT_TYPE: u8 = 11;
+
+const IS_PRESENT: u8 = 1;
+const IS_RUNNING: u8 = 2;
+const IS_CONFIRMED: u8 = 4;
+const WAS_SILENT: u8 = 8;
+const IS_SENDING: u8 = 16;
+const IS_CLOSED_BY_SERVER: u8 = 32;
+const IS_IPV6: u8 = 64;
+const WAS_ACTIVE: u8 = 128;
+
+/// Identifies a QUERY and its REPORT.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct QueryId(pub u128);
+
+/// The fields of QUERY and REPORT.
+#[derive(Clone, Copy)]
+pub(crate) struct Exchange<'a> {
+    pub id: QueryId,
+    /// The number of unanswered queries before this one, which selects the routes of the answer.
+    pub attempt: u8,
+    pub body: &'a [u8],
+}
+
+pub(crate) enum Message<'a> {
+    Query(Exchange<'a>),
+    Report(Exchange<'a>),
+}
+
+impl Payload for Message<'_> {
+    fn encode(&self, buffer: &mut Vec<u8>) {
+        let (message_type, exchange) = match self {
+            Self::Query(query) => (QUERY_TYPE, query),
+            Self::Report(report) => (REPORT_TYPE, report),
+        };
+        buffer.put_u8(message_type);
+        buffer.put_u128(exchange.id.0);
+        buffer.put_u8(exchange.attempt);
+        buffer.put_slice(exchange.body);
+    }
+}
+
+impl<'a> Message<'a> {
+    pub fn decode(mut bytes: &'a [u8]) -> Option<Self> {
+        let message_type = bytes.try_get_u8().ok()?;
+        let exchange = Exchange {
+            id: QueryId(bytes.try_get_u128().ok()?),
+            attempt: bytes.try_get_u8().ok()?,
+            body: bytes,
+        };
+        match message_type {
+            QUERY_TYPE => Some(Self::Query(exchange)),
+            REPORT_TYPE => Some(Self::Report(exchange)),
+            _ => None,
+        }
+    }
+}
+
+/// What the source asks for one connection, besides a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Instruction {
+    Keep = 0,
+    ReturnUnlessConfirmed = 1,
+    Return = 2,
+    /// Keep it, and have its client confirm it again.
+    Reconfirm = 3,
+    /// Keep it, and report on that second confirmation.
+    AwaitReconfirmation = 4,
+}
+
+/// What the target reports about one connection.
+#[derive(Clone, Copy)]
+pub(crate) enum Observation {
+    /// It has ended, or moved to another node.
+    Absent,
+    /// It has moved to the target's worker with this index.
+    OnWorker(u8),
+    /// It is in a handoff.
+    Suspended,
+    /// It was closed after a packet of the client with this [`ClientResponse::closing_client_hash`].
+    ClosedAfterInput(u8),
+    Running(ClientResponse),
+}
+
+pub(crate) fn encode_query(entries: impl Iterator<Item = (ConnectionKey, Instruction)>) -> Vec<u8> {
+    let mut body = Vec::new();
+    for (key, instruction) in entries {
+        body.put_u64(key.to_bits());
+        body.put_u8(instruction as u8);
+    }
+    body
+}
+
+/// Sends the REPORT for `query`, and returns the connections that `source` wants back.
+/// `find_departure` locates a connection that the host lacks.
+pub(crate) fn answer_confirmation_query<H: HealthHost>(
+    context: &mut Context<'_, H>,
+    source: Peer,
+    query: Exchange<'_>,
+    find_departure: impl Fn(ConnectionKey) -> Option<Departure>,
+) -> Vec<ConnectionKey> {
+    let (mut body, mut recalled_keys) = (Vec::new(), Vec::new());
+    for mut entry in query.body.chunks_exact(9).take(MAX_QUERY_COUNT) {
+        let (key, instruction) = (ConnectionKey::from_bits(entry.get_u64()), entry.get_u8());
+        if instruction == Instruction::Reconfirm as u8 {
+            context.host.restart_confirmation(key);
+        }
+        let mut observation = observe_connection(context.host, key);
+        let is_reconfirmation = instruction == Instruction::Reconfirm as u8
+            || instruction == Instruction::AwaitReconfirmation as u8;
+        // The client of a closed connection acknowledges nothing, whatever its path is like.
+        if matches!(observation, Observation::Running(response) if response.is_closed)
+            && is_reconfirmation
+        {
+            observation = Observation::Absent;
+        } else if matches!(observation, Observation::Absent) {
+            observation = match find_departure(key) {
+                Some(Departure::InDoubt) => Observation::Suspended,
+                Some(Departure::OnWorker(index)) => Observation::OnWorker(index),
+                None => Observation::Absent,
+            };
+        }
+        if let Observation::Running(response) = observation
+            && (instruction == Instruction::Return as u8
+                || instruction == Instruction::ReturnUnlessConfirmed as u8
+                    && !response.is_confirmed
+                    && context.host.can_return(key, source.worker.server_id))
+        {
+            recalled_keys.push(key);
+        }
+        if matches!(observation, Observation::Absent)
+            && !is_reconfirmation
+            && let Some(response) = context.host.find_unconfirmed_close(key)
+        {
+            observation = Observation::from_response(response);
+        }
+        body.put_slice(&observation.encode());
+    }
+    body.put_u8(1);
+    let report = Message::Report(Exchange {
+        body: &body,
+        ..query
+    });
+    context
+        .links
+        .send_attempt(source, query.attempt, &report, context.host);
+    recalled_keys
+}
+
+/// Gives the client of a connection that has just arrived a full-size packet to acknowledge.
+pub fn request_confirmation(host: &mut impl HealthHost, key: ConnectionKey) {
+    observe_connection(host, key);
+}
+
+/// Also gives an unconfirmed client a full-size packet to acknowledge.
+pub(crate) fn observe_connection(host: &mut impl HealthHost, key: ConnectionKey) -> Observation {
+    // An aborted handoff resets the requirement.
+    host.require_full_size_confirmation(key);
+    match host.poll_client_response(key) {
+        Some(response) => Observation::from_response(response),
+        None if host.get_epoch(key).is_some() => Observation::Suspended,
+        None => Observation::Absent,
+    }
+}
+
+/// Whether the target of a REPORT sends full-size packets for its clients to acknowledge.
+pub(crate) fn is_full_size_required(body: &[u8]) -> bool {
+    body.chunks_exact(2).remainder() == [1]
+}
+
+pub(crate) fn decode_report(body: &[u8]) -> impl Iterator<Item = Observation> + Clone {
+    body.chunks_exact(2).map(|entry| {
+        let has_flag = |flag: u8| entry[0] & flag != 0;
+        match (has_flag(IS_PRESENT), has_flag(IS_RUNNING)) {
+            (false, _) if has_flag(IS_CLOSED_BY_SERVER) => Observation::ClosedAfterInput(entry[1]),
+            (false, true) => Observation::OnWorker(entry[1]),
+            (false, false) => Observation::Absent,
+            (true, false) => Observation::Suspended,
+            (true, true) => Observation::Running(ClientResponse {
+                is_confirmed: has_flag(IS_CONFIRMED),
+                was_silent: has_flag(WAS_SILENT),
+                was_active: has_flag(WAS_ACTIVE),
+                is_sending: has_flag(IS_SENDING),
+                is_closed_by_server: has_flag(IS_CLOSED_BY_SERVER),
+                is_ipv6: has_flag(IS_IPV6),
+                elapsed_timeout_count: entry[1],
+                ..ClientResponse::default()
+            }),
+        }
+    })
+}
+
+impl Observation {
+    fn from_response(response: ClientResponse) -> Self {
+        (response.closing_client_hash).map_or(Self::Running(response), Self::ClosedAfterInput)
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        matches!(self, Self::Running(response) if response.is_confirmed)
+    }
+
+    fn encode(self) -> [u8; 2] {
+        let response = match self {
+            Self::Absent => return [0, 0],
+            Self::OnWorker(index) => return [IS_RUNNING, index],
+            Self::Suspended => return [IS_PRESENT, 0],
+            Self::ClosedAfterInput(client_hash) => return [IS_CLOSED_BY_SERVER, client_hash],
+            Self::Running(response) => response,
+        };
+        let flags = [
+            (IS_PRESENT | IS_RUNNING, true),
+            (IS_CONFIRMED, response.is_confirmed),
+            (WAS_SILENT, response.was_silent),
+            (WAS_ACTIVE, response.was_active),
+            (IS_SENDING, response.is_sending),
+            (IS_CLOSED_BY_SERVER, response.is_closed_by_server),
+            (IS_IPV6, response.is_ipv6),
+        ];
+        let set_flags = flags.iter().filter(|(_, is_set)| *is_set);
+        [
+            set_flags.map(|(flag, _)| flag).sum(),
+            response.elapsed_timeout_count,
+        ]
+    }
+}

@@ -1,0 +1,109 @@
+//! Lets [`Application::poll`] and groups reach the worker's connections.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use quic_handoff_application::{
+    Address, Application, Connection, Connections, GroupError, MessageId, Unavailable,
+};
+use quic_handoff_transport::BufferPool;
+use quic_handoff_types::{ConnectionKey, Instant, ServerId};
+
+use super::handle::ConnectionHandle;
+use super::requests::Requests;
+use super::run_queue::RunQueue;
+use super::table::{ApplicationSession, ConnectionTable, Owner, Phase};
+use super::{Core, Slot, catch_method_panic};
+
+/// When [`Application::poll`] is due after a panic, which has hidden its deadline.
+const POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+pub(crate) struct Access<'a, State> {
+    pub(crate) now: Instant,
+    pub(crate) is_descriptor_readable: bool,
+    pub(crate) server_id: ServerId,
+    pub(crate) table: &'a mut ConnectionTable<State>,
+    pub(crate) run_queue: &'a mut RunQueue,
+    pub(crate) buffers: &'a mut BufferPool,
+    pub(crate) requests: &'a mut Requests,
+    pub(crate) panicked_slots: Vec<Slot>,
+}
+
+impl<A: Application> Core<A> {
+    /// Calls [`Application::poll`], and returns its deadline.
+    pub(crate) fn poll_application(
+        &mut self,
+        now: Instant,
+        is_descriptor_readable: bool,
+    ) -> Instant {
+        let mut access = Access {
+            now,
+            is_descriptor_readable,
+            server_id: self.id.server_id,
+            table: &mut self.table,
+            run_queue: &mut self.run_queue,
+            buffers: &mut self.transport.buffers,
+            requests: &mut self.requests,
+            panicked_slots: Vec::new(),
+        };
+        let poll = || self.application.poll(&mut access);
+        let deadline = catch_method_panic(&mut self.counters.poll_panics, poll)
+            .unwrap_or(now + POLL_RETRY_DELAY);
+        for slot in access.panicked_slots {
+            self.close_after_panic(now, slot);
+        }
+        deadline
+    }
+}
+
+impl<State> Connections<State> for Access<'_, State> {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn is_descriptor_readable(&self) -> bool {
+        self.is_descriptor_readable
+    }
+
+    fn access(
+        &mut self,
+        key: ConnectionKey,
+        action: &mut dyn FnMut(&mut State, &mut dyn Connection),
+    ) -> Result<(), Unavailable> {
+        let slot = (self.table.find_by_key(key))
+            .filter(|slot| !self.panicked_slots.contains(slot))
+            .ok_or(Unavailable::Absent)?;
+        let entry = self.table.get_mut(slot).ok_or(Unavailable::Absent)?;
+        let (connection, state) = match &mut entry.phase {
+            Phase::Running(connection, ApplicationSession::Established(state)) => {
+                (connection, state)
+            }
+            Phase::Suspended(suspended) if suspended.owner == Owner::Local => {
+                return Err(Unavailable::Frozen);
+            }
+            _ => return Err(Unavailable::Absent),
+        };
+        self.run_queue.push(slot, &mut entry.metadata);
+        let mut handle = ConnectionHandle {
+            now: self.now,
+            server_id: self.server_id,
+            metadata: &mut entry.metadata,
+            transport: connection,
+            buffers: self.buffers,
+            requests: self.requests,
+        };
+        if catch_unwind(AssertUnwindSafe(|| action(state, &mut handle))).is_err() {
+            self.panicked_slots.push(slot);
+            return Err(Unavailable::Absent);
+        }
+        Ok(())
+    }
+
+    fn send_message(
+        &mut self,
+        address: Address<'_>,
+        message: &[u8],
+    ) -> Result<MessageId, GroupError> {
+        self.requests.send_message(self.now, address, message)
+    }
+}

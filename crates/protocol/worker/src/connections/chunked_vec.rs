@@ -1,0 +1,77 @@
+//! An array that grows in constant time.
+//!
+//! Doubling a `Vec` of 8,192 connections stops a worker for milliseconds, and a target grows while
+//! connections are frozen (`journal/drain-stall.md`).
+
+const CHUNK_LENGTH: usize = 256;
+
+pub(crate) struct ChunkedVec<T> {
+    /// All but the last are full.
+    chunks: Vec<Vec<T>>,
+}
+
+impl<T> ChunkedVec<T> {
+    pub(super) fn new() -> Self {
+        Self { chunks: Vec::new() }
+    }
+
+    /// Appends `value`, and returns its index.
+    pub(super) fn push(&mut self, value: T) -> usize {
+        if (self.chunks.last()).is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
+            self.chunks.push(Vec::with_capacity(CHUNK_LENGTH));
+        }
+        let chunk_index = self.chunks.len() - 1;
+        let chunk = &mut self.chunks[chunk_index];
+        chunk.push(value);
+        chunk_index * CHUNK_LENGTH + chunk.len() - 1
+    }
+
+    #[inline]
+    pub(super) fn get(&self, index: usize) -> Option<&T> {
+        (self.chunks.get(index / CHUNK_LENGTH)?).get(index % CHUNK_LENGTH)
+    }
+
+    #[inline]
+    pub(super) fn get_mut(&mut self, index: usize) -> Option<&mut T> {
+        (self.chunks.get_mut(index / CHUNK_LENGTH)?).get_mut(index % CHUNK_LENGTH)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.chunks.iter().flatten()
+    }
+}
+
+impl<T> std::ops::Index<usize> for ChunkedVec<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, index: usize) -> &T {
+        self.get(index).expect("the index is within the length")
+    }
+}
+
+impl<T> std::ops::IndexMut<usize> for ChunkedVec<T> {
+    #[inline]
+    fn index_mut(&mut self, index: usize) -> &mut T {
+        self.get_mut(index).expect("the index is within the length")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn growth_keeps_indices_and_moves_no_element() {
+        let (mut values, length) = (ChunkedVec::new(), 3 * CHUNK_LENGTH + 1);
+        values.push(0);
+        let first_address = std::ptr::from_ref(&values[0]);
+        for value in 1..length {
+            assert_eq!(values.push(value), value);
+        }
+        assert_eq!(std::ptr::from_ref(&values[0]), first_address);
+        assert!((0..length).all(|index| values[index] == index));
+        assert!(values.iter().copied().eq(0..length));
+        assert_eq!(values.get_mut(length), None);
+    }
+}

@@ -1,0 +1,345 @@
+//! The connections of one worker, by slot, connection key and initial destination ID.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use quic_handoff_transport::{Connection, prefetch_value};
+use quic_handoff_types::{ClientResponse, ConnectionId, ConnectionKey, Instant, WorkerId};
+use quic_handoff_worker_messages::WorkerLimits;
+use rustc_hash::FxHashMap;
+
+use super::Slot;
+use super::chunked_vec::ChunkedVec;
+use super::metadata::Metadata;
+use super::quota::Quotas;
+use super::recent_ids::RecentIds;
+use super::reset_index::ResetIndex;
+use crate::packet::HeldPackets;
+
+pub(crate) struct ConnectionTable<State> {
+    entries: ChunkedVec<Option<Entry<State>>>,
+    free_slots: Vec<Slot>,
+    /// Nodes draw connection keys at random, so a fast hash is safe.
+    slots_by_key: FxHashMap<ConnectionKey, Slot>,
+    /// Clients choose these IDs, so the hash is keyed.
+    slots_by_initial_id: HashMap<ConnectionId, Slot>,
+    /// The initial IDs of the latest completed handshakes.
+    pub(crate) completed_initial_ids: RecentIds<()>,
+    /// The connection keys of the latest handshakes that were frozen or prepared here.
+    pub(crate) moving_initial_ids: RecentIds<ConnectionKey>,
+    /// The last responses of the latest connections that the server closed after a handoff, before
+    /// their clients had confirmed it. Their source can ask after the closing period.
+    pub(crate) unconfirmed_closes: RecentIds<ClientResponse, ConnectionKey>,
+    counts: [usize; Category::COUNT],
+    pub(crate) quotas: Quotas,
+    pub(crate) resets: ResetIndex,
+}
+
+/// The states that the table counts.
+#[derive(Clone, Copy)]
+pub(crate) enum Category {
+    Handshaking,
+    Established,
+    Closed,
+    Frozen,
+    Committed,
+    Prepared,
+}
+
+impl Category {
+    const COUNT: usize = Self::Prepared as usize + 1;
+}
+
+pub(crate) struct Entry<State> {
+    pub(crate) metadata: Metadata,
+    pub(crate) phase: Phase<State>,
+}
+
+pub(crate) enum Phase<State> {
+    Running(Box<Connection>, ApplicationSession<State>),
+    Suspended(Box<Suspended>),
+}
+
+/// The application's part of a running connection.
+pub(crate) enum ApplicationSession<State> {
+    Handshaking { initial_id: ConnectionId },
+    Established(State),
+    Closed,
+}
+
+/// Stands for a connection that a handoff batch owns, and holds its input.
+pub(crate) struct Suspended {
+    pub(crate) owner: Owner,
+    pub(crate) held: HeldPackets,
+    /// Whether the connection needs new IDs if it resumes here.
+    pub(crate) must_rotate_ids: bool,
+    /// See [`Connection::get_id_config`].
+    pub(crate) id_config: Option<u8>,
+}
+
+/// The worker that may run a suspended connection next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Owner {
+    /// This one, which has frozen it.
+    Local,
+    /// The source that offers it.
+    Source,
+    /// The target that it is committed to, which also gets its input.
+    Target(WorkerId),
+}
+
+impl<State> ConnectionTable<State> {
+    pub(super) fn new(limits: WorkerLimits) -> Self {
+        Self {
+            entries: ChunkedVec::new(),
+            free_slots: Vec::new(),
+            slots_by_key: FxHashMap::default(),
+            slots_by_initial_id: HashMap::new(),
+            completed_initial_ids: RecentIds::new(),
+            moving_initial_ids: RecentIds::new(),
+            unconfirmed_closes: RecentIds::new(),
+            counts: [0; Category::COUNT],
+            quotas: Quotas::new(limits),
+            resets: ResetIndex::default(),
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.slots_by_key.len()
+    }
+
+    pub(crate) fn count(&self, category: Category) -> usize {
+        self.counts[category as usize]
+    }
+
+    #[inline]
+    pub(crate) fn find_by_key(&self, key: ConnectionKey) -> Option<Slot> {
+        self.slots_by_key.get(&key).copied()
+    }
+
+    pub(crate) fn find_by_initial_id(&self, id: &[u8]) -> Option<Slot> {
+        (self.slots_by_initial_id.get(&ConnectionId::new(id)?)).copied()
+    }
+
+    /// Whether a handshake with the initial destination ID `id` is here, or has recently moved.
+    pub(crate) fn has_initial_id(&self, id: &[u8]) -> bool {
+        self.find_by_initial_id(id).is_some() || self.moving_initial_ids.get(id).is_some()
+    }
+
+    pub(crate) fn list_handshakes(&self) -> Vec<Slot> {
+        let is_handshake =
+            |entry: &Entry<State>| matches!(entry.phase.classify(), Category::Handshaking);
+        let handshakes = self.iter().filter(|(_, entry)| is_handshake(entry));
+        handshakes.map(|(slot, _)| slot).collect()
+    }
+
+    /// A handshake that moved here can have the initial ID of one that a retransmission started here.
+    fn remove_initial_id(&mut self, id: &ConnectionId, slot: Slot) {
+        if self.slots_by_initial_id.get(id) == Some(&slot) {
+            self.slots_by_initial_id.remove(id);
+        }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_entry(&self, slot: Slot) {
+        prefetch_value(&self.entries[slot as usize]);
+    }
+
+    #[inline]
+    pub(crate) fn get(&self, slot: Slot) -> Option<&Entry<State>> {
+        self.entries.get(slot as usize)?.as_ref()
+    }
+
+    #[inline]
+    pub(crate) fn get_mut(&mut self, slot: Slot) -> Option<&mut Entry<State>> {
+        self.entries.get_mut(slot as usize)?.as_mut()
+    }
+
+    /// The parts of the connection in `slot`, unless it is suspended.
+    #[inline]
+    pub(crate) fn get_running(
+        &mut self,
+        slot: Slot,
+    ) -> Option<(
+        &mut Metadata,
+        &mut Connection,
+        &mut ApplicationSession<State>,
+    )> {
+        let Entry { metadata, phase } = self.get_mut(slot)?;
+        match phase {
+            Phase::Running(connection, session) => Some((metadata, connection, session)),
+            Phase::Suspended(_) => None,
+        }
+    }
+
+    /// The transport of the connection `key`, unless it is suspended.
+    pub(crate) fn get_transport(&self, key: ConnectionKey) -> Option<&Connection> {
+        match &self.get(self.find_by_key(key)?)?.phase {
+            Phase::Running(connection, _) => Some(connection),
+            Phase::Suspended(_) => None,
+        }
+    }
+
+    #[inline]
+    pub(super) fn update_reset_tokens(&mut self, slot: Slot) {
+        if let Some(entry) = &mut self.entries[slot as usize]
+            && let Phase::Running(connection, _) = &mut entry.phase
+            && let Some(tokens) = connection.poll_reset_tokens()
+        {
+            self.resets.replace_tokens(slot, tokens);
+        }
+    }
+
+    pub(crate) fn get_by_key(&mut self, key: ConnectionKey) -> Option<&mut Entry<State>> {
+        self.get_mut(self.find_by_key(key)?)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Slot, &Entry<State>)> {
+        (0..)
+            .zip(self.entries.iter())
+            .filter_map(|(slot, entry)| Some((slot, entry.as_ref()?)))
+    }
+
+    /// Allocates what `count` further entries need.
+    pub(crate) fn reserve_slots(&mut self, count: usize) {
+        while self.free_slots.len() < count {
+            self.free_slots.push(self.entries.push(None) as Slot);
+        }
+        self.slots_by_key.reserve(count);
+    }
+
+    /// Adds an entry whose key is not in the table.
+    pub(crate) fn insert(&mut self, entry: Entry<State>) -> Slot {
+        let slot = self
+            .free_slots
+            .pop()
+            .unwrap_or_else(|| self.entries.push(None) as Slot);
+        let replaced = self.slots_by_key.insert(entry.metadata.key, slot);
+        assert!(replaced.is_none(), "duplicate key {}", entry.metadata.key);
+        self.quotas.charge_slot(entry.phase.is_running());
+        if let Phase::Running(_, ApplicationSession::Handshaking { initial_id }) = &entry.phase {
+            self.slots_by_initial_id.insert(*initial_id, slot);
+            self.quotas.set_half_open(slot, true);
+        } else if let Phase::Running(connection, _) = &entry.phase {
+            self.quotas
+                .charge_address(slot, connection.client_address());
+        }
+        self.counts[entry.phase.classify() as usize] += 1;
+        self.entries[slot as usize] = Some(entry);
+        slot
+    }
+
+    /// Removes an entry. Its timer and its turn in the queue may remain, which is harmless.
+    pub(crate) fn remove(&mut self, slot: Slot) -> Option<Entry<State>> {
+        let entry = self.entries.get_mut(slot as usize)?.take()?;
+        self.counts[entry.phase.classify() as usize] -= 1;
+        self.free_slots.push(slot);
+        self.quotas.release_slot(slot, entry.phase.is_running());
+        self.resets.remove_slot(slot);
+        self.slots_by_key.remove(&entry.metadata.key);
+        if let Phase::Running(_, ApplicationSession::Handshaking { initial_id }) = &entry.phase {
+            self.remove_initial_id(initial_id, slot);
+        }
+        Some(entry)
+    }
+
+    /// Replaces the session of a running connection, and returns the previous one.
+    pub(super) fn replace_session(
+        &mut self,
+        slot: Slot,
+        replacement: ApplicationSession<State>,
+    ) -> Option<ApplicationSession<State>> {
+        let (_, _, session) = self.get_running(slot)?;
+        let category = replacement.classify();
+        let is_established = matches!(replacement, ApplicationSession::Established(_));
+        let previous = std::mem::replace(session, replacement);
+        self.counts[category as usize] += 1;
+        self.counts[previous.classify() as usize] -= 1;
+        if let ApplicationSession::Handshaking { initial_id } = &previous {
+            self.remove_initial_id(initial_id, slot);
+            if is_established {
+                self.completed_initial_ids.insert(*initial_id, ());
+            }
+        }
+        Some(previous)
+    }
+
+    /// Starts to hold the input of a connection that a batch owns.
+    pub(crate) fn suspend(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        epoch: u64,
+        owner: Owner,
+        held: HeldPackets,
+        id_config: Option<u8>,
+    ) {
+        let suspended = Suspended {
+            owner,
+            held,
+            must_rotate_ids: false,
+            id_config,
+        };
+        self.insert(Entry {
+            metadata: Metadata::new(key, epoch, now, Duration::ZERO),
+            phase: Phase::Suspended(Box::new(suspended)),
+        });
+    }
+
+    /// Stops holding input for `key`, and returns what was held.
+    pub(crate) fn remove_suspended(&mut self, key: ConnectionKey) -> Suspended {
+        let slot = self.find_by_key(key);
+        match slot
+            .and_then(|slot| self.remove(slot))
+            .map(|entry| entry.phase)
+        {
+            Some(Phase::Suspended(suspended)) => *suspended,
+            _ => Suspended {
+                id_config: None,
+                owner: Owner::Local,
+                held: HeldPackets::default(),
+                must_rotate_ids: false,
+            },
+        }
+    }
+
+    pub(crate) fn is_established(&mut self, key: ConnectionKey) -> bool {
+        let running = (self.find_by_key(key)).and_then(|slot| self.get_running(slot));
+        matches!(running, Some((_, _, ApplicationSession::Established(_))))
+    }
+
+    /// Whether the connection `key` is running, established and has not ended.
+    pub(crate) fn is_open(&mut self, key: ConnectionKey) -> bool {
+        let running = (self.find_by_key(key)).and_then(|slot| self.get_running(slot));
+        running.is_some_and(|(metadata, connection, _)| {
+            connection.is_established() && metadata.close_state.is_none()
+        })
+    }
+}
+
+impl<State> Phase<State> {
+    fn is_running(&self) -> bool {
+        matches!(self, Self::Running(..))
+    }
+
+    pub(crate) fn classify(&self) -> Category {
+        match self {
+            Self::Running(_, session) => session.classify(),
+            Self::Suspended(suspended) => match suspended.owner {
+                Owner::Local => Category::Frozen,
+                Owner::Target(_) => Category::Committed,
+                Owner::Source => Category::Prepared,
+            },
+        }
+    }
+}
+
+impl<State> ApplicationSession<State> {
+    fn classify(&self) -> Category {
+        match self {
+            Self::Handshaking { .. } => Category::Handshaking,
+            Self::Established(_) => Category::Established,
+            Self::Closed => Category::Closed,
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Chooses the joining connections that may move now, and where: to their group, or through a third node.
+//!
+//! Records cross a cut link through a relay, but a link's key needs a direct dial. So two processes
+//! that have never reached each other cannot hand a connection over, while a third node can take it
+//! from one and pass it to the other. The join moves with its connection.
+
+use quic_handoff_application::Application;
+use quic_handoff_routing::{MemberState, NodeEntry};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
+use rand::seq::IteratorRandom;
+
+use super::Groups;
+use crate::connections::{ConnectionTable, Core};
+
+impl<A: Application> Groups<A> {
+    /// Takes the joins that should move, and returns those that may, sorted by their targets. `has_link`
+    /// tells whether the worker has the key of a node's current process.
+    pub(crate) fn take_join_moves(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        has_link: impl Fn(&NodeEntry) -> bool,
+    ) -> Vec<(WorkerId, ConnectionKey)> {
+        let mut moves = std::mem::take(&mut self.joins.moves);
+        if moves.is_empty() {
+            return moves;
+        }
+        let dependencies = core.list_dependencies();
+        for (worker, key) in &mut moves {
+            *worker = (self.select_relay_node(core, now, *key, worker.server_id, &has_link))
+                .unwrap_or(*worker);
+        }
+        moves.retain(|&(worker, key)| match worker.server_id {
+            peer if peer == core.id.server_id => {
+                can_change_worker(core, now, key)
+                    || self.joins.is_overdue(now, key) && !may_be_recalled(core, key)
+            }
+            peer => {
+                let families = find_families(&core.table, now, &[key]);
+                self.join_targets
+                    .check_target(now, peer, &dependencies, families)
+            }
+        });
+        moves.sort_unstable();
+        moves
+    }
+
+    /// Whether the unconfirmed connection `key` may go back to `source`. A member that has joined
+    /// here would take its group to a node that the group has not come from.
+    pub(crate) fn can_return_group(
+        &mut self,
+        core: &Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+        source: ServerId,
+    ) -> bool {
+        let entry = self.find_group(key).and_then(|it| self.entries.get(&it));
+        let Some(entry) = entry.filter(|entry| entry.joined_members.contains(&key)) else {
+            return true;
+        };
+        if (self.members.get_node(source)).is_none_or(|node| node.state == MemberState::Cordoned) {
+            return false;
+        }
+        let group_key = entry.metadata.key;
+        let entry = (self.entries.get_mut(&group_key)).expect("it has just been found");
+        let families =
+            (entry.families).get_or_scan(now, || find_families(&core.table, now, &entry.members));
+        let dependencies = core.application.list_dependencies();
+        (self.join_targets).check_target(now, source, &dependencies, families)
+    }
+
+    /// The worker through which the joining connection `key` should move to `holder`, if it cannot
+    /// move there directly.
+    fn select_relay_node(
+        &self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+        holder: ServerId,
+        has_link: &impl Fn(&NodeEntry) -> bool,
+    ) -> Option<WorkerId> {
+        let (members, local_id) = (&self.members, core.id.server_id);
+        members
+            .get_node(holder)
+            .filter(|node| !node.is_reachable && !has_link(node))?;
+        if now < self.joins.entries.get(&key)?.relay_at {
+            return None;
+        }
+        let candidates = members.nodes().iter().filter(|node| {
+            node.server_id != local_id
+                && node.is_reachable
+                && matches!(node.state, MemberState::Serving | MemberState::Cordoned)
+                && has_link(node)
+        });
+        // Only a node that has confirmed `holder` is known to reach it.
+        let relay_id = members.get_relay(holder).and_then(|it| it.node_id);
+        let relay = candidates
+            .clone()
+            .find(|node| Some(node.server_id) == relay_id);
+        let workers = (candidates.filter(|&node| relay.is_none_or(|it| it == node)))
+            .flat_map(NodeEntry::workers);
+        workers.choose(&mut core.transport.random)
+    }
+}
+
+/// A connection's source takes it back if its client receives nothing from this node, and would
+/// not find it on another worker. A closed connection's client confirms nothing, and its unread
+/// input can still hold joins.
+pub(super) fn can_change_worker(
+    core: &mut Core<impl Application>,
+    now: Instant,
+    key: ConnectionKey,
+) -> bool {
+    (core.table.get_transport(key)).is_some_and(|it| it.is_closed())
+        || (core.poll_client_response(now, key)).is_some_and(|it| it.is_confirmed)
+}
+
+/// Whether the client has yet to confirm a move from another node, which alone requires a full-size packet.
+fn may_be_recalled(core: &Core<impl Application>, key: ConnectionKey) -> bool {
+    (core.table.get_transport(key)).is_some_and(|it| it.awaits_full_size_confirmation())
+}
+
+/// Whether one of the running connections `keys` has an IPv4 client, and whether one has an IPv6 client.
+fn find_families<State>(
+    table: &ConnectionTable<State>,
+    now: Instant,
+    keys: &[ConnectionKey],
+) -> [bool; 2] {
+    let mut families = [false; 2];
+    for key in keys {
+        if let Some(connection) = table.get_transport(*key) {
+            families[usize::from(connection.get_client_response(now).is_ipv6)] = true;
+        }
+    }
+    families
+}

@@ -1,0 +1,288 @@
+//! Owns the subsystems of a worker, and runs them in order.
+
+mod balancing;
+mod command;
+mod handoff_wait;
+mod input;
+mod shared;
+mod status;
+
+use std::ops::Range;
+
+use quic_handoff_application::Application;
+use quic_handoff_handoff::{LoadSample, ProtocolStack};
+use quic_handoff_locator::LocatorConfig;
+use quic_handoff_routing::{SiteReceiver, SiteSender};
+use quic_handoff_types::{Instant, Random};
+use quic_handoff_worker_messages::Usage;
+use rand::SeedableRng;
+
+use self::balancing::Balancer;
+use self::handoff_wait::HandoffWait;
+pub use self::shared::NodeShared;
+pub use self::status::ConnectionSummary;
+use crate::admission::Admission;
+use crate::config::WorkerConfig;
+use crate::connections::{Core, CoreConfig};
+use crate::egress::{CLOSED_WINDOW_POLL_INTERVAL, Egress};
+use crate::groups::Groups;
+use crate::ingress::{Ingress, PredecessorReceiver, UndeliveredPackets};
+use crate::load::Deferrable;
+use crate::output::Output;
+use crate::registrations::Registrations;
+use crate::transfer::{OwnerHistory, Protocols, Transfers, WorkerHost};
+
+/// One thread's share of a node.
+///
+/// Its owner passes in a batch of datagrams and commands, calls [`poll`](Self::poll), and waits for
+/// more input or for the deadline that `poll` returned.
+pub struct Worker<A: Application> {
+    core: Core<A>,
+    admission: Admission,
+    groups: Groups<A>,
+    transfers: Transfers<A>,
+    registrations: Registrations,
+    protocols: Protocols<A::State>,
+    handoff_wait: HandoffWait,
+    undelivered: UndeliveredPackets,
+    receiver: SiteReceiver,
+    predecessor: PredecessorReceiver,
+    command_count: u64,
+    drain_close_count: u64,
+    usage: Usage,
+    balancer: Option<Balancer>,
+    has_service_traffic: bool,
+    last_service_packet: Option<Instant>,
+    last_tunnel_packet: Option<Instant>,
+}
+
+impl<A: Application> Worker<A> {
+    /// Creates a worker that admits nothing until it gets `ConnectionCommand::SetAccepting`.
+    pub fn new(now: Instant, config: WorkerConfig, application: A, mut random: Random) -> Self {
+        let WorkerConfig { id, .. } = config;
+        let worker_count = config.handoff.worker_count;
+        let sender = SiteSender::new(config.site_keyring.clone(), config.site_mtu, &mut random);
+        // The liveness test keeps a silent client's connection for up to twice the idle timeout.
+        let packet_lifetime = config.transport.idle_timeout.saturating_mul(2);
+        let handoff_config = quic_handoff_handoff::Config {
+            max_message_size: sender.max_peer_message_length(),
+            ..config.handoff
+        };
+        let locator_config = LocatorConfig {
+            packet_lifetime,
+            ..LocatorConfig::default()
+        };
+        let mut protocols = ProtocolStack::new(
+            id,
+            handoff_config,
+            locator_config,
+            Random::from_rng(&mut random),
+        );
+        protocols.handoff.set_accepting(false);
+        Self {
+            protocols,
+            predecessor: PredecessorReceiver::new(config.site_keyring.clone(), id.index),
+            receiver: SiteReceiver::new(config.site_keyring, config.incarnation, id.index),
+            admission: Admission::new(worker_count),
+            registrations: Registrations::new(id),
+            transfers: Transfers::new(
+                application.describe(),
+                OwnerHistory::new(id.server_id, config.incarnation, worker_count),
+            ),
+            groups: Groups::new(
+                id,
+                config.incarnation,
+                worker_count,
+                application.uses_groups(),
+                &mut random,
+            ),
+            core: Core::new(
+                now,
+                CoreConfig {
+                    id,
+                    incarnation: config.incarnation,
+                    limits: config.limits,
+                    transport: config.transport,
+                    id_keyring: config.id_keyring,
+                    packet_lifetime,
+                },
+                application,
+                Egress::new(id, worker_count, config.reply_mode, sender),
+                random,
+            ),
+            command_count: 0,
+            drain_close_count: 0,
+            usage: Usage::default(),
+            undelivered: Default::default(),
+            balancer: None,
+            has_service_traffic: false,
+            last_service_packet: None,
+            last_tunnel_packet: None,
+            handoff_wait: HandoffWait::default(),
+        }
+    }
+
+    /// The application that the worker runs.
+    pub fn application(&self) -> &A {
+        &self.core.application
+    }
+
+    /// The number of connections, in any state.
+    pub fn count_connections(&self) -> usize {
+        self.core.table.len()
+    }
+
+    /// Whether a message from a peer may be what a frozen connection waits for.
+    pub fn is_handoff_in_progress(&self) -> bool {
+        self.protocols.handoff.is_handoff_in_progress()
+    }
+
+    /// The latest time for the next call of [`poll_handoffs`](Self::poll_handoffs).
+    pub fn next_handoff_timeout(&self) -> Instant {
+        self.protocols.next_timeout()
+    }
+
+    /// Ends an iteration of the owner's loop, after its output was passed to the kernel. It took
+    /// `time`, and the next one is due at `deadline`.
+    #[inline]
+    pub fn finish_iteration(
+        &mut self,
+        time: Range<Instant>,
+        deadline: Instant,
+        output: &mut impl Output,
+    ) {
+        self.protocols
+            .handoff
+            .capacity_mut()
+            .record_iteration(time.end);
+        let core = &mut self.core;
+        let state = (core.table.len(), core.run_queue.is_blocked);
+        if let Some(sample) = core.meter.finish_iteration(time, deadline, state, output) {
+            let sample = LoadSample {
+                is_full: self.admission.count_free_slots(&self.core) == 0,
+                ..sample
+            };
+            self.protocols.handoff.capacity_mut().record_sample(sample);
+            self.publish_share(&sample);
+        }
+    }
+
+    /// Advances handoffs only. Calling it straight after the datagrams of the handoff channel, and
+    /// before those of clients, shortens the freeze.
+    pub fn poll_handoffs(&mut self, now: Instant, output: &mut impl Output) {
+        if now < self.protocols.next_timeout() {
+            return;
+        }
+        let start = output.read_meter_clock();
+        let (protocols, host) = &mut self.borrow_protocols(now, output);
+        protocols.poll(now, host);
+        (self.core.meter)
+            .record_deferrable(Deferrable::Handoffs, output.read_meter_clock() - start);
+    }
+
+    /// Advances handoffs, fires timers, runs the application and sends all output. Returns the
+    /// latest time for the next call.
+    ///
+    /// `is_descriptor_readable` is the state of [`Application::wake_descriptor`].
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        is_descriptor_readable: bool,
+        output: &mut impl Output,
+    ) -> Instant {
+        self.balance_workers(now, output);
+        self.poll_handoffs(now, output);
+        let (capacity, locator) = (self.protocols.handoff.capacity(), &self.protocols.locator);
+        self.admission
+            .serve_initials(&mut self.core, now, capacity, locator, output);
+        self.borrow_ingress().poll_forwarder(now);
+        self.undelivered
+            .poll(&mut self.core, now, &mut self.protocols);
+        let core = &mut self.core;
+        self.transfers.owner_history.remove_stale(&core.table);
+        self.registrations.poll(now, &core.table, &mut core.egress);
+        core.handle_timeouts(now, output);
+        let application_deadline = core.poll_application(now, is_descriptor_readable);
+        let event_count = core.event_count;
+        self.poll_groups(now, output);
+        let core = &mut self.core;
+        core.serve_scheduled(now, core.get_max_turn_count(), output);
+        core.flush_output(now, output);
+        // An event that came after the application's poll may have given it more work.
+        if !self.admission.is_idle() || core.event_count != event_count {
+            return now;
+        }
+        let next_turn = if core.run_queue.is_empty() {
+            Instant::NEVER
+        } else if core.egress.window.is_open() {
+            return now;
+        } else {
+            now + CLOSED_WINDOW_POLL_INTERVAL
+        };
+        (core.timers.next_deadline())
+            .min(next_turn)
+            .min(application_deadline)
+            .min(self.groups.next_group_timeout(core))
+            .min(core.forwarder.next_timeout())
+            .min(self.registrations.next_timeout())
+            .min(self.protocols.next_timeout())
+    }
+
+    /// Runs the groups, the joins and the messages. It costs one comparison in a worker without any.
+    #[inline]
+    fn poll_groups(&mut self, now: Instant, output: &mut impl Output) {
+        if self.groups.next_group_timeout(&self.core) > now {
+            return;
+        }
+        self.groups
+            .poll_mail(&mut self.core, now, &mut self.protocols);
+        let (capacity, worker_count) = (
+            self.protocols.handoff.capacity(),
+            self.admission.worker_count,
+        );
+        if let Some((target, key)) =
+            self.groups
+                .select_balancing_move(&mut self.core, now, capacity, worker_count)
+        {
+            let (protocols, host) = &mut self.borrow_protocols(now, output);
+            protocols.move_connections(now, target, &[key], host);
+        }
+        self.groups.run_groups(&mut self.core, now);
+        let moves = self
+            .groups
+            .take_join_moves(&mut self.core, now, |node| self.transfers.has_link(node));
+        let (protocols, host) = &mut self.borrow_protocols(now, output);
+        for moves in moves.chunk_by(|left, right| left.0 == right.0) {
+            let keys: Vec<_> = moves.iter().map(|(_, key)| *key).collect();
+            protocols.move_connections(now, moves[0].0, &keys, host);
+        }
+    }
+
+    #[inline]
+    fn borrow_ingress(&mut self) -> Ingress<'_, A> {
+        Ingress {
+            core: &mut self.core,
+            admission: &mut self.admission,
+            locator: &mut self.protocols.locator,
+            registrations: &self.registrations,
+        }
+    }
+
+    /// The protocols, and the rest of the worker as their host.
+    fn borrow_protocols<'a, O>(
+        &'a mut self,
+        now: Instant,
+        output: &'a mut O,
+    ) -> (&'a mut Protocols<A::State>, WorkerHost<'a, A, O>) {
+        let host = WorkerHost {
+            now,
+            core: &mut self.core,
+            groups: &mut self.groups,
+            transfers: &mut self.transfers,
+            registrations: &mut self.registrations,
+            admission: &self.admission,
+            output,
+        };
+        (&mut self.protocols, host)
+    }
+}
