@@ -17,6 +17,8 @@ use crate::output::print_progress;
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The stall that clients are promised. A longer freeze exceeds it.
 const MAX_FREEZE_MS: f64 = 300.0;
+/// The duration that is promised for a drain.
+const MAX_DRAIN_MS: f64 = 10_000.0;
 /// Clients suffer if a drain undoes more than this many handoffs, and more than one in this many.
 const UNDONE_HANDOFF_THRESHOLD: u64 = 16;
 /// How often a drain may time out with nothing moved, while no other node is in progress.
@@ -173,6 +175,10 @@ impl NodePatch<'_> {
         let is_calm = !has_timed_out
             && !has_harmed_clients(drain)
             && !self.executor.monitor.has_overload_spread();
+        // A long drain may be a configured one, so it only keeps the concurrency from growing.
+        if is_calm && drain.elapsed_ms > MAX_DRAIN_MS {
+            return;
+        }
         let mut schedule = self.executor.lock_schedule();
         if let Some(concurrency) = schedule.adapt_concurrency(self.assignment, is_calm) {
             print_progress(format_args!(

@@ -1,5 +1,10 @@
 //! Nodes that are slow, full or leaving make a rollout slower, and do not stop it.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::Duration;
+
+use quic_handoff_cluster::{ClusterOptions, spawn_dependent_process};
 use serde_json::json;
 
 use crate::support::*;
@@ -58,4 +63,40 @@ fn rollout_resumes_after_a_patched_node_has_drained_and_stopped() {
     });
     let outcome = site.run_rollout("true", "--resume").expect_success();
     assert_eq!(outcome.parse_json()["patched"], json!([2, 3, 4]));
+}
+
+/// Runs a rollout whose command does nothing on node 1, and waits for the file `continue` on the
+/// others. Pauses node 1 once `is_due`, and resumes it when the rollout has printed `expected_text`.
+fn check_pause(skipped_ids: &str, is_due: fn(&TestSite) -> bool, expected_text: &str) {
+    // The routing lag keeps a drain in progress for long enough to pause its node.
+    let set_lag = |options: &mut ClusterOptions| options.routing_lag = Duration::from_secs(2);
+    let mut site = TestSite::start_with(3, set_lag, |_| {});
+    let script = "test $QUIC_HANDOFF_SERVER_ID = 1 || \
+        { touch waiting; until test -e continue; do sleep 0.05; done; }";
+    let mut command = create_command("rollout --config admin.toml --no-restart --skip".split(' '));
+    command.args([skipped_ids, "--exec", script]);
+    command.current_dir(site.directory()).stderr(Stdio::piped());
+    let mut rollout = spawn_dependent_process(command).unwrap();
+    wait_until("the pause is due", || is_due(&site));
+    site.nodes[0].pause().unwrap();
+    let mut lines = BufReader::new(rollout.stderr.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    assert!(lines.any(|line| line.contains(expected_text)));
+    site.nodes[0].resume().unwrap();
+    std::fs::write(site.directory().join("continue"), "").unwrap();
+    let output = Vec::from_iter(lines);
+    assert!(rollout.wait().unwrap().success(), "{output:?}");
+}
+
+#[test]
+fn call_that_times_out_is_repeated() {
+    let is_draining = |site: &TestSite| site.get_status(0).unwrap().drain.is_some();
+    check_pause("2,3", is_draining, "trying again");
+}
+
+#[test]
+fn patched_node_that_falls_silent_only_delays_the_rollout() {
+    let is_patched = |site: &TestSite| site.directory().join("waiting").exists();
+    check_pause("3", is_patched, "it is silent");
 }
