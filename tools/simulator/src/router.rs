@@ -170,8 +170,8 @@ impl RouterProcess {
         }
         self.membership
             .flush(now, |gso_batch| simulation.send_batch(member, gso_batch));
-        self.timer
-            .wake_by(self.membership.next_timeout(), &mut simulation.queue);
+        let deadline = (self.membership.next_timeout()).min(self.forwarder.next_timeout());
+        self.timer.wake_by(deadline, &mut simulation.queue);
         if !self.tunnel_queue.is_empty() || !self.client_queue.is_empty() {
             (self.timer).wake_by(self.idle_time.max(now), &mut simulation.queue);
         }

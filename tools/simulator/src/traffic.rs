@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quic_handoff_load::Sample;
 use quic_handoff_routing::Channel;
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, Purpose, PurposeCounts};
 use rustc_hash::FxHashMap;
 
 use crate::Member;
@@ -24,6 +24,8 @@ pub struct TrafficSample {
     pub client_packets: u64,
     /// What nodes sent.
     pub nodes: SentDatagrams,
+    /// The packets and records that their workers reported, by purpose.
+    pub purposes: PurposeCounts,
     /// What routers sent.
     pub routers: SentDatagrams,
     /// The datagrams that a full queue or a policer dropped.
@@ -82,7 +84,18 @@ impl fmt::Display for Traffic {
             let (drops, replies) = (sample.overflow_drops, sample.reply_count);
             writeln!(formatter, " | {drops:8} {replies:8} {delay_ms:8}")?;
         }
-        Ok(())
+        write!(formatter, "second")?;
+        let is_used = |purpose: &&Purpose| self.0.iter().any(|it| it.purposes[**purpose] > 0);
+        let purposes = Purpose::ALL.iter().filter(is_used);
+        (purposes.clone()).try_for_each(|purpose| write!(formatter, " {:>8}", purpose.name()))?;
+        for (second, sample) in self.0.iter().enumerate() {
+            write!(formatter, "\n{second:6}")?;
+            for &purpose in purposes.clone() {
+                let width = purpose.name().len().max(8);
+                write!(formatter, " {:width$}", sample.purposes[purpose])?;
+            }
+        }
+        writeln!(formatter)
     }
 }
 

@@ -284,6 +284,11 @@ impl<P> Lookups<P> {
         if now < self.compute_round_time() {
             return;
         }
+        // Keys accumulate meanwhile, so a later round needs no more messages.
+        if let Some(retry_at) = context.host.poll_query_budget() {
+            self.next_round_at = retry_at;
+            return;
+        }
         self.failures.remove_expired(now);
         let max_key_count = count_query_keys(context.shared.max_message_size);
         let mut keys_by_route = BTreeMap::<u8, Vec<_>>::new();
@@ -317,6 +322,7 @@ impl<P> Lookups<P> {
             + (keys_by_route.iter())
                 .map(|(&route_byte, keys)| self.send_queries(context, keys, route_byte))
                 .sum::<u32>();
+        context.host.charge_queries(message_count);
         self.next_round_at = now + MIN_ROUND_INTERVAL.max(QUERY_INTERVAL * message_count);
         if now >= self.next_unlikely_round_at && !self.unlikely_keys.is_empty() {
             self.send_unlikely_round(context, max_key_count);
@@ -348,6 +354,7 @@ impl<P> Lookups<P> {
         let query_count = self.pending[&keys[0]].query_count;
         let route = self.select_route(context.now, keys[0], query_count);
         let message_count = self.send_queries(context, &keys, route.to_byte());
+        context.host.charge_queries(message_count);
         self.next_unlikely_round_at = context.now + self.compute_unlikely_delay(message_count);
     }
 

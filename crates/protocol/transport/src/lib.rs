@@ -34,7 +34,7 @@ pub use accept::{Acceptance, Admission, accept_datagram, write_stateless_reset};
 pub use buffer::BufferPool;
 pub use config::{ConfigError, ServerConfig};
 pub use connection::{
-    CloseReason, Connection, Event, Frozen, Prepared, Transmit, format_qlog_header,
+    CloseReason, Connection, Event, Frozen, PendingProbe, Prepared, Transmit, format_qlog_header,
 };
 pub use context::{ConnectionIdIssuer, Context};
 pub use crypto::{DerivedKeys, SiteKey};

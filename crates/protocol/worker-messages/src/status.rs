@@ -6,7 +6,7 @@ use quic_handoff_handoff::{DrainStatus, Statistics, TableSizes};
 use quic_handoff_health::ConfirmationStatus;
 use quic_handoff_locator::LookupStatistics;
 use quic_handoff_routing::{Incarnation, SurvivorReport};
-use quic_handoff_types::{Instant, NodeLoad, ServerId, WorkerId};
+use quic_handoff_types::{Instant, NodeLoad, PurposeCounts, ServerId, WorkerId};
 
 /// The state of one worker.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -125,6 +125,12 @@ pub struct Counters {
     pub received_packets: u64,
     /// Datagrams sent to clients.
     pub sent_packets: u64,
+    /// Packets to clients and records to other members, by purpose.
+    pub sent_by_purpose: PurposeCounts,
+    /// The datagrams that have carried records to other members.
+    pub sent_site_datagrams: u64,
+    /// How often the budget for recovery traffic has delayed or cancelled a packet or a record.
+    pub recovery_denials: u64,
     /// Client datagrams held during a handoff.
     pub held_packets: u64,
     /// Client datagrams passed to another worker.

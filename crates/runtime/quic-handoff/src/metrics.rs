@@ -15,7 +15,7 @@ use quic_handoff_admin::NodeState;
 use quic_handoff_controller::{Controller, DrainTotals};
 use quic_handoff_handoff::{Distribution, Refusal};
 use quic_handoff_routing::Role;
-use quic_handoff_types::Cost;
+use quic_handoff_types::{Cost, Purpose};
 use quic_handoff_worker_messages::Status;
 
 use crate::application_metrics::register_application_metrics;
@@ -476,7 +476,28 @@ fn collect_connection_counters(controller: &Controller, drains: &DrainTotals) ->
 fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) -> Vec<Metric> {
     let sum = |get_value: fn(&Status) -> u64| sum_statuses(controller, get_value);
     let sum_sockets = |get_value: fn(&SocketCounters) -> u64| sockets.iter().map(get_value).sum();
+    let count_sent = |purpose| sum_statuses(controller, |it| it.counters.sent_by_purpose[purpose]);
+    let heartbeat_count = controller.membership().counters().sent_datagrams;
     vec![
+        Metric::with_label(
+            "sent_messages",
+            "Packets to clients, records to other members and heartbeats",
+            "purpose",
+            (Purpose::ALL.iter())
+                .map(|&purpose| (purpose.name(), count_sent(purpose)))
+                .chain([("heartbeat", heartbeat_count)])
+                .collect::<Vec<_>>(),
+        ),
+        Metric::new(
+            "sent_site_datagrams",
+            "Datagrams that carried the records, and the packets in relay mode",
+            sum(|status| status.counters.sent_site_datagrams),
+        ),
+        Metric::new(
+            "recovery_denials",
+            "Probes, copies, retransmissions and queries that the recovery budget delayed or cancelled",
+            sum(|status| status.counters.recovery_denials),
+        ),
         Metric::with_label(
             "packets",
             "Datagrams from and to clients",

@@ -52,7 +52,8 @@ impl Forwarder {
             client_table: Arc::default(),
             responsive_table: None,
             copies: DatagramCopies::default(),
-            sender: SiteSender::new(site_keyring.clone(), site_mtu, random),
+            sender: SiteSender::new(site_keyring.clone(), site_mtu, random)
+                .for_worker(incarnation, worker_index),
             receiver: SiteReceiver::new(site_keyring, incarnation, worker_index),
             recent_clients: RecentClients::new(),
             shedder: LoadShedder::default(),
@@ -64,6 +65,8 @@ impl Forwarder {
 
     /// Routes later datagrams by `table`.
     pub fn set_table(&mut self, table: Arc<MemberTable>) {
+        // A node may stop as soon as this table is acknowledged.
+        self.sender.expedite_records();
         self.sender.set_mtu_limit(table.mtu_limit());
         let is_missing = |node: &NodeEntry| {
             node.state != MemberState::Drained
@@ -265,7 +268,17 @@ impl Forwarder {
         self.counters[Counter::DroppedRejected] += records.count_unreadable();
     }
 
-    /// Passes the queued site datagrams to `send_batch`.
+    /// The latest time for the next [`flush`](Self::flush).
+    pub fn next_timeout(&self) -> Instant {
+        self.sender.next_timeout()
+    }
+
+    /// Makes the next [`flush`](Self::flush) send every record that is queued now.
+    pub fn expedite_records(&mut self) {
+        self.sender.expedite_records();
+    }
+
+    /// Passes the queued site datagrams to `send_batch`. While tunnels lose datagrams, some wait for a later call.
     pub fn flush(&mut self, now: Instant, mut send_batch: impl FnMut(GsoBatch<'_>)) {
         self.advance_time(now);
         let triggers = self.recent_clients.poll_triggers(now, |header| {
@@ -279,7 +292,7 @@ impl Forwarder {
             self.counters[Counter::SentResetTrigger] += u64::from(is_sent);
         }
         self.packer = Packer::default();
-        self.sender.flush(now, |gso_batch| {
+        (self.sender).flush_due(now, self.receiver.congestion(), |gso_batch| {
             self.counters[Counter::SentSiteDatagram] += gso_batch.datagrams().count() as u64;
             send_batch(gso_batch);
         });

@@ -10,7 +10,7 @@ use quic_handoff_checker::OwnerChange;
 use quic_handoff_gateway::connector::LinkId;
 use quic_handoff_handoff::Step;
 use quic_handoff_routing::{Channel, Incarnation};
-use quic_handoff_types::{ConnectionKey, Ecn, Instant};
+use quic_handoff_types::{ConnectionKey, Ecn, Instant, Purpose, PurposeCounts};
 use quic_handoff_worker::{Output, Worker};
 use quic_handoff_worker_messages::Command;
 
@@ -54,6 +54,8 @@ pub(crate) struct WorkerThread {
     /// The working time since the start of the latest pass that emptied `client_inputs`.
     input_delay: Duration,
     sockets: Sockets,
+    /// What the worker had sent at its latest status report.
+    reported_counts: PurposeCounts,
     /// Set at the step at which the process is killed. The rest of that call has no effect.
     is_killed: Arc<AtomicBool>,
 }
@@ -77,6 +79,7 @@ impl WorkerThread {
             cpu_time: Duration::ZERO,
             input_delay: Duration::ZERO,
             sockets: Sockets::default(),
+            reported_counts: PurposeCounts::default(),
             is_killed,
         }
     }
@@ -188,6 +191,12 @@ impl WorkerThread {
         }
         if is_status_requested {
             let status = Box::new(self.worker.get_status());
+            let counts = status.counters.sent_by_purpose;
+            let sample = simulation.traffic.get_sample(simulation.now);
+            for &purpose in Purpose::ALL {
+                sample.purposes[purpose] += counts[purpose] - self.reported_counts[purpose];
+            }
+            self.reported_counts = counts;
             let input = ControlInput::Status {
                 worker_index: self.index,
                 sample_time,

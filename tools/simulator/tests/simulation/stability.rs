@@ -1,11 +1,15 @@
 //! A site with 30% of spare capacity returns to its usual traffic after a fault.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use quic_handoff_load::Workload;
 use quic_handoff_simulator::{
-    Action, Bottleneck, LinkConditions, Outcome, Scenario, TrafficSample, Trigger, run_scenario,
+    Action, Bottleneck, Direction, Ingress, LinkConditions, Member, Outcome, Scenario,
+    TrafficSample, Trigger, run_scenario,
 };
+
+use quic_handoff_types::Purpose;
 
 use crate::millis;
 
@@ -30,6 +34,8 @@ const USUAL_SECONDS: Range<usize> = 5..8;
 const FAULT_TIME: Trigger = Trigger::Time(millis(9_000));
 /// From 8 s after a fault of 1 s. With no wasted packet, the backlog of an outage takes 3.3 s.
 const RECOVERED_SECONDS: Range<usize> = 18..21;
+/// The most traffic then, relative to the usual. Without a fault it is about 1.1.
+const MAX_RATIO: f64 = 1.25;
 
 fn create_site(
     (node_count, router_count, client_count): (u16, u8, usize),
@@ -60,7 +66,7 @@ fn create_outage() -> Action {
 }
 
 #[track_caller]
-fn run_recovering(scenario: &Scenario) -> Outcome {
+fn run_recovering(scenario: &Scenario, max_ratio: f64) -> Outcome {
     let outcome = run_scenario(scenario);
     let samples = &outcome.traffic.0;
     let compute_ratio = |get_count: fn(&TrafficSample) -> u64| {
@@ -73,8 +79,8 @@ fn run_recovering(scenario: &Scenario) -> Outcome {
     let description = format!("{:?}\n{}", scenario.actions, outcome.traffic);
     println!("{description}");
     assert!(
-        compute_ratio(TrafficSample::count_site_datagrams) <= 1.25
-            && compute_ratio(TrafficSample::count_client_packets) <= 1.25
+        compute_ratio(TrafficSample::count_site_datagrams) <= max_ratio
+            && compute_ratio(TrafficSample::count_client_packets) <= max_ratio
             && max_delay <= Some(millis(1000)),
         "the traffic has not returned to its usual level"
     );
@@ -83,20 +89,209 @@ fn run_recovering(scenario: &Scenario) -> Outcome {
 }
 
 fn assert_outage_is_harmless(mut scenario: Scenario) {
-    let outcome = run_recovering(scenario.add_action(FAULT_TIME, create_outage()));
+    let outcome = run_recovering(scenario.add_action(FAULT_TIME, create_outage()), MAX_RATIO);
     assert_eq!(outcome.count_lost_connections(), 0);
 }
 
 #[test]
-fn site_behind_a_policer_keeps_its_traffic_without_a_fault() {
-    let outcome = run_recovering(&create_site((2, 2, 500), Bottleneck::Network, 300));
-    assert_eq!(outcome.count_lost_connections(), 0);
+fn site_behind_a_policer_recovers_from_an_outage() {
+    for (ingress, router_count) in [
+        (Ingress::Relay, 1),
+        (Ingress::Relay, 4),
+        (Ingress::Direct, 4),
+    ] {
+        let mut scenario = create_site((4, router_count, 2000), Bottleneck::Network, 100);
+        (scenario.ingress, scenario.has_router_nat) = (ingress, ingress == Ingress::Relay);
+        assert_outage_is_harmless(scenario);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the traffic has not returned to its usual level")]
-fn known_issue_site_behind_a_policer_recovers_from_an_outage() {
-    assert_outage_is_harmless(create_site((4, 4, 2000), Bottleneck::Network, 100));
+fn site_recovers_from_an_outage_whatever_limits_its_machines() {
+    for bottleneck in [
+        Bottleneck::Interfaces,
+        Bottleneck::WorkerCpu,
+        Bottleneck::RouterCpu,
+    ] {
+        assert_outage_is_harmless(create_site((2, 2, 1000), bottleneck, 100));
+    }
+}
+
+/// Runs each of `faults` in a site of its own. Returns how many connections each lost.
+fn run_faults<const N: usize>(ingress: Ingress, max_ratio: f64, faults: [Action; N]) -> [usize; N] {
+    faults.map(|fault| {
+        let router_count = if ingress == Ingress::Ecmp { 0 } else { 3 };
+        let mut scenario = create_site((3, router_count, 900), Bottleneck::Network, 100);
+        scenario.ingress = ingress;
+        run_recovering(scenario.add_action(FAULT_TIME, fault), max_ratio).count_lost_connections()
+    })
+}
+
+const DURATION: Duration = millis(1000);
+const NODE: Member = Member::Node(2);
+const ROUTER: Member = Member::Router(0);
+
+#[test]
+fn traffic_returns_after_a_fault_of_a_node() {
+    let (node, duration) = (2, DURATION);
+    let faults = [
+        Action::Pause {
+            member: NODE,
+            duration,
+        },
+        Action::Starve {
+            node,
+            percent: 1,
+            duration,
+        },
+        Action::SlowDown {
+            node,
+            cost: Duration::from_micros(500),
+        },
+        Action::JumpClock {
+            node,
+            distance: duration,
+        },
+        Action::LimitTransmitRate {
+            node,
+            kbit_s: 100,
+            duration,
+        },
+    ];
+    assert_eq!(run_faults(Ingress::Relay, MAX_RATIO, faults), [0; 5]);
+}
+
+#[test]
+fn traffic_returns_after_a_fault_of_a_router() {
+    let faults = [
+        Action::Pause {
+            member: ROUTER,
+            duration: DURATION,
+        },
+        Action::Kill {
+            member: ROUTER,
+            restart_after: Some(DURATION),
+        },
+        Action::DisconnectRouter(0),
+        Action::SlowDownRouter {
+            index: 0,
+            cost: Duration::from_millis(2),
+        },
+    ];
+    assert_eq!(run_faults(Ingress::Relay, MAX_RATIO, faults), [0; 4]);
+}
+
+#[test]
+fn traffic_returns_after_a_fault_of_the_links() {
+    let duration = DURATION;
+    let conditions = LinkConditions {
+        loss_rate: 0.5,
+        duplication_rate: 0.2,
+        delay: millis(200),
+        jitter: millis(200),
+        mbit_s: Some(10),
+    };
+    let isolate = |member, direction| Action::Partition {
+        members: vec![member],
+        direction,
+        duration,
+    };
+    let faults = [
+        Action::ImpairNetwork {
+            conditions,
+            duration,
+        },
+        Action::ImpairLink {
+            members: [NODE, ROUTER],
+            direction: Direction::Both,
+            conditions,
+            duration,
+        },
+        isolate(NODE, Direction::Both),
+        isolate(NODE, Direction::Inbound),
+        isolate(ROUTER, Direction::Outbound),
+    ];
+    assert_eq!(run_faults(Ingress::Relay, MAX_RATIO, faults), [0; 5]);
+    assert_eq!(run_faults(Ingress::Ecmp, MAX_RATIO, [create_outage()]), [0]);
+}
+
+#[test]
+fn traffic_returns_after_all_clients_have_acted_at_once() {
+    let (clients, duration) = (0..900, DURATION);
+    let faults = [
+        Action::CutClients {
+            clients: clients.clone(),
+            direction: Direction::Both,
+            duration,
+            rebinds: false,
+        },
+        Action::UpdateClientKeys(clients),
+        Action::UpdateServerKeys(2),
+        Action::UnresolveNeighbor {
+            client: 0,
+            duration,
+        },
+        Action::ActivateNewIdConfig(2),
+    ];
+    assert_eq!(run_faults(Ingress::Relay, MAX_RATIO, faults), [0; 5]);
+}
+
+/// These faults last, so their clients are still retransmitting until they time out.
+#[test]
+fn traffic_returns_while_a_third_of_the_clients_find_no_node() {
+    let faults = [
+        Action::kill(2),
+        Action::Kill {
+            member: NODE,
+            restart_after: Some(DURATION),
+        },
+        Action::BlockTunnel {
+            sender: ROUTER,
+            receiver: NODE,
+            first_worker: 0,
+        },
+    ];
+    let lost_counts = (run_faults(Ingress::Relay, 2.0, faults).into_iter())
+        .chain(run_faults(Ingress::Direct, 2.0, [Action::DropReplies(2)]))
+        .chain(run_faults(
+            Ingress::Ecmp,
+            2.0,
+            [Action::BlockServiceAddress(2)],
+        ));
+    for lost_count in lost_counts {
+        assert!(lost_count < 360, "{lost_count} of 900 connections are lost");
+    }
+}
+
+#[test]
+fn probes_for_silent_clients_stay_within_the_budget() {
+    let mut scenario = create_site((1, 24, 0), Bottleneck::Network, 100);
+    scenario.workload = Workload::parse(
+        "connection = { idle_timeout = '30s' }
+         class = [{ name = 'player', rtt_ms = 20, echo = { rate_hz = 1, request_bytes = 60, response_bytes = 200 }, ticks = { rate_hz = 1, bytes = 100 } }]",
+    )
+    .unwrap();
+    (scenario.client_count, scenario.min_duration) = (1000, millis(0));
+    let outage = Action::CutClients {
+        clients: 0..1000,
+        direction: Direction::Both,
+        duration: millis(4000),
+        rebinds: false,
+    };
+    scenario.actions = vec![(Trigger::Time(millis(2000)), outage)];
+    let outcome = run_scenario(&scenario);
+    let purposes = [Purpose::Probe, Purpose::Ping, Purpose::Detour];
+    let samples = outcome.traffic.0[2..6].iter();
+    let count: u64 = samples
+        .flat_map(|it| purposes.map(|purpose| it.purposes[purpose]))
+        .sum();
+    // The rate is below 1,000 a second, and the bucket holds that of 2 s.
+    assert!(
+        (1000..6000).contains(&count),
+        "{count}\n{}",
+        outcome.traffic
+    );
+    assert_eq!(outcome.count_lost_connections(), 0);
 }
 
 #[test]

@@ -1,16 +1,23 @@
 //! The envelope header, and the keys that authenticate a datagram.
 
 use std::fmt;
+use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
 
 use crate::keyring::{KeyringError, check_unique_ids};
+use crate::table::mix_bits;
 use crate::{Channel, Incarnation};
 
 pub(super) const HEADER_LENGTH: usize = 15;
 pub(super) const TAG_LENGTH: usize = 16;
 const FORMAT_VERSION: u8 = 1;
+const FLAG_CLIENT_TRAFFIC: u8 = 2;
+/// The bits of the flags byte from this one on hold the requested interval in milliseconds.
+const INTERVAL_SHIFT: u32 = 2;
+/// The bits of a session ID from this one on hold the [`SenderTag`].
+const SENDER_TAG_SHIFT: u32 = 44;
 
 /// A secret that all members of a site share.
 #[derive(Clone)]
@@ -114,6 +121,27 @@ impl ReceiverId {
     }
 }
 
+/// A hash of a worker thread, with which its session IDs begin. A collision only makes a third thread
+/// pack datagrams needlessly.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct SenderTag(u64);
+
+impl SenderTag {
+    pub(super) fn new(incarnation: Incarnation, worker_index: u8) -> Self {
+        Self::from_session_id(mix_bits(incarnation.0 ^ u64::from(worker_index)))
+    }
+
+    pub(super) fn from_session_id(session_id: u64) -> Self {
+        Self(session_id >> SENDER_TAG_SHIFT)
+    }
+
+    /// A first session ID whose successors keep the tag. Incarnations are random, so two threads'
+    /// IDs are as unlikely to meet as 63 random bits.
+    pub(super) fn build_session_id(self, random_bits: u64) -> u64 {
+        self.0 << SENDER_TAG_SHIFT | random_bits >> (u64::BITS - SENDER_TAG_SHIFT + 1)
+    }
+}
+
 /// Authenticates the datagrams of one session with AES-GMAC, whose nonce is the sequence number.
 pub(super) struct SessionKey(LessSafeKey);
 
@@ -146,6 +174,10 @@ pub(super) struct EnvelopeHeader {
     pub(super) key_id: u8,
     /// Whether any record is a fragment. Other datagrams are parsed only once.
     pub(super) has_fragments: bool,
+    /// Whether it has clients' packets or replies on their usual path. Only such sessions' loss counts as congestion.
+    pub(super) has_client_traffic: bool,
+    /// The least time that the sender asks the receiver to leave between its datagrams, below 64 ms.
+    pub(super) requested_interval: Duration,
     pub(super) session_id: u64,
     pub(super) sequence: u32,
 }
@@ -155,7 +187,10 @@ impl EnvelopeHeader {
     pub(super) const FLAGS_OFFSET: usize = 2;
 
     pub(super) fn encode(self, datagram: &mut [u8]) {
-        datagram[..3].copy_from_slice(&[FORMAT_VERSION, self.key_id, self.has_fragments.into()]);
+        let flags = u8::from(self.has_fragments)
+            | (u8::from(self.has_client_traffic) * FLAG_CLIENT_TRAFFIC)
+            | (self.requested_interval.subsec_millis() as u8) << INTERVAL_SHIFT;
+        datagram[..3].copy_from_slice(&[FORMAT_VERSION, self.key_id, flags]);
         datagram[3..11].copy_from_slice(&self.session_id.to_le_bytes());
         datagram[11..HEADER_LENGTH].copy_from_slice(&self.sequence.to_le_bytes());
     }
@@ -166,6 +201,8 @@ impl EnvelopeHeader {
         (version == FORMAT_VERSION).then_some(Self {
             key_id,
             has_fragments: flags & 1 != 0,
+            has_client_traffic: flags & FLAG_CLIENT_TRAFFIC != 0,
+            requested_interval: Duration::from_millis((flags >> INTERVAL_SHIFT).into()),
             session_id: u64::from_le_bytes(*session_id),
             sequence: u32::from_le_bytes(*rest.first_chunk()?),
         })

@@ -3,6 +3,7 @@
 //! A datagram is an envelope header, packed records and an AES-GMAC tag. Nothing is encrypted
 //! here: client packets and peer messages are encrypted end to end already.
 
+mod congestion;
 mod envelope;
 mod reassembly;
 mod receiver;
@@ -12,6 +13,7 @@ mod sender;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub use congestion::Congestion;
 pub use envelope::{SiteKey, SiteKeyring};
 pub use receiver::{CaptureReader, OpenError, Records, SiteReceiver};
 pub use record::{ForwardTag, RecordHeader, RecordKind};

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::envelope::{EnvelopeHeader, HEADER_LENGTH, ReceiverId, SessionKey, TAG_LENGTH};
 use super::reassembly::Reassembler;
 use super::record::{TYPE_FRAGMENT, decode_body, split_record};
-use super::{RecordHeader, SESSION_SWEEP_INTERVAL, SiteKeyring};
+use super::{Congestion, RecordHeader, SESSION_SWEEP_INTERVAL, SiteKeyring};
 use crate::{Channel, Incarnation};
 
 /// The most idle sessions whose highest sequence number is remembered.
@@ -51,6 +51,7 @@ pub struct SiteReceiver {
     next_sweep: Instant,
     skipped_count: u64,
     late_count: u64,
+    congestion: Congestion,
     reassembler: Reassembler,
 }
 
@@ -78,6 +79,7 @@ impl SiteReceiver {
             next_sweep: Instant::default(),
             skipped_count: 0,
             late_count: 0,
+            congestion: Congestion::default(),
             reassembler: Reassembler::default(),
         }
     }
@@ -97,6 +99,17 @@ impl SiteReceiver {
     /// those came after all. The others were lost, in the network or in a buffer at either end.
     pub fn count_gaps(&self) -> (u64, u64) {
         (self.skipped_count, self.late_count)
+    }
+
+    /// What the datagrams so far say about the congestion of the thread's tunnels.
+    #[inline]
+    pub fn congestion(&self) -> &Congestion {
+        &self.congestion
+    }
+
+    /// The same, for other measurements.
+    pub fn congestion_mut(&mut self) -> &mut Congestion {
+        &mut self.congestion
     }
 
     /// Authenticates one datagram (one GRO segment) and returns its records, which do not borrow
@@ -142,16 +155,18 @@ impl SiteReceiver {
             .split_last_chunk::<TAG_LENGTH>()
             .ok_or(OpenError::Malformed)?;
         let header = EnvelopeHeader::decode(content).ok_or(OpenError::Malformed)?;
-        self.authenticate(header, content, *tag)?;
+        let gap = self.authenticate(header, content, *tag)?;
+        self.congestion.record_datagram(now, &header, gap);
         Ok(header)
     }
 
+    /// Returns how many datagrams are missing before this one, or `None` if it is late.
     fn authenticate(
         &mut self,
         header: EnvelopeHeader,
         content: &[u8],
         mut tag: [u8; TAG_LENGTH],
-    ) -> Result<(), OpenError> {
+    ) -> Result<Option<u64>, OpenError> {
         let EnvelopeHeader {
             key_id,
             session_id,
@@ -188,7 +203,7 @@ impl SiteReceiver {
         self.skipped_count += gap.unwrap_or(0);
         self.late_count += u64::from(gap.is_none());
         session.is_recently_used = true;
-        Ok(())
+        Ok(gap)
     }
 
     fn retire_sessions(&mut self, mut should_retire: impl FnMut(&mut InboundSession) -> bool) {

@@ -88,6 +88,31 @@ pub struct ForwardTag {
     pub route: u8,
 }
 
+impl ForwardTag {
+    /// This bit of `sequence` marks a probe that measures a path, and its answer.
+    pub const MEASUREMENT_FLAG: u64 = 1 << 63;
+}
+
+impl RecordKind {
+    /// Whether it is a client's packet or a reply on its usual path, which nothing retransmits.
+    #[inline]
+    pub(super) fn is_client_traffic(self) -> bool {
+        matches!(self, Self::Reply { .. } | Self::Client { tag: None, .. })
+    }
+
+    /// Whether the record may wait for others during congestion.
+    #[inline]
+    pub(super) fn is_deferrable(self) -> bool {
+        match self {
+            Self::Client { .. } | Self::Reply { .. } => true,
+            Self::ForwardProbe(tag) | Self::ForwardAck(tag) => {
+                tag.sequence & ForwardTag::MEASUREMENT_FLAG == 0
+            }
+            _ => false,
+        }
+    }
+}
+
 /// Everything in a record but its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordHeader {

@@ -2,16 +2,21 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quic_handoff_types::{Instant, Random, WorkerId};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::envelope::{EnvelopeHeader, HEADER_LENGTH, ReceiverId, SessionKey, TAG_LENGTH};
+use super::envelope::{
+    EnvelopeHeader, HEADER_LENGTH, ReceiverId, SenderTag, SessionKey, TAG_LENGTH,
+};
 use super::reassembly::{FRAGMENT_HEADER_LENGTH, append_fragment};
 use super::record::{EncodedHeader, MAX_HEADER_LENGTH, MAX_PEER_HEADER_LENGTH};
-use super::{RecordHeader, RecordKind, SESSION_SWEEP_INTERVAL, SITE_MTU_RANGE, SiteKeyring};
-use crate::{Channel, Destination, MemberTable};
+use super::{
+    Congestion, RecordHeader, RecordKind, SESSION_SWEEP_INTERVAL, SITE_MTU_RANGE, SiteKeyring,
+};
+use crate::{Channel, Destination, Incarnation, MemberTable};
 
 /// The IPv6 and UDP headers.
 const LINK_OVERHEAD: usize = 48;
@@ -49,6 +54,7 @@ struct OutboundSession {
     id: u64,
     key: SessionKey,
     next_sequence: u32,
+    sent_at: Instant,
     is_recently_used: bool,
 }
 
@@ -59,6 +65,13 @@ struct Queue {
     buffer: Vec<u8>,
     /// The offset at which the last datagram's tag would start if that datagram were full.
     records_limit: usize,
+    /// Where the records of the datagram before the last one end.
+    previous_records_end: usize,
+    /// Whether every record may wait for others.
+    is_deferrable: bool,
+    has_client_traffic: bool,
+    /// Set once a flush has held the last datagram back.
+    due_at: Option<Instant>,
 }
 
 impl Queue {
@@ -69,6 +82,7 @@ impl Queue {
 
     /// Pads the last datagram, if there is one, and reserves the header of the next.
     fn start_datagram(&mut self, datagram_length: usize) {
+        self.previous_records_end = self.buffer.len();
         let start = self.buffer.len().next_multiple_of(datagram_length);
         self.buffer.resize(start + HEADER_LENGTH, 0);
         self.records_limit = start + datagram_length - TAG_LENGTH;
@@ -78,7 +92,8 @@ impl Queue {
 /// The sending half of one thread.
 ///
 /// Records for one destination keep their order. The sender buffers them until
-/// [`flush`](Self::flush), which the caller runs at least once in each event loop iteration.
+/// [`flush`](Self::flush) or [`flush_due`](Self::flush_due), which the caller runs at least once in
+/// each event loop iteration.
 pub struct SiteSender {
     keyring: Arc<SiteKeyring>,
     configured_mtu: usize,
@@ -94,6 +109,9 @@ pub struct SiteSender {
     free_buffers: Vec<Vec<u8>>,
     oversized_record: Vec<u8>,
     next_record_number: u32,
+    /// What the envelopes ask their receivers for.
+    requested_interval: Duration,
+    next_flush_at: Instant,
 }
 
 impl SiteSender {
@@ -116,7 +134,18 @@ impl SiteSender {
             free_buffers: Vec::new(),
             oversized_record: Vec::new(),
             next_record_number: 0,
+            requested_interval: Duration::ZERO,
+            next_flush_at: Instant::NEVER,
         }
+    }
+
+    /// Lets receivers attribute the requests of [`Self::flush_due`] to the thread `worker_index` of the
+    /// process `incarnation`.
+    #[must_use]
+    pub fn for_worker(mut self, incarnation: Incarnation, worker_index: u8) -> Self {
+        let tag = SenderTag::new(incarnation, worker_index);
+        self.next_session_id = tag.build_session_id(self.next_session_id);
+        self
     }
 
     /// The keys in use.
@@ -143,6 +172,14 @@ impl SiteSender {
             mtu.clamp(*SITE_MTU_RANGE.start(), self.configured_mtu) - LINK_OVERHEAD;
         if self.queues.is_empty() {
             self.datagram_length = self.next_datagram_length;
+        }
+    }
+
+    /// Queues a datagram for `destination` even without a record, for the request in its envelope.
+    pub fn push_envelope(&mut self, destination: &Destination) {
+        let index = self.get_queue_index(Channel::Handoff, destination);
+        if self.queues[index].buffer.is_empty() {
+            self.queues[index].start_datagram(self.datagram_length);
         }
     }
 
@@ -184,9 +221,13 @@ impl SiteSender {
         if payload.len() > Self::MAX_PAYLOAD_LENGTH {
             return false;
         }
-        let header = EncodedHeader::new(&header.into(), payload.len());
+        let header = header.into();
+        let kind = header.kind;
+        let header = EncodedHeader::new(&header, payload.len());
         let record_length = header.as_bytes().len() + payload.len();
         let index = self.get_queue_index(source_channel, destination);
+        self.queues[index].is_deferrable &= kind.is_deferrable();
+        self.queues[index].has_client_traffic |= kind.is_client_traffic();
         if record_length > self.records_capacity() {
             self.push_fragments(index, header.as_bytes(), payload);
             return true;
@@ -241,40 +282,148 @@ impl SiteSender {
 
     /// Authenticates all queued datagrams and passes them to `send_batch`.
     pub fn flush(&mut self, now: Instant, mut send_batch: impl FnMut(GsoBatch<'_>)) {
+        self.sweep_sessions(now);
+        let mut queues = std::mem::take(&mut self.queues);
+        for mut queue in queues.drain(..) {
+            self.finish_queue(now, &mut queue, &mut send_batch);
+        }
+        self.queues = queues;
+        self.datagram_length = self.next_datagram_length;
+        self.next_flush_at = Instant::NEVER;
+    }
+
+    /// Like [`flush`](Self::flush), but a datagram of client packets that has room for more waits until
+    /// the interval of `congestion` has passed since the previous one for its destination.
+    #[inline]
+    pub fn flush_due(
+        &mut self,
+        now: Instant,
+        congestion: &Congestion,
+        send_batch: impl FnMut(GsoBatch<'_>),
+    ) {
+        if congestion.has_interval(now) && self.datagram_length == self.next_datagram_length {
+            self.flush_congested(now, congestion, send_batch);
+        } else {
+            self.requested_interval = Duration::ZERO;
+            self.flush(now, send_batch);
+        }
+    }
+
+    /// The latest time for the next [`flush_due`](Self::flush_due).
+    #[inline]
+    pub fn next_timeout(&self) -> Instant {
+        self.next_flush_at
+    }
+
+    /// Makes the next [`flush_due`](Self::flush_due) send every record that is queued now.
+    pub fn expedite_records(&mut self) {
+        for queue in &mut self.queues {
+            queue.due_at = Some(Instant::default());
+        }
+    }
+
+    #[cold]
+    fn flush_congested(
+        &mut self,
+        now: Instant,
+        congestion: &Congestion,
+        mut send_batch: impl FnMut(GsoBatch<'_>),
+    ) {
+        self.sweep_sessions(now);
+        self.requested_interval = congestion.get_local_interval(now);
+        self.next_flush_at = Instant::NEVER;
+        let mut queues = std::mem::take(&mut self.queues);
+        let mut index = 0;
+        while let Some(queue) = queues.get_mut(index) {
+            let destination = &queue.destination;
+            let due_at = *queue.due_at.get_or_insert_with(|| {
+                let tag = SenderTag::new(destination.incarnation, destination.worker_index);
+                (self.sessions.get(destination)).map_or(now, |session| {
+                    session.sent_at + congestion.get_interval(now, tag)
+                })
+            });
+            if queue.is_deferrable && now < due_at {
+                self.send_full_datagrams(now, queue, &mut send_batch);
+                self.next_flush_at = self.next_flush_at.min(due_at);
+                index += 1;
+                continue;
+            }
+            self.finish_queue(now, &mut queues.swap_remove(index), &mut send_batch);
+            if let Some(moved) = queues.get(index) {
+                self.queue_indexes.insert(moved.destination, index);
+            }
+        }
+        self.queues = queues;
+    }
+
+    #[inline]
+    fn sweep_sessions(&mut self, now: Instant) {
         if now >= self.next_sweep {
             self.next_sweep = now + SESSION_SWEEP_INTERVAL;
             self.sessions
                 .retain(|_, session| std::mem::take(&mut session.is_recently_used));
         }
+    }
+
+    /// Sends all datagrams of `queue` but the last.
+    fn send_full_datagrams(
+        &mut self,
+        now: Instant,
+        queue: &mut Queue,
+        send_batch: &mut impl FnMut(GsoBatch<'_>),
+    ) {
+        let last_start = queue.records_limit + TAG_LENGTH - self.datagram_length;
+        if last_start > 0 {
+            self.send_datagrams(
+                now,
+                queue,
+                queue.previous_records_end + TAG_LENGTH,
+                send_batch,
+            );
+            queue.buffer.drain(..last_start);
+            queue.records_limit -= last_start;
+        }
+    }
+
+    /// Sends all datagrams of `queue`, and forgets it.
+    #[inline]
+    fn finish_queue(
+        &mut self,
+        now: Instant,
+        queue: &mut Queue,
+        send_batch: &mut impl FnMut(GsoBatch<'_>),
+    ) {
+        self.queue_indexes.remove(&queue.destination);
+        let length = queue.buffer.len() + TAG_LENGTH;
+        queue.buffer.resize(length, 0);
+        self.send_datagrams(now, queue, length, send_batch);
+        if self.free_buffers.len() < MAX_FREE_BUFFERS {
+            queue.buffer.clear();
+            queue.buffer.shrink_to(2 * MAX_BATCH_LENGTH);
+            self.free_buffers.push(std::mem::take(&mut queue.buffer));
+        }
+    }
+
+    /// Sends the datagrams in the first `length` bytes of `queue`.
+    #[inline]
+    fn send_datagrams(
+        &mut self,
+        now: Instant,
+        queue: &mut Queue,
+        length: usize,
+        send_batch: &mut impl FnMut(GsoBatch<'_>),
+    ) {
+        self.seal_datagrams(now, queue, length);
         let segment_size = self.datagram_length;
         let batch_length = (MAX_BATCH_LENGTH / segment_size).min(MAX_BATCH_SEGMENTS) * segment_size;
-        let mut queues = std::mem::take(&mut self.queues);
-        for Queue {
-            destination,
-            source_channel,
-            mut buffer,
-            ..
-        } in queues.drain(..)
-        {
-            self.queue_indexes.remove(&destination);
-            buffer.resize(buffer.len() + TAG_LENGTH, 0);
-            self.seal_datagrams(&destination, &mut buffer);
-            for bytes in buffer.chunks(batch_length) {
-                send_batch(GsoBatch {
-                    address: destination.address,
-                    channel: source_channel,
-                    segment_size: segment_size.min(bytes.len()),
-                    bytes,
-                });
-            }
-            if self.free_buffers.len() < MAX_FREE_BUFFERS {
-                buffer.clear();
-                buffer.shrink_to(2 * MAX_BATCH_LENGTH);
-                self.free_buffers.push(buffer);
-            }
+        for bytes in queue.buffer[..length].chunks(batch_length) {
+            send_batch(GsoBatch {
+                address: queue.destination.address,
+                channel: queue.source_channel,
+                segment_size: segment_size.min(bytes.len()),
+                bytes,
+            });
         }
-        self.queues = queues;
-        self.datagram_length = self.next_datagram_length;
     }
 
     #[inline]
@@ -297,6 +446,10 @@ impl SiteSender {
             source_channel,
             buffer,
             records_limit: 0,
+            previous_records_end: 0,
+            is_deferrable: true,
+            has_client_traffic: false,
+            due_at: None,
         });
         self.queues.len() - 1
     }
@@ -327,7 +480,8 @@ impl SiteSender {
         }
     }
 
-    fn seal_datagrams(&mut self, destination: &Destination, datagrams: &mut [u8]) {
+    fn seal_datagrams(&mut self, now: Instant, queue: &mut Queue, length: usize) {
+        let (destination, datagrams) = (&queue.destination, &mut queue.buffer[..length]);
         let site_key = self.keyring.active();
         let mut start_session = || {
             self.next_session_id = self.next_session_id.wrapping_add(1);
@@ -340,6 +494,7 @@ impl SiteSender {
                 id: self.next_session_id,
                 key: site_key.derive_session_key(self.next_session_id, receiver),
                 next_sequence: 0,
+                sent_at: now,
                 is_recently_used: true,
             }
         };
@@ -350,11 +505,13 @@ impl SiteSender {
         if session.next_sequence >= MAX_SESSION_DATAGRAMS {
             *session = start_session();
         }
-        session.is_recently_used = true;
+        (session.is_recently_used, session.sent_at) = (true, now);
         for datagram in datagrams.chunks_mut(self.datagram_length) {
             let header = EnvelopeHeader {
                 key_id: site_key.id(),
                 has_fragments: datagram[EnvelopeHeader::FLAGS_OFFSET] != 0,
+                has_client_traffic: queue.has_client_traffic,
+                requested_interval: self.requested_interval,
                 session_id: session.id,
                 sequence: session.next_sequence,
             };

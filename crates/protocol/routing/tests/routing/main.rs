@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod congestion;
 mod connection_ids;
 mod site_datagrams;
 mod table;

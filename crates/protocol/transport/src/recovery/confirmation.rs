@@ -89,6 +89,17 @@ impl Recovery {
         (count.unwrap_or(0) as u8).max(self.pto_count.saturating_sub(1))
     }
 
+    /// The 1-RTT probes that were requested and not sent yet.
+    #[inline]
+    pub fn count_probes(&self) -> u8 {
+        self.application.sent.probe_count
+    }
+
+    /// Leaves at most one of those.
+    pub fn cancel_second_probe(&mut self) {
+        self.application.sent.probe_count = self.count_probes().min(1);
+    }
+
     /// Makes the next 1-RTT packet a probe, if the congestion window may have no room for a PING.
     pub fn request_probe_if_blocked(&mut self) {
         if self.get_control_space() < self.mtu() && !self.application.sent.is_probe_limit_reached()

@@ -15,7 +15,7 @@ use quic_handoff_locator::{OwnerLocator, generate_connection_key};
 use quic_handoff_peer::Route;
 use quic_handoff_routing::MemberState;
 use quic_handoff_transport::{Acceptance, Admission as Decision, DatagramHeader, accept_datagram};
-use quic_handoff_types::{ConnectionKey, Ecn, Instant, WorkerId};
+use quic_handoff_types::{ConnectionKey, Ecn, Instant, Purpose, WorkerId};
 
 use self::initial_queue::InitialQueue;
 use crate::connections::{
@@ -329,7 +329,7 @@ impl Admission {
                     key,
                     (client_address, packet.arrival.ingress),
                     None,
-                    Ecn::NotEct,
+                    (Ecn::NotEct, Purpose::Close),
                     response,
                     output,
                 );

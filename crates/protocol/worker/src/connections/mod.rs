@@ -16,6 +16,7 @@ mod reset_index;
 mod run_queue;
 mod service;
 mod table;
+mod transmit;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -188,7 +189,7 @@ impl<A: Application> Core<A> {
     }
 
     #[inline]
-    fn flush_application(&mut self) {
+    pub(crate) fn flush_application(&mut self) {
         catch_method_panic(&mut self.counters.flush_panics, || self.application.flush());
     }
 

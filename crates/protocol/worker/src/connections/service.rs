@@ -16,8 +16,6 @@ use super::{Core, Slot};
 use crate::output::Output;
 use crate::packet::{Arrival, HeldPacket, Packet};
 
-/// After this many datagrams a connection goes to the back of the queue.
-const MAX_DATAGRAMS_PER_TURN: usize = 32;
 /// Up to this many scheduled connections are still in the CPU cache.
 const MAX_CACHED_COUNT: usize = 64;
 /// After this many turns a worker with groups reads its input. It reads as many datagrams at once, so
@@ -317,85 +315,7 @@ impl<A: Application> Core<A> {
         }
     }
 
-    fn transmit(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
-        let Some((metadata, connection, _)) = self.table.get_running(slot) else {
-            return;
-        };
-        let ingress = (metadata.reply_route).get_ingress(connection.client_address());
-        if let Some(interval) = self.egress.get_send_interval(now, metadata.key, ingress)
-            && now < metadata.sent_at + interval
-            && connection.is_established()
-        {
-            let deadline = (metadata.sent_at + interval).min(metadata.next_timeout());
-            self.timers.set(slot, deadline);
-            return self.table.update_reset_tokens(slot);
-        }
-        let mut context = self.transport.build_context(now);
-        let max_datagram_count = if !self.egress.window.is_open() {
-            0
-        } else if self.run_queue.is_blocked {
-            1
-        } else {
-            MAX_DATAGRAMS_PER_TURN
-        };
-        let (mut datagram_count, mut sent_bytes) = (0, 0);
-        let (mut other_ingress, mut ping_ingresses) = (None, Vec::new());
-        while datagram_count < max_datagram_count {
-            let Some(transmit) = connection.poll_transmit(&mut context, &mut self.scratch) else {
-                // The router may have lost its link to the clients. One that only listens shows its new
-                // ingress only once it has a packet to acknowledge.
-                if self.egress.has_several_reply_routes()
-                    && (metadata.reply_route).poll_silence(connection.count_silence_doublings(now))
-                    && connection.is_established()
-                {
-                    let rotation = metadata.reply_route.rotation;
-                    ping_ingresses =
-                        self.egress
-                            .select_ping_ingresses(now, metadata.key, ingress, rotation);
-                }
-                // After a PING that could not be sent, its router stays the next one in turn.
-                if other_ingress.is_none()
-                    && let Some(other) = ping_ingresses.pop()
-                {
-                    connection.request_ping();
-                    other_ingress = Some(other);
-                    continue;
-                }
-                break;
-            };
-            datagram_count += 1;
-            sent_bytes += transmit.length;
-            let route = &mut metadata.reply_route;
-            let reply_ingress = (other_ingress.take().inspect(|_| route.rotation.advance()))
-                .or(route.get_ingress(transmit.destination));
-            let is_sent = self.egress.send_to_client(
-                metadata.key,
-                (transmit.destination, reply_ingress),
-                Some(&mut route.rotation),
-                transmit.ecn,
-                &self.scratch[..transmit.length],
-                output,
-            );
-            self.counters.sent_packets += u64::from(is_sent);
-            self.counters.dropped_packets += u64::from(!is_sent);
-        }
-        metadata.account.is_bulk = connection.has_send_backlog();
-        if (1..max_datagram_count).contains(&datagram_count) && !metadata.account.is_bulk {
-            metadata.sent_at = now;
-        }
-        (self.meter).charge(&mut metadata.account, (datagram_count, sent_bytes), output);
-        if connection.is_drained() {
-            return self.remove_drained(now, slot);
-        }
-        let deadline = connection.next_timeout().min(metadata.next_timeout());
-        self.timers.set(slot, deadline);
-        self.table.update_reset_tokens(slot);
-        if datagram_count == max_datagram_count {
-            self.schedule(slot);
-        }
-    }
-
-    fn remove_drained(&mut self, now: Instant, slot: Slot) {
+    pub(super) fn remove_drained(&mut self, now: Instant, slot: Slot) {
         self.dispatch_events(now, slot);
         if let Some((metadata, _, ApplicationSession::Established(_))) =
             self.table.get_running(slot)

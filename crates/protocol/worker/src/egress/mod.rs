@@ -1,26 +1,31 @@
 //! Chooses the path of everything that a worker sends.
 
-mod ping_budget;
+mod probe_queue;
+mod recovery_budget;
+mod replies;
 mod reply_route;
+mod router_activity;
 mod router_delay;
 mod socket_pool;
 mod transmit_window;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_peer::{PeerOutput, Route};
+use quic_handoff_peer::{Kind, PeerOutput, Route};
 use quic_handoff_routing::{
-    Channel, Destination, Endpoint, ForwardTag, IngressId, MemberState, MemberTable, NodeEntry,
-    RecordHeader, RecordKind, Role, SiteKeyring, SiteSender,
+    Channel, Congestion, Destination, Endpoint, ForwardTag, GsoBatch, MemberState, MemberTable,
+    NodeEntry, RecordHeader, RecordKind, Role, SiteKeyring, SiteSender,
 };
-use quic_handoff_types::{ConnectionKey, Ecn, Instant, ReplyMode, ServerId, WorkerId};
+use quic_handoff_types::{Instant, Purpose, PurposeCounts, ReplyMode, ServerId, WorkerId};
 use rustc_hash::FxHashMap;
 
-use self::ping_budget::PingBudget;
+use self::probe_queue::ProbeQueue;
+use self::recovery_budget::RecoveryBudget;
+pub(crate) use self::recovery_budget::{BUDGET_RETRY_INTERVAL, Recovery};
 pub(crate) use self::reply_route::ReplyRoute;
 use self::reply_route::{RouterRotation, RouterSockets};
+use self::router_activity::RouterActivity;
 use self::router_delay::RouterDelays;
 pub use self::socket_pool::{SendSockets, SocketPool};
 pub(crate) use self::transmit_window::CLOSED_WINDOW_POLL_INTERVAL;
@@ -38,16 +43,23 @@ pub(crate) struct Egress {
     /// progress must still reach its outcome.
     last_endpoints: FxHashMap<ServerId, Endpoint>,
     routers: RouterSockets,
-    ping_budget: PingBudget,
+    router_activity: RouterActivity,
+    pub(crate) budget: RecoveryBudget,
+    pub(crate) probe_queue: ProbeQueue,
     router_delays: RouterDelays,
     /// Whether only some workers of the node have connections. Each then uses all router workers.
     pub(crate) is_node_concentrated: bool,
     /// For the replies that belong to no connection.
     stateless_rotation: RouterRotation,
+    pub(crate) sent_counts: PurposeCounts,
+    pub(crate) site_datagram_count: u64,
+    /// Whether the node is draining or drained, so that no record may wait.
+    may_stop: bool,
 }
 
 impl Egress {
     pub(crate) fn new(
+        now: Instant,
         id: WorkerId,
         worker_count: u8,
         reply_mode: ReplyMode,
@@ -62,10 +74,15 @@ impl Egress {
             members: Arc::default(),
             last_endpoints: FxHashMap::default(),
             routers: RouterSockets::default(),
-            ping_budget: PingBudget::default(),
+            router_activity: RouterActivity::default(),
+            budget: RecoveryBudget::new(now),
+            probe_queue: ProbeQueue::default(),
             router_delays: RouterDelays::default(),
             is_node_concentrated: false,
             stateless_rotation: RouterRotation::default(),
+            sent_counts: PurposeCounts::default(),
+            site_datagram_count: 0,
+            may_stop: false,
         }
     }
 
@@ -98,108 +115,28 @@ impl Egress {
         (self.last_endpoints).extend(nodes.map(|node| (node.server_id, node.endpoint)));
         self.routers.update(&members);
         let entries = members.router_entries();
-        (self.ping_budget)
+        (self.router_activity)
             .retain_ingresses(|it| entries.iter().any(|entry| entry.ingress == Some(it)));
         self.router_delays.retain_members(&members);
         self.sender.set_mtu_limit(members.mtu_limit());
+        self.may_stop = (members.get_node(self.id.server_id))
+            .is_some_and(|node| matches!(node.state, MemberState::Draining | MemberState::Drained));
         self.members = members;
     }
 
-    /// Whether replies can leave from the service address of `ingress`. In `direct` mode they need
-    /// no router.
-    pub(crate) fn can_reply(&self, ingress: IngressId) -> bool {
-        self.reply_mode == ReplyMode::Direct || self.routers.can_reply(ingress)
+    /// Adds the tokens of the time since the previous call to the budget.
+    #[inline]
+    pub(crate) fn refill_budget(&mut self, now: Instant, connection_count: usize) {
+        (self.budget).refill(now, self.sent_counts[Purpose::Data], connection_count);
     }
 
+    /// The latest time for the next [`Self::flush_due`], or for giving waiting probes their tokens.
     #[inline]
-    pub(crate) fn has_several_reply_routes(&self) -> bool {
-        self.reply_mode == ReplyMode::Relay && self.routers.has_several()
-    }
-
-    /// Records that an authentic client packet has entered the site at `ingress`.
-    #[inline]
-    pub(crate) fn record_client_packet(&mut self, now: Instant, ingress: Option<IngressId>) {
-        if let Some(ingress) = ingress.filter(|_| self.has_several_reply_routes()) {
-            self.ping_budget.record_packet(now, ingress);
+    pub(crate) fn next_timeout(&self, now: Instant) -> Instant {
+        match self.probe_queue.is_empty() {
+            true => self.sender.next_timeout(),
+            false => (self.sender.next_timeout()).min(now + BUDGET_RETRY_INTERVAL),
         }
-    }
-
-    /// Where to send PINGs, last first, for a client that does not answer the replies through `ingress`.
-    pub(crate) fn select_ping_ingresses(
-        &mut self,
-        now: Instant,
-        key: ConnectionKey,
-        ingress: Option<IngressId>,
-        rotation: RouterRotation,
-    ) -> Vec<IngressId> {
-        ingress.map_or_else(Vec::new, |ingress| {
-            let limit_count = |count| self.ping_budget.take_pings(now, ingress, count);
-            self.routers
-                .select_ping_ingresses(key, ingress, rotation, limit_count)
-        })
-    }
-
-    /// Sends a datagram from the service address, and returns whether there was a way to. `rotation` is
-    /// `None` for a stateless reply.
-    #[inline]
-    pub(crate) fn send_to_client(
-        &mut self,
-        key: ConnectionKey,
-        (client_address, ingress): (SocketAddr, Option<IngressId>),
-        rotation: Option<&mut RouterRotation>,
-        ecn: Ecn,
-        datagram: &[u8],
-        output: &mut impl Output,
-    ) -> bool {
-        self.window.record_datagram(datagram.len());
-        match self.reply_mode {
-            ReplyMode::Direct => {
-                output.send_to_client(key, client_address, ecn, datagram);
-                true
-            }
-            ReplyMode::Relay => {
-                let kind = RecordKind::Reply {
-                    client_address,
-                    ecn,
-                };
-                let rotation = rotation.unwrap_or(&mut self.stateless_rotation);
-                if let Some(router) = self.routers.select_fallback(key, ingress, rotation) {
-                    self.sender.push(&router, kind, datagram);
-                }
-                self.select_router(key, ingress).is_some_and(|router| {
-                    self.router_delays.record_reply(&router);
-                    self.sender.push(&router, kind, datagram)
-                })
-            }
-        }
-    }
-
-    #[inline]
-    fn select_router(
-        &mut self,
-        key: ConnectionKey,
-        ingress: Option<IngressId>,
-    ) -> Option<Destination> {
-        let sockets = self.routers.get_sockets(ingress);
-        let worker_count = match self.is_node_concentrated {
-            true => 1,
-            false => self.worker_count,
-        };
-        let index = select_router_worker(self.id, worker_count, key, sockets.len());
-        sockets.get(index).copied()
-    }
-
-    /// The least time between two turns of the connection `key`, if its router is behind.
-    #[inline]
-    pub(crate) fn get_send_interval(
-        &mut self,
-        now: Instant,
-        key: ConnectionKey,
-        ingress: Option<IngressId>,
-    ) -> Option<Duration> {
-        self.router_delays.is_any_behind(now).then_some(())?;
-        let router = self.select_router(key, ingress)?;
-        self.router_delays.get_send_interval(now, &router)
     }
 
     /// Queues a probe for the member at `destination`, which passes it on to `worker`.
@@ -212,12 +149,14 @@ impl Egress {
     ) {
         let (kind, relay_to) = (RecordKind::ForwardProbe(tag), Some(worker));
         let header = RecordHeader { kind, relay_to };
+        self.sent_counts[Purpose::LinkProbe] += 1;
         (self.sender).push_from_channel(Channel::Handoff, destination, header, padding);
     }
 
-    /// Handles one of this worker's own records, which a router has returned.
-    pub(crate) fn handle_echo(&mut self, now: Instant, echo: &[u8]) {
-        self.router_delays.handle_echo(now, echo);
+    /// Handles one of this worker's own records, which a router has returned. Returns for how long
+    /// queues have delayed it.
+    pub(crate) fn handle_echo(&mut self, now: Instant, echo: &[u8]) -> Option<Duration> {
+        self.router_delays.handle_echo(now, echo)
     }
 
     /// Queues a record for `worker`, and returns whether there was a way to.
@@ -228,6 +167,7 @@ impl Egress {
         kind: RecordKind,
         payload: &[u8],
     ) -> bool {
+        self.sent_counts[classify_record(kind, payload)] += 1;
         let channel = match kind {
             RecordKind::Peer { .. } | RecordKind::ProbeRequest(_) => Channel::Handoff,
             // The tunnel socket of a source that is behind would delay or drop it.
@@ -257,9 +197,21 @@ impl Egress {
         self.send_record_directly(worker, channel, kind, payload)
     }
 
+    /// Passes another member's record on to `worker`, and returns whether there was a way to.
+    pub(crate) fn relay_record(
+        &mut self,
+        worker: WorkerId,
+        channel: Channel,
+        kind: RecordKind,
+        payload: &[u8],
+    ) -> bool {
+        self.sent_counts[Purpose::Relay] += 1;
+        self.send_record_directly(worker, channel, kind, payload)
+    }
+
     /// The record leaves from the handoff socket, so that a slow peer link neither closes the
     /// transmit window nor delays a COMMIT to another peer.
-    pub(crate) fn send_record_directly(
+    fn send_record_directly(
         &mut self,
         worker: WorkerId,
         channel: Channel,
@@ -311,30 +263,81 @@ impl Egress {
 
     /// Passes every queued record to `output`.
     pub(crate) fn flush(&mut self, now: Instant, output: &mut impl Output) {
+        self.queue_echoes(now);
+        (self.sender).flush(now, |gso_batch| {
+            self.site_datagram_count += send_batch(gso_batch, output)
+        });
+    }
+
+    /// Like [`Self::flush`], but during `congestion` client packets may wait for others.
+    #[inline]
+    pub(crate) fn flush_due(
+        &mut self,
+        now: Instant,
+        congestion: &mut Congestion,
+        output: &mut impl Output,
+    ) {
+        self.queue_echoes(now);
+        if self.reply_mode == ReplyMode::Direct && congestion.poll_announcement(now) {
+            self.announce_congestion();
+        }
+        if self.may_stop {
+            self.sender.expedite_records();
+        }
+        (self.sender).flush_due(now, congestion, |gso_batch| {
+            self.site_datagram_count += send_batch(gso_batch, output)
+        });
+    }
+
+    /// Without replies, only empty datagrams can ask the routers to pack theirs.
+    #[cold]
+    fn announce_congestion(&mut self) {
+        let sockets = self.routers.get_sockets(None);
+        if (self.budget).take_tokens(Recovery::Detour, sockets.len() as u32) {
+            self.sent_counts[Purpose::LinkProbe] += sockets.len() as u64;
+            sockets
+                .iter()
+                .for_each(|socket| self.sender.push_envelope(socket));
+        }
+    }
+
+    #[inline]
+    fn queue_echoes(&mut self, now: Instant) {
         while let Some((router, echo)) = self.router_delays.poll_echo(now) {
             let (kind, relay_to) = (RecordKind::Peer { origin: self.id }, Some(self.id));
+            self.sent_counts[Purpose::LinkProbe] += 1;
             (self.sender).push(&router, RecordHeader { kind, relay_to }, &echo);
         }
-        self.sender.flush(now, |gso_batch| {
-            for datagram in gso_batch.datagrams() {
-                output.send_to_site(gso_batch.channel, gso_batch.address, datagram);
-            }
-        });
     }
 }
 
-/// Spreads a node's connections evenly over `count` router workers, so that each connection uses
-/// one, which keeps its packets in order, and each worker uses few, which packs them well.
+/// Returns the number of datagrams.
 #[inline]
-fn select_router_worker(id: WorkerId, worker_count: u8, key: ConnectionKey, count: usize) -> usize {
-    let fraction = usize::from((key.to_bits() >> 32) as u16);
-    let position = (usize::from(id.index) << 16 | fraction) * count;
-    let index = (position / usize::from(worker_count)) >> 16;
-    (index + usize::from(id.server_id.0)) % count.max(1)
+fn send_batch(gso_batch: GsoBatch<'_>, output: &mut impl Output) -> u64 {
+    let mut count = 0;
+    for datagram in gso_batch.datagrams() {
+        output.send_to_site(gso_batch.channel, gso_batch.address, datagram);
+        count += 1;
+    }
+    count
+}
+
+#[inline]
+fn classify_record(kind: RecordKind, payload: &[u8]) -> Purpose {
+    match kind {
+        RecordKind::Client { .. } => Purpose::Forward,
+        RecordKind::ForwardAck(_) => Purpose::ForwardAck,
+        RecordKind::ForwardProbe(_) | RecordKind::ProbeRequest(_) => Purpose::LinkProbe,
+        _ => match Kind::split_prefix(payload) {
+            Some((Kind::Sealed, _)) => Purpose::Handoff,
+            Some((Kind::Query | Kind::Answer, _)) => Purpose::Lookup,
+            None => Purpose::Group,
+        },
+    }
 }
 
 /// Marks the sequence number of a probe, which shares its records with forwarded packets.
-pub(crate) const PROBE_SEQUENCE_FLAG: u64 = 1 << 63;
+pub(crate) const PROBE_SEQUENCE_FLAG: u64 = ForwardTag::MEASUREMENT_FLAG;
 
 /// Whether `sequence` is the number of a path probe, and not of a forwarded packet.
 #[inline]

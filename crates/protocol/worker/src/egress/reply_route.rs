@@ -27,12 +27,12 @@ pub(crate) struct ReplyRoute {
 pub(crate) struct RouterRotation(u16);
 
 impl RouterRotation {
-    pub(crate) fn advance(&mut self) {
+    pub(super) fn advance(&mut self) {
         self.0 = self.0.wrapping_add(1);
     }
 
     /// The current one of `routers`. The first one depends on `key`, which spreads the load.
-    fn select_router<T>(self, key: ConnectionKey, routers: &[T]) -> Option<&T> {
+    pub(super) fn select_router<T>(self, key: ConnectionKey, routers: &[T]) -> Option<&T> {
         let position = usize::from(key.to_bits() as u16) + usize::from(self.0);
         routers.get(position.checked_rem(routers.len())?)
     }
@@ -159,32 +159,9 @@ impl RouterSockets {
         Some(router.get_destination(index, Channel::Tunnel))
     }
 
-    /// The ingresses for the PINGs of one doubling of a silence, in reverse order. Half of the other
-    /// routers would reach each one in two doublings. `limit_count` returns how many of those to use.
-    #[cold]
-    pub(super) fn select_ping_ingresses(
-        &self,
-        key: ConnectionKey,
-        ingress: IngressId,
-        mut rotation: RouterRotation,
-        limit_count: impl FnOnce(usize) -> usize,
-    ) -> Vec<IngressId> {
-        let others = self.list_other_ingresses(ingress).unwrap_or_default();
-        let select_next = |_| {
-            let other = rotation.select_router(key, &others).copied();
-            rotation.advance();
-            other
-        };
-        let mut selected: Vec<_> = (0..limit_count(others.len().div_ceil(2)))
-            .filter_map(select_next)
-            .collect();
-        selected.reverse();
-        selected
-    }
-
     /// The ingresses of other routers than the one in use for `ingress`, if possible with the same
     /// service address.
-    fn list_other_ingresses(&self, ingress: IngressId) -> Option<Vec<IngressId>> {
+    pub(super) fn list_other_ingresses(&self, ingress: IngressId) -> Option<Vec<IngressId>> {
         let own = self.entries.iter().find(|it| it.ingress == Some(ingress));
         let own_endpoint = own.filter(|it| it.is_preferred)?.endpoint;
         let mut others: Vec<_> = (self.entries.iter())

@@ -94,7 +94,8 @@ impl RouterDelays {
         }
     }
 
-    pub(super) fn handle_echo(&mut self, now: Instant, mut echo: &[u8]) -> Option<()> {
+    /// Returns for how long queues have delayed `echo`.
+    pub(super) fn handle_echo(&mut self, now: Instant, mut echo: &[u8]) -> Option<Duration> {
         let incarnation = Incarnation(echo.try_get_u64().ok()?);
         let thread = (self.threads).get_mut(&(incarnation, echo.try_get_u8().ok()?))?;
         let rtt = now - Instant::from_micros(echo.try_get_u64().ok()?);
@@ -106,7 +107,7 @@ impl RouterDelays {
             .min(MAX_SEND_INTERVAL);
         thread.expires_at = thread.expires_at.max(now + send_interval * DECAY_DIVISOR);
         self.expires_at = self.expires_at.max(thread.expires_at);
-        Some(())
+        Some(rtt - min_rtt)
     }
 
     #[inline]

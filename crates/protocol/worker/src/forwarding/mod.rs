@@ -14,7 +14,7 @@ use quic_handoff_worker_messages::Counters;
 use self::loss_probes::LossProber;
 use self::path_probes::{PathProber, ProbeRequest, send_relayed_probe};
 use self::unacknowledged::UnacknowledgedPackets;
-use crate::egress::Egress;
+use crate::egress::{Egress, Recovery};
 use crate::packet::{HeldPacket, Packet};
 
 /// A node that returns from a pause can answer before it is a member again, so it gets this many
@@ -135,9 +135,13 @@ impl Forwarder {
         }
         let (worker, route) = (ack.origin, Route::from_byte(ack.route));
         (self.unacknowledged).handle_ack(now, worker, ack.sequence, |sequence, packet| {
-            let tag = create_tag(self.local, sequence, route);
-            send_packet(egress, worker, route, Some(tag), packet);
-            counters.forward_retransmissions += 1;
+            let has_token = egress.budget.take_tokens(Recovery::Forwarding, 1);
+            if has_token {
+                let tag = create_tag(self.local, sequence, route);
+                send_packet(egress, worker, route, Some(tag), packet);
+                counters.forward_retransmissions += 1;
+            }
+            has_token
         });
     }
 
@@ -156,7 +160,9 @@ impl Forwarder {
         counters.forward_timeouts += self.unacknowledged.poll(now, |worker, sequence, attempt| {
             for route in list_routes(attempt) {
                 let probe = RecordKind::ForwardProbe(create_tag(self.local, sequence, route));
-                egress.send_record(worker, route, probe, &[]);
+                if egress.budget.take_tokens(Recovery::Forwarding, 1) {
+                    egress.send_record(worker, route, probe, &[]);
+                }
             }
             let destination = egress.members().get_destination(worker, Channel::Tunnel);
             if attempt >= MIN_DEPARTURE_PROBE_COUNT && destination.is_none() {

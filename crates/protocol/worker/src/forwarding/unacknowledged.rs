@@ -142,13 +142,14 @@ impl UnacknowledgedPackets {
     }
 
     /// Handles the acknowledgment of a packet or a probe, and passes each packet that it has
-    /// overtaken to `retransmit`, with its sequence number.
+    /// overtaken to `retransmit`, with its sequence number. If that returns `false`, this packet and
+    /// the later ones wait for the next acknowledgment.
     pub(super) fn handle_ack(
         &mut self,
         now: Instant,
         destination: WorkerId,
         sequence: u64,
-        mut retransmit: impl FnMut(u64, Packet<'_>),
+        mut retransmit: impl FnMut(u64, Packet<'_>) -> bool,
     ) {
         let Some(flow) = self.flows.get_mut(&destination) else {
             return;
@@ -160,9 +161,13 @@ impl UnacknowledgedPackets {
         // Each transmission is visited once, even if `sequence` was never sent.
         let overtaken_count = (flow.transmissions).partition_point(|sent| sent.0 < sequence);
         for _ in 0..overtaken_count {
-            if let Some((_, lost_sequence)) = flow.transmissions.pop_front()
+            if let Some(transmission @ (_, lost_sequence)) = flow.transmissions.pop_front()
                 && let Some(sent) = flow.packets.get_mut(&lost_sequence)
             {
+                if !retransmit(lost_sequence, sent.packet.as_packet(now)) {
+                    flow.transmissions.push_front(transmission);
+                    break;
+                }
                 sent.retransmission_count = sent.retransmission_count.saturating_add(1);
                 if sent.retransmission_count < MAX_RETRANSMISSION_COUNT {
                     (flow.transmissions).push_back((self.last_sequence, lost_sequence));
@@ -170,7 +175,6 @@ impl UnacknowledgedPackets {
                     flow.deferred_sequences.push(lost_sequence);
                 }
                 flow.probe = start_probe_timer(now);
-                retransmit(lost_sequence, sent.packet.as_packet(now));
             }
         }
         if flow.packets.is_empty() {
@@ -254,7 +258,8 @@ mod tests {
     fn acknowledge_sequence(packets: &mut UnacknowledgedPackets, sequence: u64) -> Vec<u64> {
         let mut retransmitted = Vec::new();
         packets.handle_ack(START, DESTINATION, sequence, |sequence, _| {
-            retransmitted.push(sequence)
+            retransmitted.push(sequence);
+            true
         });
         retransmitted
     }
@@ -301,7 +306,10 @@ mod tests {
         while !packets.flows.is_empty() {
             let (now, mut probe) = (packets.next_timeout(), 0);
             packets.poll(now, |_, sequence, _| probe = sequence);
-            packets.handle_ack(now, DESTINATION, probe, |_, _| retransmission_count += 1);
+            packets.handle_ack(now, DESTINATION, probe, |_, _| {
+                retransmission_count += 1;
+                true
+            });
         }
         assert_eq!(retransmission_count, MAX_RETRANSMISSION_COUNT + 9);
     }

@@ -9,7 +9,7 @@ use quic_handoff_locator::{OwnerLocator, Search};
 use quic_handoff_peer::Route;
 use quic_handoff_routing::{DecodedId, MemberState};
 use quic_handoff_transport::{DatagramHeader, PacketKind, write_stateless_reset};
-use quic_handoff_types::{ConnectionKey, Ecn, Instant, ResetToken, WorkerId};
+use quic_handoff_types::{ConnectionKey, Ecn, Instant, Purpose, ResetToken, WorkerId};
 
 use self::classification::{Action, Destination, IssuedId, classify_packet};
 pub(crate) use self::predecessor::{PredecessorReceiver, is_inheritable};
@@ -205,7 +205,14 @@ impl<A: Application> Core<A> {
             (trigger.arrival.client_address, trigger.arrival.ingress),
             &self.scratch[..length],
         );
-        let is_sent = (self.egress).send_to_client(key, address, None, Ecn::NotEct, reset, output);
+        let is_sent = (self.egress).send_to_client(
+            key,
+            address,
+            None,
+            (Ecn::NotEct, Purpose::Close),
+            reset,
+            output,
+        );
         self.counters.stateless_resets += u64::from(is_sent);
         self.counters.dropped_packets += u64::from(!is_sent);
     }

@@ -140,7 +140,7 @@ impl<A: Application> Worker<A> {
     ) {
         let core = &mut self.core;
         if let Some(worker) = header.relay_to {
-            let is_sent = (core.egress).send_record_directly(worker, channel, header.kind, bytes);
+            let is_sent = (core.egress).relay_record(worker, channel, header.kind, bytes);
             core.counters.dropped_packets += u64::from(!is_sent);
             return;
         }
@@ -181,7 +181,9 @@ impl<A: Application> Worker<A> {
                 (core.forwarder).handle_ack(now, ack, &mut core.egress, &mut core.counters);
             }
             RecordKind::Peer { origin } if origin == core.id && channel == Channel::Tunnel => {
-                core.egress.handle_echo(now, bytes);
+                if let Some(delay) = core.egress.handle_echo(now, bytes) {
+                    (self.receiver.congestion_mut()).record_queueing_delay(now, delay);
+                }
             }
             RecordKind::Peer { origin } if bytes.starts_with(&MESSAGE_PREFIX) => {
                 let result = self.groups.handle_directory_message(now, origin, bytes);

@@ -61,7 +61,8 @@ impl<A: Application> Worker<A> {
     pub fn new(now: Instant, config: WorkerConfig, application: A, mut random: Random) -> Self {
         let WorkerConfig { id, .. } = config;
         let worker_count = config.handoff.worker_count;
-        let sender = SiteSender::new(config.site_keyring.clone(), config.site_mtu, &mut random);
+        let sender = SiteSender::new(config.site_keyring.clone(), config.site_mtu, &mut random)
+            .for_worker(config.incarnation, id.index);
         // The liveness test keeps a silent client's connection for up to twice the idle timeout.
         let packet_lifetime = config.transport.idle_timeout.saturating_mul(2);
         let handoff_config = quic_handoff_handoff::Config {
@@ -107,7 +108,7 @@ impl<A: Application> Worker<A> {
                     packet_lifetime,
                 },
                 application,
-                Egress::new(id, worker_count, config.reply_mode, sender),
+                Egress::new(now, id, worker_count, config.reply_mode, sender),
                 random,
             ),
             command_count: 0,
@@ -190,6 +191,7 @@ impl<A: Application> Worker<A> {
         is_descriptor_readable: bool,
         output: &mut impl Output,
     ) -> Instant {
+        (self.core.egress).refill_budget(now, self.core.table.len());
         self.balance_workers(now, output);
         self.poll_handoffs(now, output);
         let (capacity, locator) = (self.protocols.handoff.capacity(), &self.protocols.locator);
@@ -202,12 +204,14 @@ impl<A: Application> Worker<A> {
         self.transfers.owner_history.remove_stale(&core.table);
         self.registrations.poll(now, &core.table, &mut core.egress);
         core.handle_timeouts(now, output);
+        core.schedule_admitted_probes();
         let application_deadline = core.poll_application(now, is_descriptor_readable);
         let event_count = core.event_count;
         self.poll_groups(now, output);
         let core = &mut self.core;
         core.serve_scheduled(now, core.get_max_turn_count(), output);
-        core.flush_output(now, output);
+        core.flush_application();
+        (core.egress).flush_due(now, self.receiver.congestion_mut(), output);
         // An event that came after the application's poll may have given it more work.
         if !self.admission.is_idle() || core.event_count != event_count {
             return now;
@@ -221,6 +225,7 @@ impl<A: Application> Worker<A> {
         };
         (core.timers.next_deadline())
             .min(next_turn)
+            .min(core.egress.next_timeout(now))
             .min(application_deadline)
             .min(self.groups.next_group_timeout(core))
             .min(core.forwarder.next_timeout())

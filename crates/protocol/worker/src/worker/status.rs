@@ -93,6 +93,9 @@ impl<A: Application> Worker<A> {
                 dropped_datagram_frames: self.core.transport.buffers.dropped_datagram_count,
                 expired_datagram_frames: self.core.transport.buffers.expired_datagram_count,
                 site_datagram_gaps: self.receiver.count_gaps(),
+                sent_by_purpose: self.core.egress.sent_counts,
+                sent_site_datagrams: self.core.egress.site_datagram_count,
+                recovery_denials: self.core.egress.budget.denied_count,
                 query_panics: self.core.query_panics.sum_counts(),
                 ..self.core.counters
             },

@@ -159,13 +159,16 @@ impl WorkerThread {
                     has_backlog |= self.serve_site_socket(now, port_index, channel)?;
                 }
             }
+            if should_stop {
+                self.forwarder.expedite_records();
+            }
             if should_stop || !(has_client_backlog && self.forwarder.should_delay_flush(now)) {
                 self.queue_site_datagrams(now);
             }
             let is_flushed = self.flush_output(has_backlog);
             timeout = match (has_backlog, is_flushed) {
                 (true, _) => Duration::ZERO,
-                (false, true) => REPORT_INTERVAL,
+                (false, true) => REPORT_INTERVAL.min(self.forwarder.next_timeout() - now),
                 (false, false) => SEND_RETRY_DELAY,
             };
             if has_new_settings || now >= next_report {
