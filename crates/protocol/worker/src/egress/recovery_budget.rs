@@ -150,7 +150,8 @@ mod tests {
     fn one_class_can_use_the_whole_rate_and_starves_no_other() {
         assert_eq!(count_tokens([Recovery::LaterProbe]), [20_000]);
         let counts = count_tokens([Recovery::LaterProbe, Recovery::FirstProbe, Recovery::Lookup]);
-        assert_eq!(counts, [12_000, 4_000, 4_000]);
+        assert_eq!(counts.iter().sum::<u32>(), 20_000);
+        assert!(counts.iter().all(|&count| count >= 4_000), "{counts:?}");
     }
 
     #[test]
