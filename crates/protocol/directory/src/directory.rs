@@ -1,4 +1,4 @@
-//! The entry point of the crate: it encodes messages, repeats them, and chooses the homes.
+//! The entry point of the crate: it encodes messages, repeats them, and chooses the leaders.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -10,10 +10,10 @@ use quic_handoff_types::{Instant, Random, ServerId, WorkerId};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::enrollment::Enrollment;
 use crate::identifiers::SHARD_COUNT;
-use crate::machine::{Ballot, Location, Outbox, Registry, RegistryMessage};
+use crate::machine::{Ballot, GroupRegistry, Location, Outbox, RegistryMessage};
 use crate::message::{Envelope, Message};
+use crate::registration::Registration;
 use crate::{GroupId, Holder, HolderState, NameHash, Process, Resolution};
 
 /// The first bytes of the directory's peer messages.
@@ -23,9 +23,9 @@ const FIRST_REPEAT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The most requests that leave at once, so that their answers fit the socket's buffer.
 pub(crate) const MAX_BURST_LENGTH: usize = 256;
-/// The least time between a worker's censuses of one shard. Two nodes that disagree about the home
+/// The least time between a worker's recoveries of one shard. Two nodes that disagree about the leader
 /// then take turns.
-const CENSUS_INTERVAL: Duration = Duration::from_millis(250);
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(250);
 /// A location is outdated if its own holder has been asking for the group for this long. An update
 /// from the group's next holder takes far less.
 const DOUBT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -43,7 +43,7 @@ pub struct Site {
     /// The silent nodes that membership remembers, for the log.
     pub silent_nodes: Vec<ServerId>,
     /// The nodes that the local node knew before its restart, and has not heard since. They may run
-    /// a directory, so this process neither founds one nor confirms another founder's roster.
+    /// a directory, so this process neither bootstraps one nor confirms another bootstrapping process's registry.
     pub absent_nodes: Vec<ServerId>,
     /// The configured seeds that are not live members.
     pub absent_seeds: Vec<SocketAddr>,
@@ -61,13 +61,13 @@ pub struct SiteNode {
 }
 
 impl Site {
-    /// Whether `process` should be on the roster.
+    /// Whether `process` should be in the registry.
     pub(crate) fn is_member(&self, process: Process) -> bool {
         (self.nodes.iter()).any(|node| node.process == process && !node.is_drained)
     }
 
     /// Rendezvous hashing, which prefers the nodes that are staying.
-    fn select_home(&self, shard: u8) -> Option<Process> {
+    fn select_leader(&self, shard: u8) -> Option<Process> {
         let compute_rank = |node: &&SiteNode| {
             let seed = u64::from(node.process.server_id.0) << 8 | u64::from(shard);
             // Every release must compute the same: three rounds of multiplicative hashing.
@@ -79,12 +79,12 @@ impl Site {
     }
 }
 
-/// The home and the timers of one shard.
+/// The leader and the timers of one shard.
 #[derive(Clone, Copy, Default)]
 struct Shard {
-    /// The process that membership makes the home.
-    home: Option<Process>,
-    next_census_at: Instant,
+    /// The process that membership makes the leader.
+    leader: Option<Process>,
+    next_recovery_at: Instant,
     /// The ballot and the round that were last polled, and when to repeat that.
     polls: Option<((Ballot, u32), Backoff)>,
     report: Option<Backoff>,
@@ -98,11 +98,11 @@ pub struct Directory {
     local: Holder,
     random: Random,
     worker_count: u8,
-    registry: Registry,
+    group_registry: GroupRegistry,
     /// Only the first worker has it.
-    enrollment: Option<Enrollment>,
-    /// The roster's version and whether it was enrolled, when the censuses last got it.
-    applied_roster: (u32, bool),
+    registration: Option<Registration>,
+    /// The registry's version and whether it was registered, when the recoveries last got it.
+    applied_process_registry: (u32, bool),
     /// The latest [`Message::Permit`].
     permit: u32,
     shards: Vec<Shard>,
@@ -112,8 +112,8 @@ pub struct Directory {
     registry_outbox: Outbox,
     outbox: Vec<(Holder, Message)>,
     resolutions: VecDeque<(NameHash, Resolution)>,
-    /// When the roster needs attention, and when the shards do.
-    enrollment_due_at: Instant,
+    /// When the registry needs attention, and when the shards do.
+    registration_due_at: Instant,
     shards_due_at: Instant,
 }
 
@@ -125,9 +125,9 @@ impl Directory {
             local,
             random,
             worker_count,
-            registry: Registry::new(local),
-            enrollment: None,
-            applied_roster: (0, false),
+            group_registry: GroupRegistry::new(local),
+            registration: None,
+            applied_process_registry: (0, false),
             permit: 0,
             shards: Vec::new(),
             doubts: BTreeMap::new(),
@@ -135,7 +135,7 @@ impl Directory {
             registry_outbox: Vec::new(),
             outbox: Vec::new(),
             resolutions: VecDeque::new(),
-            enrollment_due_at: Instant::NEVER,
+            registration_due_at: Instant::NEVER,
             shards_due_at: Instant::NEVER,
         }
     }
@@ -145,17 +145,18 @@ impl Directory {
     pub fn set_site(&mut self, now: Instant, site: Site) {
         self.shards.resize(SHARD_COUNT.into(), Shard::default());
         for (shard, state) in (0..).zip(&mut self.shards) {
-            state.home = site.select_home(shard);
+            state.leader = site.select_leader(shard);
         }
         if self.local.index > 0 {
             return;
         }
-        (self.enrollment_due_at, self.shards_due_at) = Default::default();
-        match &mut self.enrollment {
-            Some(enrollment) => enrollment.site = site,
+        (self.registration_due_at, self.shards_due_at) = Default::default();
+        match &mut self.registration {
+            Some(registration) => registration.site = site,
             None => {
-                let enrollment = Enrollment::new(now, self.local.process, self.worker_count, site);
-                self.enrollment = Some(enrollment);
+                let registration =
+                    Registration::new(now, self.local.process, self.worker_count, site);
+                self.registration = Some(registration);
             }
         }
     }
@@ -167,23 +168,24 @@ impl Directory {
 
     /// Whether the process is drained, and some live node does not know yet that it has left.
     pub fn is_departure_pending(&self) -> bool {
-        (self.enrollment.as_ref()).is_some_and(Enrollment::is_departure_pending)
+        (self.registration.as_ref()).is_some_and(Registration::is_departure_pending)
     }
 
     /// Records that the worker has prepared or activated `group`. Before it prepares one,
     /// [`can_hold_groups`](Self::can_hold_groups) must be true.
     pub fn hold_group(&mut self, group: GroupId, holder_state: HolderState) {
-        (self.registry).hold_group(group, holder_state, &mut self.registry_outbox);
+        (self.group_registry).hold_group(group, holder_state, &mut self.registry_outbox);
     }
 
     /// Records that `group` has been discarded, or that its handoff from here is over.
     pub fn release_group(&mut self, group: GroupId) {
-        self.registry.release_group(group);
+        self.group_registry.release_group(group);
     }
 
     /// Records that `group`, which ran here, has ended.
     pub fn end_group(&mut self, group: GroupId) {
-        self.registry.end_group(group, &mut self.registry_outbox);
+        self.group_registry
+            .end_group(group, &mut self.registry_outbox);
     }
 
     /// Asks once where `name` is. It gets no answer while the site cannot tell. With `may_create`,
@@ -191,29 +193,29 @@ impl Directory {
     pub fn send_query(&mut self, name: NameHash, may_create: bool) {
         let nonce = (may_create && self.can_hold_groups()).then(|| self.random.random());
         let mut queries = Vec::new();
-        self.registry.send_query(name, nonce, &mut queries);
-        // The promised home may have died before the rightful one has heard of its ballot.
+        self.group_registry.send_query(name, nonce, &mut queries);
+        // The promised leader may have died before the rightful one has heard of its ballot.
         let shard = self.shards.get(usize::from(name.get_shard()));
-        if let Some(home) = shard.and_then(|shard| shard.home)
-            && let Some((_, query)) = queries.first().filter(|query| query.0.process != home)
+        if let Some(leader) = shard.and_then(|shard| shard.leader)
+            && let Some((_, query)) = queries.first().filter(|query| query.0.process != leader)
         {
-            queries.push((home.get_first_worker(), query.clone()));
+            queries.push((leader.get_first_worker(), query.clone()));
         }
         self.registry_outbox.append(&mut queries);
     }
 
     /// Asks once whether no group has `name`. Unlike [`Resolution::Absent`], the answer
-    /// [`Resolution::AbsentSince`] names its query by `number`. A home of f22cd66 gives none.
+    /// [`Resolution::AbsentSince`] names its query by `number`.
     pub fn confirm_absence(&mut self, name: NameHash, number: u64) {
-        if let Some(ballot) = self.registry.get_promised_ballot(name.get_shard()) {
+        if let Some(ballot) = self.group_registry.get_promised_ballot(name.get_shard()) {
             let query = Message::AbsenceQuery(name, number);
-            self.outbox.push((ballot.home.get_first_worker(), query));
+            self.outbox.push((ballot.leader.get_first_worker(), query));
         }
     }
 
     /// Stops offering to create `name`.
     pub fn withdraw_claim(&mut self, name: NameHash) {
-        self.registry.withdraw_claims(Some(name));
+        self.group_registry.withdraw_claims(Some(name));
     }
 
     /// The next answer to a query.
@@ -247,7 +249,7 @@ impl Directory {
     #[inline]
     fn get_poll_time(&self) -> Instant {
         if self.outbox.is_empty() && self.registry_outbox.is_empty() {
-            self.enrollment_due_at.min(self.shards_due_at)
+            self.registration_due_at.min(self.shards_due_at)
         } else {
             Instant::default()
         }
@@ -262,8 +264,8 @@ impl Directory {
         mut send: impl FnMut(WorkerId, &[u8]),
     ) {
         while self.get_poll_time() <= now {
-            if self.enrollment_due_at <= now {
-                self.poll_enrollment(now, &is_proven_dead);
+            if self.registration_due_at <= now {
+                self.poll_registration(now, &is_proven_dead);
             }
             if self.shards_due_at <= now {
                 self.shards_due_at = Instant::NEVER;
@@ -276,7 +278,8 @@ impl Directory {
                     let repeat = state.report.get_or_insert(start_backoff(now));
                     self.shards_due_at = self.shards_due_at.min(repeat.due_at);
                 }
-                self.outbox.push((receiver, Message::Registry(message)));
+                self.outbox
+                    .push((receiver, Message::GroupRegistry(message)));
             }
             for (receiver, message) in std::mem::take(&mut self.outbox) {
                 if receiver == self.local {
@@ -296,19 +299,21 @@ impl Directory {
 
     fn dispatch_message(&mut self, now: Instant, sender: Holder, message: Message) {
         let is_local = sender.process == self.local.process;
-        match (message, &mut self.enrollment) {
-            (Message::Registry(message), _) => return self.handle_registry(now, sender, &message),
+        match (message, &mut self.registration) {
+            (Message::GroupRegistry(message), _) => {
+                return self.handle_registry(now, sender, &message);
+            }
             (Message::AbsenceQuery(name, number), _) => {
-                if let Some((ballot, _, true)) = self.registry.get_census(name.get_shard())
-                    && self.registry.find_group(name).is_none()
+                if let Some((ballot, _, true)) = self.group_registry.get_recovery(name.get_shard())
+                    && self.group_registry.find_group(name).is_none()
                 {
                     (self.outbox).push((sender, Message::Absence(name, number, ballot)));
                 }
                 return;
             }
             (Message::Absence(name, number, ballot), _) => {
-                // The home of a later ballot may have granted the name.
-                if self.registry.get_promised_ballot(name.get_shard()) == Some(ballot) {
+                // The leader of a later ballot may have granted the name.
+                if self.group_registry.get_promised_ballot(name.get_shard()) == Some(ballot) {
                     (self.resolutions).push_back((name, Resolution::AbsentSince(number)));
                 }
                 return;
@@ -316,35 +321,41 @@ impl Directory {
             (Message::Permit(permit), _) if is_local && permit >= self.permit => {
                 self.permit = permit;
                 if !self.can_hold_groups() {
-                    self.registry.withdraw_claims(None);
+                    self.group_registry.withdraw_claims(None);
                 }
-                if self.can_hold_groups() || self.registry.is_empty() {
+                if self.can_hold_groups() || self.group_registry.is_empty() {
                     self.outbox.push((sender, Message::PermitAck(permit)));
                 }
                 return;
             }
-            (Message::PermitAck(permit), Some(enrollment)) if is_local => {
+            (Message::PermitAck(permit), Some(registration)) if is_local => {
                 if let Some(known) =
-                    (enrollment.acknowledged_permits).get_mut(sender.index as usize)
+                    (registration.acknowledged_permits).get_mut(sender.index as usize)
                 {
                     *known = permit.max(*known);
                 }
             }
-            (Message::Hello(hello), Some(enrollment)) => {
-                let mut welcome = enrollment.roster.handle_hello(sender.process, &hello);
-                if !enrollment.roster.is_enrolled() && !enrollment.site.absent_nodes.is_empty() {
+            (Message::Hello(hello), Some(registration)) => {
+                let mut welcome = registration
+                    .process_registry
+                    .handle_hello(sender.process, &hello);
+                if !registration.process_registry.is_registered()
+                    && !registration.site.absent_nodes.is_empty()
+                {
                     welcome.remove_comparison();
                 }
                 self.outbox.push((sender, Message::Welcome(welcome)));
             }
-            (Message::Welcome(welcome), Some(enrollment)) => {
-                enrollment.roster.handle_welcome(sender.process, &welcome);
+            (Message::Welcome(welcome), Some(registration)) => {
+                registration
+                    .process_registry
+                    .handle_welcome(sender.process, &welcome);
             }
             _ => return,
         }
-        // The censuses must know a newcomer before it learns that it is on the roster.
-        self.apply_roster();
-        self.enrollment_due_at = Instant::default();
+        // The recoveries must know a newcomer before it learns that it is in the registry.
+        self.apply_process_registry();
+        self.registration_due_at = Instant::default();
     }
 
     fn handle_registry(&mut self, now: Instant, sender: Holder, message: &RegistryMessage) {
@@ -359,22 +370,22 @@ impl Directory {
             RegistryMessage::Answer { name, .. } => name.get_shard(),
         };
         if usize::from(shard) < self.shards.len() {
-            let census = self.registry.get_census(shard);
+            let recovery = self.group_registry.get_recovery(shard);
             let resolution =
-                (self.registry).handle_message(sender, message, &mut self.registry_outbox);
+                (self.group_registry).handle_message(sender, message, &mut self.registry_outbox);
             self.resolutions.extend(resolution);
-            if self.registry.get_census(shard) != census {
+            if self.group_registry.get_recovery(shard) != recovery {
                 self.shards_due_at = Instant::default();
             }
         }
     }
 
     /// Returns whether the location of `name` is worth an answer. If it is outdated, only a new
-    /// census can tell whether the group has ended or has moved.
+    /// recovery can tell whether the group has ended or has moved.
     fn check_location(&mut self, now: Instant, sender: Holder, name: NameHash) -> bool {
         self.doubts
             .retain(|_, doubt| now < doubt.1 + 2 * DOUBT_TIMEOUT);
-        let Some((location, is_holder_member)) = self.registry.find_group(name) else {
+        let Some((location, is_holder_member)) = self.group_registry.find_group(name) else {
             return true;
         };
         let mut is_outdated = !is_holder_member;
@@ -389,54 +400,62 @@ impl Directory {
         !is_outdated
     }
 
-    fn poll_enrollment(&mut self, now: Instant, is_proven_dead: impl Fn(Process) -> bool) {
-        let Some(enrollment) = &mut self.enrollment else {
+    fn poll_registration(&mut self, now: Instant, is_proven_dead: impl Fn(Process) -> bool) {
+        let Some(registration) = &mut self.registration else {
             return;
         };
         let is_dead = |process: &Process| {
-            let is_silent = || !enrollment.site.is_member(*process);
+            let is_silent = || !registration.site.is_member(*process);
             is_proven_dead(*process) || Mutation::SilenceProvesGroupDeath.is_active() && is_silent()
         };
-        let members = enrollment.roster.members().map(|(process, _)| process);
+        let members = registration
+            .process_registry
+            .members()
+            .map(|(process, _)| process);
         for process in members.filter(is_dead).collect::<Vec<_>>() {
-            enrollment.roster.record_death(process);
+            registration.process_registry.record_death(process);
         }
-        self.enrollment_due_at = enrollment.poll(now, &mut self.random, &mut self.outbox);
-        self.apply_roster();
+        self.registration_due_at = registration.poll(now, &mut self.random, &mut self.outbox);
+        self.apply_process_registry();
     }
 
-    fn apply_roster(&mut self) {
-        if let Some(Enrollment { roster, .. }) = &self.enrollment
-            && let state = (roster.version(), roster.is_enrolled())
-            && std::mem::replace(&mut self.applied_roster, state) != state
+    fn apply_process_registry(&mut self) {
+        if let Some(Registration {
+            process_registry, ..
+        }) = &self.registration
+            && let state = (process_registry.version(), process_registry.is_registered())
+            && std::mem::replace(&mut self.applied_process_registry, state) != state
         {
-            self.registry.set_members(self.list_members().as_deref());
+            self.group_registry
+                .set_members(self.list_members().as_deref());
             self.shards_due_at = Instant::default();
         }
     }
 
-    /// The roster, if it is complete because the process is enrolled.
+    /// The registry, if it is complete because the process is registered.
     fn list_members(&self) -> Option<Vec<(Process, u8)>> {
-        let roster = &self.enrollment.as_ref()?.roster;
-        roster.is_enrolled().then(|| roster.members().collect())
+        let process_registry = &self.registration.as_ref()?.process_registry;
+        process_registry
+            .is_registered()
+            .then(|| process_registry.members().collect())
     }
 
     fn poll_shard(&mut self, now: Instant, shard: u8) {
         let mut state = self.shards[usize::from(shard)];
         let mut due_at = Instant::NEVER;
-        let needs_census = match self.registry.get_census(shard) {
+        let needs_recovery = match self.group_registry.get_recovery(shard) {
             Some((_, _, is_complete)) => is_complete && self.outdated_shards.contains(&shard),
-            None => state.home == Some(self.local.process),
+            None => state.leader == Some(self.local.process),
         };
-        if needs_census && now < state.next_census_at {
-            due_at = state.next_census_at;
-        } else if needs_census && let Some(members) = self.list_members() {
-            self.registry.start_census(shard, &members);
+        if needs_recovery && now < state.next_recovery_at {
+            due_at = state.next_recovery_at;
+        } else if needs_recovery && let Some(members) = self.list_members() {
+            self.group_registry.start_recovery(shard, &members);
             self.outdated_shards.remove(&shard);
-            state.next_census_at = now + CENSUS_INTERVAL;
+            state.next_recovery_at = now + RECOVERY_INTERVAL;
         }
-        let mut polls: Outbox = self.registry.list_polls(shard).collect();
-        state.polls = (self.registry.get_census(shard))
+        let mut polls: Outbox = self.group_registry.list_polls(shard).collect();
+        state.polls = (self.group_registry.get_recovery(shard))
             .filter(|_| !polls.is_empty())
             .map(|(ballot, round, _)| {
                 let known = state.polls.filter(|polls| polls.0 == (ballot, round));
@@ -452,7 +471,7 @@ impl Directory {
                 ((ballot, round), repeat)
             });
         state.report = (state.report).and_then(|mut repeat| {
-            let report = self.registry.repeat_report(shard)?;
+            let report = self.group_registry.repeat_report(shard)?;
             self.registry_outbox
                 .extend(repeat.poll(now).then_some(report));
             due_at = due_at.min(repeat.due_at);

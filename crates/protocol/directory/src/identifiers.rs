@@ -2,8 +2,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use quic_handoff_types::{ServerId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-/// A start or a stop of a node moves 1/N of the shards, and a census asks N nodes, so either costs
-/// this many censuses of one node in a site of any size.
+/// A start or a stop of a node moves 1/N of the shards, and a recovery asks N nodes, so either costs
+/// this many recoveries of one node in a site of any size.
 pub(crate) const SHARD_COUNT: u8 = 64;
 
 /// One run of a node.
@@ -16,7 +16,7 @@ pub struct Process {
 }
 
 impl Process {
-    /// The worker that keeps the process's roster and is the home of its shards.
+    /// The worker that keeps the process's registry and is the leader of its shards.
     pub fn get_first_worker(self) -> Holder {
         Holder {
             process: self,

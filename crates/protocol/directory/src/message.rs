@@ -17,7 +17,7 @@ pub(crate) struct Envelope {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
-    Registry(RegistryMessage),
+    GroupRegistry(RegistryMessage),
     Hello(Hello),
     Welcome(Welcome),
     /// From a process's first worker to the others: they may hold groups while this rising number
@@ -25,8 +25,8 @@ pub(crate) enum Message {
     Permit(u32),
     /// Acknowledges a permit. For an even one it also says that the worker holds no group.
     PermitAck(u32),
-    /// Asks a home whether no group has the name. The number is the sender's, and orders its queries.
+    /// Asks a leader whether no group has the name. The number is the sender's, and orders its queries.
     AbsenceQuery(NameHash, u64),
-    /// The home of this ballot had no such group when it got the query with this number.
+    /// The leader of this ballot had no such group when it got the query with this number.
     Absence(NameHash, u64, Ballot),
 }

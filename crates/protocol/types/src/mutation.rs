@@ -48,19 +48,19 @@ pub enum Mutation {
     KeepSavedGeneration,
     /// The gateway's connector obeys the attachment that arrives last, whatever its epoch.
     SkipConnectorFence,
-    /// A process takes groups before every process on its roster has acknowledged it.
-    EnrollUnacknowledged,
+    /// A process takes groups before every process in its registry has acknowledged it.
+    RegisterUnacknowledged,
     /// A recovery of group names ends after one round.
-    SingleCensusRound,
-    /// A census can end in the round in which a process dies.
-    IgnoreDeathInCensus,
+    SingleShardRecoveryRound,
+    /// A recovery can end in the round in which a process dies.
+    IgnoreDeathInShardRecovery,
     /// A worker does not report a group that it has prepared.
     HidePreparedGroup,
-    /// A home grants a name before its census is complete.
-    GrantBeforeCensus,
+    /// A leader grants a name before its recovery is complete.
+    GrantBeforeShardRecovery,
     /// A worker creates a group on a grant whose ballot is not the one that it has promised.
     AcceptOutdatedGrant,
-    /// A silent process comes off the roster as if it were proven dead.
+    /// A silent process comes off the registry as if it were proven dead.
     SilenceProvesGroupDeath,
     /// The target accepts a group with the members that it could restore.
     MoveGroupPartly,

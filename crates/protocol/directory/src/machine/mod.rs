@@ -1,13 +1,13 @@
 //! The state machines that decide who may create a group.
 //!
-//! They have no clock. Any message can be sent, repeated or lost at any moment, and any enrolled
-//! process can start a census at any moment, so the model checks cover every timing and every
+//! They have no clock. Any message can be sent, repeated or lost at any moment, and any registered
+//! process can start a recovery at any moment, so the model checks cover every timing and every
 //! opinion of membership.
 
-mod census;
-mod registry;
-mod roster;
+mod group_registry;
+mod process_registry;
+mod shard_recovery;
 
-pub use census::{Ballot, HolderState, Location};
-pub use registry::{Outbox, Registry, RegistryMessage, Resolution, Update};
-pub use roster::{Hello, Record, Roster, Welcome};
+pub use group_registry::{GroupRegistry, Outbox, RegistryMessage, Resolution, Update};
+pub use process_registry::{Hello, ProcessRegistry, Record, Welcome};
+pub use shard_recovery::{Ballot, HolderState, Location};

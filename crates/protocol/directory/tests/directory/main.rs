@@ -1,8 +1,8 @@
 //! The directory's model checks, and whole sites in virtual time.
 
-mod mail;
-mod registry_model;
-mod roster_model;
+mod group_registry_model;
+mod message_queue;
+mod process_registry_model;
 mod site;
 
 use std::fmt::Debug;

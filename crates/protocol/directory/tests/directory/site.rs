@@ -60,7 +60,7 @@ impl SiteState {
             .collect();
         world.publish_membership();
         world.run_for(1_500);
-        assert!((0..node_count).all(|node| world.is_enrolled(node)));
+        assert!((0..node_count).all(|node| world.is_registered(node)));
         world
     }
 
@@ -82,7 +82,7 @@ impl SiteState {
         }
     }
 
-    fn is_enrolled(&self, node: usize) -> bool {
+    fn is_registered(&self, node: usize) -> bool {
         (self.nodes[node].workers.iter()).all(Directory::can_hold_groups)
     }
 
@@ -159,7 +159,7 @@ impl SiteState {
         };
         worker.poll(self.now, |process| self.dead.contains(&process), send);
         while let Some((name, resolution)) = worker.poll_resolution() {
-            // A worker that is not enrolled yet only asks.
+            // A worker that is not registered yet only asks.
             if resolution != Resolution::Absent {
                 self.resolutions.entry(name).or_insert(resolution);
             }
@@ -262,7 +262,7 @@ fn is_creation(resolution: Option<Resolution>) -> bool {
 fn creation_costs_four_messages_in_a_site_of_any_size() {
     for node_count in [4, 40] {
         let mut world = SiteState::start(node_count, 1);
-        // Comparisons of rosters are periodic, and none is due in this time.
+        // Comparisons of registries are periodic, and none is due in this time.
         world.run_for(50);
         world.message_count = 0;
         assert!(is_creation(world.join(0, "lobby")));
@@ -291,7 +291,7 @@ fn group_is_found_after_every_node_has_drained_and_restarted() {
         assert!(world.drain(node));
         world.restart(node, false);
         world.run_for(100);
-        assert!(world.is_enrolled(node));
+        assert!(world.is_registered(node));
         let holder = world.groups[&NameHash::new("lobby")].1;
         assert_eq!(world.join(node, "lobby"), Some(Resolution::Found(holder)));
     }
@@ -321,7 +321,7 @@ fn run_faults(seed: u64) -> usize {
     world.loss_probability = 0.05;
     for _ in 0..12 {
         let node = world.random.random_range(0..4);
-        let keeps_memory = node >= SEED_COUNT || world.is_enrolled(1 - node);
+        let keeps_memory = node >= SEED_COUNT || world.is_registered(1 - node);
         match world.random.random_range(0..5) {
             0 if keeps_memory => world.restart(node, true),
             1 if world.drain(node) && keeps_memory => world.restart(node, false),
@@ -444,8 +444,8 @@ fn known_issue_groups_cannot_leave_for_a_peer_that_started_beside_a_silent_node(
 }
 
 #[test]
-fn enrollment_without_the_silent_nodes_acknowledgment_creates_a_second_group() {
-    set_active_mutation(Some(Mutation::EnrollUnacknowledged));
+fn registration_without_the_silent_nodes_acknowledgment_creates_a_second_group() {
+    set_active_mutation(Some(Mutation::RegisterUnacknowledged));
     let mut world = restart_beside_a_silent_node();
     assert!(world.drain(0));
     // Node 2 returns, and learns of both deaths before it hears node 1.

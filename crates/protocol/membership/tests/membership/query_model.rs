@@ -58,7 +58,7 @@ enum Action {
     Abort,
     /// The coordinator hears node 3.
     Hear,
-    /// Node 1 or 2 tells the other about node 3, as members do when their registrys differ.
+    /// Node 1 or 2 tells the other about node 3, as members do when their registries differ.
     Tell(usize),
     /// Node 1 or 2 sends the other a member list with node 3, which may already be paused.
     List(usize),

@@ -8,7 +8,7 @@ use std::ops::Range;
 use quic_handoff_application::{
     Address, GroupError, MAX_GROUP_NAME_LENGTH, MAX_MESSAGE_LENGTH, MessageId,
 };
-use quic_handoff_directory::{Mail, NameHash, Recipient};
+use quic_handoff_directory::{MessageQueue, NameHash, Recipient};
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::{ConnectionKey, Instant};
 
@@ -29,7 +29,7 @@ pub(crate) struct RequestBatch {
 pub(crate) struct Requests {
     /// Whether the application uses groups.
     pub(crate) is_enabled: bool,
-    pub(crate) mail: Mail,
+    pub(crate) message_queue: MessageQueue,
     pending: RequestBatch,
     /// An empty batch, which keeps its allocations.
     spare: RequestBatch,
@@ -39,7 +39,7 @@ impl Requests {
     pub(super) fn new(is_enabled: bool, incarnation: Incarnation) -> Self {
         Self {
             is_enabled,
-            mail: Mail::new(incarnation.0),
+            message_queue: MessageQueue::new(incarnation.0),
             pending: RequestBatch::default(),
             spare: RequestBatch::default(),
         }
@@ -83,7 +83,7 @@ impl Requests {
                 Recipient::Group(NameHash::new(name))
             }
         };
-        let number = self.mail.push_message(now, recipient, message);
+        let number = self.message_queue.push_message(now, recipient, message);
         number.map(MessageId).ok_or(GroupError::QueueFull)
     }
 

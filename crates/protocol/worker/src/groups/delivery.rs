@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use quic_handoff_application::{Application, Delivery, MessageId, Notice};
-use quic_handoff_directory::{Holder, MailAction, Process, Recipient};
+use quic_handoff_directory::{Holder, MessageAction, Process, Recipient};
 use quic_handoff_handoff::ProtocolStack;
 use quic_handoff_locator::OwnerLocator;
 use quic_handoff_peer::{ApplicationMessage, Route};
@@ -19,28 +19,28 @@ use crate::packet::HeldPacket;
 const MAX_ACTION_COUNT: usize = 1_024;
 
 impl<A: Application> Groups<A> {
-    pub(crate) fn poll_mail<F, R>(
+    pub(crate) fn poll_messages<F, R>(
         &mut self,
         core: &mut Core<A>,
         now: Instant,
         protocols: &mut ProtocolStack<HeldPacket, F, R>,
     ) {
         for _ in 0..MAX_ACTION_COUNT {
-            match core.requests.mail.poll_action(now) {
+            match core.requests.message_queue.poll_action(now) {
                 None => return,
-                Some(MailAction::Locate(Recipient::Connection(key), was_wrong)) => {
+                Some(MessageAction::Locate(Recipient::Connection(key), was_wrong)) => {
                     self.locate_connection(core, now, &mut protocols.locator, key, was_wrong);
                 }
-                Some(MailAction::Locate(recipient @ Recipient::Group(name), _)) => {
+                Some(MessageAction::Locate(recipient @ Recipient::Group(name), _)) => {
                     match self.keys_by_name.contains_key(&name) {
                         true => self.set_location(core, now, recipient, core.id),
                         false => self.directory.send_query(name, false),
                     }
                 }
-                Some(MailAction::Send(worker, bytes)) if worker == core.id => {
-                    self.handle_mail(core, now, worker, &bytes);
+                Some(MessageAction::Send(worker, bytes)) if worker == core.id => {
+                    self.handle_application_message(core, now, worker, &bytes);
                 }
-                Some(MailAction::Send(worker, bytes)) => {
+                Some(MessageAction::Send(worker, bytes)) => {
                     if let Some(peer) = protocols.links.get_peer(worker) {
                         protocols.links.send(
                             peer,
@@ -50,12 +50,12 @@ impl<A: Application> Groups<A> {
                         );
                     }
                 }
-                Some(MailAction::PrioritizeGroup(name)) => {
+                Some(MessageAction::PrioritizeGroup(name)) => {
                     if let Some(&key) = self.keys_by_name.get(&name) {
                         protocols.handoff.prioritize_group(key);
                     }
                 }
-                Some(MailAction::Report(number, result)) => {
+                Some(MessageAction::Report(number, result)) => {
                     let delivery = match result {
                         Some(true) => Delivery::Delivered,
                         Some(false) => Delivery::Undelivered,
@@ -97,29 +97,33 @@ impl<A: Application> Groups<A> {
         now: Instant,
         members: Arc<MemberTable>,
     ) {
-        let mail = &mut core.requests.mail;
-        mail.retain_locations(now, |it| find_process(&members, it.server_id) == Some(it));
+        let message_queue = &mut core.requests.message_queue;
+        message_queue.retain_locations(now, |it| find_process(&members, it.server_id) == Some(it));
         let local = members.get_node(core.id.server_id);
-        mail.set_drained(
+        message_queue.set_drained(
             now,
             local.is_some_and(|it| it.state == MemberState::Drained),
         );
         self.members = members;
     }
 
-    /// Handles a message of `origin`'s mail.
-    pub(crate) fn handle_mail(
+    /// Handles a message of `origin`'s message queue.
+    pub(crate) fn handle_application_message(
         &mut self,
         core: &mut Core<A>,
         now: Instant,
         origin: WorkerId,
         bytes: &[u8],
     ) {
-        // Without groups the worker never polls its mail, so an answer would stay queued.
+        // Without groups the worker never polls its message queue, so an answer would stay queued.
         if !core.requests.is_enabled {
             return;
         }
-        let Some(incoming) = core.requests.mail.handle_message(now, origin, bytes) else {
+        let Some(incoming) = core
+            .requests
+            .message_queue
+            .handle_message(now, origin, bytes)
+        else {
             return;
         };
         let payload = &incoming.payload;
@@ -141,14 +145,16 @@ impl<A: Application> Groups<A> {
                 }
                 Some(_) => None,
                 None => {
-                    // The home corrects a location only if its holder asks for the group.
+                    // The shard's leader corrects a location only if its holder asks for the group.
                     self.directory.send_query(name, false);
                     Some(false)
                 }
             },
         };
         if let Some(is_handled) = is_handled {
-            core.requests.mail.answer_attempt(&incoming, is_handled);
+            core.requests
+                .message_queue
+                .answer_attempt(&incoming, is_handled);
         }
     }
 
@@ -161,7 +167,7 @@ impl<A: Application> Groups<A> {
     ) {
         if let Some(process) = find_process(&self.members, worker.server_id) {
             let index = worker.index;
-            (core.requests.mail).set_location(now, recipient, Holder { process, index });
+            (core.requests.message_queue).set_location(now, recipient, Holder { process, index });
         }
     }
 }

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use super::{GroupEntry, Groups};
 use crate::connections::Core;
 
-/// It outlasts the founding of a site, the detection of a dead node and the group's move from a draining node.
+/// It outlasts the bootstrap of a site, the detection of a dead node and the group's move from a draining node.
 pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this wait, a join asks a draining node to move its group next. Most drains end sooner.
 const PRIORITY_DELAY: Duration = Duration::from_secs(1);
@@ -171,18 +171,23 @@ impl<A: Application> Groups<A> {
                         && (self.members.get_node(holder.server_id))
                             .is_some_and(|node| node.state == MemberState::Draining)
                     {
-                        core.requests.mail.report_pending_join(holder, name);
+                        core.requests
+                            .message_queue
+                            .report_pending_join(holder, name);
                     }
                 }
                 // It may answer a query from before the messages, and before the group's creation.
                 Resolution::Absent => {
-                    if let Some(number) = core.requests.mail.get_unlocated_number(recipient) {
+                    if let Some(number) =
+                        core.requests.message_queue.get_unlocated_number(recipient)
+                    {
                         self.directory.confirm_absence(name, number);
                     }
                 }
-                Resolution::AbsentSince(number) => {
-                    core.requests.mail.fail_unlocated(recipient, number)
-                }
+                Resolution::AbsentSince(number) => core
+                    .requests
+                    .message_queue
+                    .fail_unlocated(recipient, number),
             }
         }
     }

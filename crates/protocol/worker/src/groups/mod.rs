@@ -271,7 +271,7 @@ impl<A: Application> Groups<A> {
         (self.timers.first().map_or(Instant::NEVER, |first| first.0))
             .min(self.joins.next_timeout())
             .min(self.directory.next_timeout())
-            .min(requests.mail.next_timeout())
+            .min(requests.message_queue.next_timeout())
     }
 
     /// Ends every running group, because the node is closing their members.

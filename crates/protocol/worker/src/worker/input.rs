@@ -194,7 +194,7 @@ impl<A: Application> Worker<A> {
                 let (protocols, host) = &mut self.borrow_protocols(now, output);
                 if let Some(message) = protocols.handle_message(now, origin, bytes, host) {
                     self.groups
-                        .handle_mail(&mut self.core, now, origin, &message);
+                        .handle_application_message(&mut self.core, now, origin, &message);
                 }
                 let duration = output.read_meter_clock() - start;
                 self.core

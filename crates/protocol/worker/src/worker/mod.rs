@@ -240,7 +240,7 @@ impl<A: Application> Worker<A> {
             return;
         }
         self.groups
-            .poll_mail(&mut self.core, now, &mut self.protocols);
+            .poll_messages(&mut self.core, now, &mut self.protocols);
         let (capacity, worker_count) = (
             self.protocols.handoff.capacity(),
             self.admission.worker_count,

@@ -74,7 +74,7 @@ impl<A: Application> Worker<A> {
             },
             transfers: TransferStatus {
                 is_idle: self.protocols.is_idle()
-                    && self.core.requests.mail.is_idle()
+                    && self.core.requests.message_queue.is_idle()
                     && !self.groups.is_departure_pending()
                     && self.admission.is_idle()
                     && self.undelivered.is_idle()

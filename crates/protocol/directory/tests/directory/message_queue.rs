@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quic_handoff_directory::{Holder, Mail, MailAction, Recipient};
+use quic_handoff_directory::{Holder, MessageAction, MessageQueue, Recipient};
 use quic_handoff_types::{ConnectionKey, Instant, Random};
 use rand::{RngExt, SeedableRng};
 
@@ -19,7 +19,7 @@ fn get_holder(worker: usize) -> Holder {
 /// Worker 0 sends a message every 20 ms. Returns the handled numbers in order, and the reports.
 fn exchange_messages(seed: u64, loss_probability: f64) -> (Vec<u64>, BTreeMap<u64, Option<bool>>) {
     let mut random = Random::seed_from_u64(seed);
-    let mut workers: Vec<_> = (1..=WORKER_COUNT as u64).map(Mail::new).collect();
+    let mut workers: Vec<_> = (1..=WORKER_COUNT as u64).map(MessageQueue::new).collect();
     let (mut handled, mut reports, mut numbers) = (Vec::new(), BTreeMap::new(), Vec::new());
     let mut in_flight: Vec<(Instant, usize, usize, Vec<u8>)> = Vec::new();
     let mut owner = 1;
@@ -33,21 +33,25 @@ fn exchange_messages(seed: u64, loss_probability: f64) -> (Vec<u64>, BTreeMap<u6
             owner = random.random_range(0..WORKER_COUNT);
         }
         for (_, sender, receiver, bytes) in in_flight.extract_if(.., |message| message.0 <= now) {
-            let mail = &mut workers[receiver];
-            if let Some(incoming) = mail.handle_message(now, get_holder(sender).into(), &bytes) {
+            let message_queue = &mut workers[receiver];
+            if let Some(incoming) =
+                message_queue.handle_message(now, get_holder(sender).into(), &bytes)
+            {
                 handled.extend((receiver == owner).then(|| numbers[incoming.payload[0] as usize]));
-                mail.answer_attempt(&incoming, receiver == owner);
+                message_queue.answer_attempt(&incoming, receiver == owner);
             }
         }
-        for (index, mail) in workers.iter_mut().enumerate() {
-            while let Some(action) = mail.poll_action(now) {
+        for (index, message_queue) in workers.iter_mut().enumerate() {
+            while let Some(action) = message_queue.poll_action(now) {
                 match action {
-                    MailAction::Locate(..) => mail.set_location(now, RECIPIENT, get_holder(owner)),
-                    MailAction::PrioritizeGroup(_) => panic!("no worker has reported a join"),
-                    MailAction::Report(number, result) => {
+                    MessageAction::Locate(..) => {
+                        message_queue.set_location(now, RECIPIENT, get_holder(owner))
+                    }
+                    MessageAction::PrioritizeGroup(_) => panic!("no worker has reported a join"),
+                    MessageAction::Report(number, result) => {
                         assert_eq!(reports.insert(number, result), None)
                     }
-                    MailAction::Send(receiver, bytes) => {
+                    MessageAction::Send(receiver, bytes) => {
                         for max_delay in [3, 500] {
                             let arrival =
                                 now + Duration::from_millis(random.random_range(1..max_delay));
@@ -61,7 +65,7 @@ fn exchange_messages(seed: u64, loss_probability: f64) -> (Vec<u64>, BTreeMap<u6
             }
         }
     }
-    assert!(reports.keys().eq(&numbers) && workers.iter().all(Mail::is_idle));
+    assert!(reports.keys().eq(&numbers) && workers.iter().all(MessageQueue::is_idle));
     (handled, reports)
 }
 
@@ -94,17 +98,17 @@ fn reports_are_true_when_most_messages_time_out() {
 
 #[test]
 fn drained_node_waits_only_for_the_messages_from_before_its_drain() {
-    let mut mail = Mail::new(1);
+    let mut message_queue = MessageQueue::new(1);
     for millis in 0..2_000 {
         let now = Instant::from_micros(1_000 * millis);
         if millis % 250 == 0 {
-            mail.push_message(now, RECIPIENT, b"").unwrap();
+            message_queue.push_message(now, RECIPIENT, b"").unwrap();
         }
-        mail.set_drained(now, (100..1_500).contains(&millis));
-        while mail.poll_action(now).is_some() {}
+        message_queue.set_drained(now, (100..1_500).contains(&millis));
+        while message_queue.poll_action(now).is_some() {}
         if !(600..800).contains(&millis) {
             assert_eq!(
-                mail.is_idle(),
+                message_queue.is_idle(),
                 (800..1_500).contains(&millis),
                 "{millis} ms"
             );

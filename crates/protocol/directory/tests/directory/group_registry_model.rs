@@ -1,10 +1,10 @@
-//! An exhaustive check of the production [`Registry`], for one name on three enrolled workers.
+//! An exhaustive check of the production [`GroupRegistry`], for one name on three registered workers.
 //!
-//! Any worker can start a census or claim the name at any moment, whatever membership says. A group
-//! moves by the steps of a handoff, which `ownership` checks. Any message can be lost, or held back
+//! Any worker can start a recovery or claim the name at any moment, whatever membership says. A group
+//! moves by the steps of a handoff, which `handoff` checks. Any message can be lost, or held back
 //! and then delivered any number of times.
 
-use quic_handoff_directory::machine::{Outbox, Registry, RegistryMessage};
+use quic_handoff_directory::machine::{GroupRegistry, Outbox, RegistryMessage};
 use quic_handoff_directory::{GroupId, Holder, HolderState, NameHash, Process, Resolution};
 use quic_handoff_types::mutation::{Mutation, set_active_mutation};
 use stateright::{Model, Property};
@@ -20,7 +20,7 @@ const NAME_REUSE: &str = "the name is created again after its group ends or its 
 /// The most actions of each kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Budget {
-    census_count: u8,
+    recovery_count: u8,
     claim_count: u8,
     move_count: u8,
     end_count: u8,
@@ -30,10 +30,10 @@ struct Budget {
 }
 
 struct Site {
-    /// Whether node 1 starts with the group. Node 0 starts as the home.
+    /// Whether node 1 starts with the group. Node 0 starts as the leader.
     has_group: bool,
-    /// Whether other nodes than node 0 start censuses, and node 0 can crash.
-    can_home_change: bool,
+    /// Whether other nodes than node 0 start recoveries, and node 0 can crash.
+    can_leader_change: bool,
     budget: Budget,
     mutation: Option<Mutation>,
 }
@@ -48,7 +48,7 @@ enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Node {
-    registry: Registry,
+    group_registry: GroupRegistry,
     /// The group's nonce, its epoch, and the worker's role.
     group: Option<(u64, u64, Role)>,
     has_crashed: bool,
@@ -75,7 +75,7 @@ enum Action {
     Lose,
     Delay,
     DeliverDelayed(usize),
-    StartCensus(usize),
+    StartRecovery(usize),
     Poll(usize, usize),
     RepeatReport(usize),
     Claim(usize),
@@ -109,10 +109,10 @@ impl State {
     fn update<T>(
         &mut self,
         node: usize,
-        action: impl FnOnce(&mut Registry, &mut Outbox) -> T,
+        action: impl FnOnce(&mut GroupRegistry, &mut Outbox) -> T,
     ) -> T {
         let mut outbox = Vec::new();
-        let result = action(&mut self.nodes[node].registry, &mut outbox);
+        let result = action(&mut self.nodes[node].group_registry, &mut outbox);
         assert!(outbox.len() <= 1);
         self.in_flight =
             (outbox.pop()).map(|(to, body)| (node, to.process.server_id.0.into(), body));
@@ -123,8 +123,8 @@ impl State {
         if self.nodes[receiver].has_crashed {
             return;
         }
-        let resolution = self.update(receiver, |registry, outbox| {
-            registry.handle_message(get_holder(sender), &message, outbox)
+        let resolution = self.update(receiver, |group_registry, outbox| {
+            group_registry.handle_message(get_holder(sender), &message, outbox)
         });
         if let Some((_, Resolution::Create(group))) = resolution {
             self.has_second_group |= self.can_group_run();
@@ -152,14 +152,16 @@ impl State {
             Role::Prepared => HolderState::Prepared,
             _ => HolderState::Running(epoch),
         };
-        self.update(node, |registry, outbox| {
-            registry.hold_group(create_id(nonce), holder_state, outbox)
+        self.update(node, |group_registry, outbox| {
+            group_registry.hold_group(create_id(nonce), holder_state, outbox)
         });
     }
 
     fn release(&mut self, node: usize) {
         if let Some((nonce, ..)) = self.nodes[node].group.take() {
-            self.nodes[node].registry.release_group(create_id(nonce));
+            self.nodes[node]
+                .group_registry
+                .release_group(create_id(nonce));
         }
     }
 
@@ -176,18 +178,20 @@ impl State {
                 (self.delayed).push(self.in_flight.take().filter(|m| m.0 != m.1)?);
             }
             Action::DeliverDelayed(index) => self.deliver(self.delayed[index].clone()),
-            Action::StartCensus(node) => {
-                spend(&mut self.budget.census_count)?;
+            Action::StartRecovery(node) => {
+                spend(&mut self.budget.recovery_count)?;
                 let members = self.list_members(node);
-                self.nodes[node].registry.start_census(SHARD, &members);
+                self.nodes[node]
+                    .group_registry
+                    .start_recovery(SHARD, &members);
             }
-            Action::Poll(home, node) => {
-                let mut polls = self.nodes[home].registry.list_polls(SHARD);
+            Action::Poll(leader, node) => {
+                let mut polls = self.nodes[leader].group_registry.list_polls(SHARD);
                 let (_, poll) = polls.find(|poll| poll.0 == get_holder(node))?;
-                self.in_flight = Some((home, node, poll));
+                self.in_flight = Some((leader, node, poll));
             }
-            Action::RepeatReport(node) => self.update(node, |registry, outbox| {
-                outbox.extend(registry.repeat_report(SHARD))
+            Action::RepeatReport(node) => self.update(node, |group_registry, outbox| {
+                outbox.extend(group_registry.repeat_report(SHARD))
             }),
             Action::Claim(node) => {
                 if self.nodes[node].claim.is_none() {
@@ -195,15 +199,15 @@ impl State {
                     self.nodes[node].claim = Some(self.budget.claim_count.into());
                 }
                 let nonce = self.nodes[node].claim;
-                self.update(node, |registry, outbox| {
-                    registry.send_query(NAME, nonce, outbox)
+                self.update(node, |group_registry, outbox| {
+                    group_registry.send_query(NAME, nonce, outbox)
                 });
             }
             Action::End(node) => {
                 spend(&mut self.budget.end_count)?;
                 let (nonce, ..) = self.nodes[node].group.take()?;
-                self.update(node, |registry, outbox| {
-                    registry.end_group(create_id(nonce), outbox)
+                self.update(node, |group_registry, outbox| {
+                    group_registry.end_group(create_id(nonce), outbox)
                 });
             }
             Action::Offer(source, target) => {
@@ -257,7 +261,7 @@ impl State {
             Action::ProveDeath(node) => {
                 self.nodes[node].knows_crash = self.nodes.iter().any(|node| node.has_crashed);
                 let members = self.list_members(node);
-                self.nodes[node].registry.set_members(Some(&members));
+                self.nodes[node].group_registry.set_members(Some(&members));
             }
         }
         Some(())
@@ -271,7 +275,7 @@ impl State {
 
 fn start_node(node: usize) -> Node {
     Node {
-        registry: Registry::new(get_holder(node)),
+        group_registry: GroupRegistry::new(get_holder(node)),
         group: None,
         has_crashed: false,
         knows_crash: false,
@@ -290,14 +294,14 @@ impl Model for Site {
             in_flight: None,
             delayed: Vec::new(),
             budget: Budget {
-                census_count: 1,
+                recovery_count: 1,
                 claim_count: 100 * u8::from(self.has_group),
                 ..Budget::default()
             },
             creation_count: 0,
             has_second_group: false,
         };
-        state.apply_without_delay(Action::StartCensus(0));
+        state.apply_without_delay(Action::StartRecovery(0));
         for index in 0..2 * SITE_SIZE {
             state.apply_without_delay(Action::Poll(0, index % SITE_SIZE));
         }
@@ -319,22 +323,23 @@ impl Model for Site {
             Action::AbortHandoff,
         ]);
         let live = (0..SITE_SIZE).filter(|node| !state.nodes[*node].has_crashed);
-        let is_name_unknown = state.nodes.iter().any(|Node { registry, .. }| {
-            let is_early = self.mutation == Some(Mutation::GrantBeforeCensus);
-            (registry.get_census(SHARD)).is_some_and(|(_, _, is_complete)| is_complete || is_early)
-                && registry.find_group(NAME).is_none()
+        let is_name_unknown = state.nodes.iter().any(|Node { group_registry, .. }| {
+            let is_early = self.mutation == Some(Mutation::GrantBeforeShardRecovery);
+            (group_registry.get_recovery(SHARD))
+                .is_some_and(|(_, _, is_complete)| is_complete || is_early)
+                && group_registry.find_group(NAME).is_none()
         });
         for node in live.clone() {
             actions.push(Action::RepeatReport(node));
-            if node == 0 || self.can_home_change {
-                actions.extend([Action::StartCensus(node), Action::ProveDeath(node)]);
+            if node == 0 || self.can_leader_change {
+                actions.extend([Action::StartRecovery(node), Action::ProveDeath(node)]);
             }
-            if node != 0 || self.can_home_change {
+            if node != 0 || self.can_leader_change {
                 actions.push(Action::Crash(node));
             }
             actions.extend(live.clone().map(|other| Action::Poll(node, other)));
             match state.nodes[node].group {
-                // Unless its query can be delayed, a claim matters only while a home could grant it.
+                // Unless its query can be delayed, a claim matters only while a leader could grant it.
                 None if self.budget.delay_count > 0 || is_name_unknown => {
                     actions.push(Action::Claim(node))
                 }
@@ -373,12 +378,12 @@ impl Model for Site {
     }
 }
 
-/// A group moves twice, and a node dies, during a census.
+/// A group moves twice, and a node dies, during a recovery.
 const MOVE: Site = Site {
     has_group: true,
-    can_home_change: false,
+    can_leader_change: false,
     budget: Budget {
-        census_count: 1,
+        recovery_count: 1,
         claim_count: 1,
         move_count: 2,
         end_count: 0,
@@ -388,12 +393,12 @@ const MOVE: Site = Site {
     mutation: None,
 };
 
-/// Two workers claim a free name, and a group ends, while the home changes.
+/// Two workers claim a free name, and a group ends, while the leader changes.
 const RACE: Site = Site {
     has_group: false,
-    can_home_change: true,
+    can_leader_change: true,
     budget: Budget {
-        census_count: 1,
+        recovery_count: 1,
         claim_count: 2,
         move_count: 0,
         end_count: 1,
@@ -410,9 +415,9 @@ fn moving_group_is_never_created_again() {
 
 #[test]
 #[ignore = "visits three million states, in about a minute"]
-fn moving_group_is_never_created_again_by_another_home() {
+fn moving_group_is_never_created_again_by_another_leader() {
     let site = Site {
-        can_home_change: true,
+        can_leader_change: true,
         ..MOVE
     };
     assert_eq!(list_failures(site), [""; 0]);
@@ -426,9 +431,9 @@ fn simultaneous_claims_create_one_group() {
 #[test]
 fn each_shortcut_creates_a_second_group() {
     for (mutation, site) in [
-        (Mutation::GrantBeforeCensus, MOVE),
-        (Mutation::SingleCensusRound, MOVE),
-        (Mutation::IgnoreDeathInCensus, MOVE),
+        (Mutation::GrantBeforeShardRecovery, MOVE),
+        (Mutation::SingleShardRecoveryRound, MOVE),
+        (Mutation::IgnoreDeathInShardRecovery, MOVE),
         (Mutation::HidePreparedGroup, MOVE),
         (Mutation::AcceptOutdatedGrant, RACE),
     ] {

@@ -1,9 +1,9 @@
-//! What the home of one shard knows.
+//! What the leader of one shard knows.
 //!
-//! Each worker promises the home's ballot, and from then on reports every group of the shard that
+//! Each worker promises the leader's ballot, and from then on reports every group of the shard that
 //! it has or gets. One round of answers is not enough, because a group can move from a worker that
-//! has not answered to one that has. The census is complete after a further round, in which the
-//! roster does not change: each group was on some worker when that round began.
+//! has not answered to one that has. The recovery is complete after a further round, in which the
+//! registry does not change: each group was on some worker when that round began.
 
 use std::collections::BTreeMap;
 
@@ -13,19 +13,19 @@ use serde::{Deserialize, Serialize};
 use super::Update;
 use crate::{GroupId, Holder, NameHash, Process};
 
-/// Orders the censuses of one shard.
+/// Orders the recoveries of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
-    /// It exceeds that of every ballot that the home has seen.
+    /// It exceeds that of every ballot that the leader has seen.
     pub number: u64,
-    /// The process that runs the census.
-    pub home: Process,
+    /// The process that runs the recovery.
+    pub leader: Process,
 }
 
 /// How a worker has a group. A later variant or epoch is the better place to look for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum HolderState {
-    /// The home has allowed the worker to create it.
+    /// The leader has allowed the worker to create it.
     Granted,
     /// The worker has restored it, and may yet discard it.
     Prepared,
@@ -53,7 +53,7 @@ pub(super) struct Participant {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Census {
+pub(super) struct ShardRecovery {
     pub ballot: Ballot,
     pub round: u32,
     /// Whether the current round can be the last.
@@ -65,9 +65,9 @@ pub(super) struct Census {
     locations: BTreeMap<GroupId, Location>,
 }
 
-impl Census {
+impl ShardRecovery {
     pub fn new(ballot: Ballot, members: &[(Process, u8)]) -> Self {
-        let mut census = Self {
+        let mut recovery = Self {
             ballot,
             round: 1,
             is_round_final: false,
@@ -76,9 +76,9 @@ impl Census {
             unanswered_count: 0,
             locations: BTreeMap::new(),
         };
-        census.set_members(members);
-        census.is_round_final = Mutation::SingleCensusRound.is_active();
-        census
+        recovery.set_members(members);
+        recovery.is_round_final = Mutation::SingleShardRecoveryRound.is_active();
+        recovery
     }
 
     pub fn set_members(&mut self, members: &[(Process, u8)]) {
@@ -92,7 +92,7 @@ impl Census {
         self.participants = (holders.map(|holder| (holder, get_participant(holder)))).collect();
         self.unanswered_count = self.list_unanswered().count();
         // A process that has departed may have passed on a group that it never reported.
-        self.is_round_final &= Mutation::IgnoreDeathInCensus.is_active();
+        self.is_round_final &= Mutation::IgnoreDeathInShardRecovery.is_active();
         self.finish_round();
     }
 

@@ -1,4 +1,4 @@
-//! Runs a process's roster on its first worker, and tells the other workers when they may hold groups.
+//! Runs a process's registry on its first worker, and tells the other workers when they may hold groups.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,45 +8,45 @@ use quic_handoff_types::{Instant, Random, timing};
 use rand::seq::IndexedRandom;
 
 use crate::directory::{MAX_BURST_LENGTH, select_burst, start_backoff};
-use crate::machine::Roster;
+use crate::machine::ProcessRegistry;
 use crate::message::Message;
 use crate::{Holder, Process, Site};
 
-/// How long a process waits before it founds a site. Nodes contact a silent seed every 300 ms, so a
+/// How long a process waits before it bootstraps a site. Nodes contact a silent seed every 300 ms, so a
 /// seed that restarts hears of an existing site in this time.
 pub(crate) const FOUNDING_DELAY: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(10);
-/// The time between two comparisons of rosters, which repair a missed departure.
+/// The time between two comparisons of registries, which repair a missed departure.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
-/// The time after which a process that cannot enroll logs the reason.
+/// The time after which a process that cannot register logs the reason.
 const WARNING_DELAY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Enrollment {
-    pub roster: Roster,
+pub(crate) struct Registration {
+    pub process_registry: ProcessRegistry,
     pub site: Site,
     local: Process,
     /// Workers may hold groups while it is odd.
     pub permit: u32,
     /// The latest permit that each worker has acknowledged.
     pub acknowledged_permits: Vec<u32>,
-    /// The roster's version, its confirmations and the permit at the latest poll.
+    /// The registry's version, its confirmations and the permit at the latest poll.
     sent_state: (u32, usize, u32),
     repeat: Backoff,
-    found_at: Instant,
+    bootstrap_at: Instant,
     compare_at: Instant,
     warn_at: Instant,
 }
 
-impl Enrollment {
+impl Registration {
     pub fn new(now: Instant, local: Process, worker_count: u8, site: Site) -> Self {
         Self {
-            roster: Roster::new(local, worker_count, site.local_address),
+            process_registry: ProcessRegistry::new(local, worker_count, site.local_address),
             site,
             local,
             permit: 0,
             acknowledged_permits: vec![0; worker_count.into()],
             sent_state: (0, 0, 0),
             repeat: start_backoff(now),
-            found_at: Instant::NEVER,
+            bootstrap_at: Instant::NEVER,
             compare_at: now + COMPARISON_INTERVAL,
             warn_at: Instant::NEVER,
         }
@@ -55,14 +55,15 @@ impl Enrollment {
     /// Whether the process is drained, and some live node does not know yet that it has left. If
     /// all other members are silent, one of them must know.
     pub fn is_departure_pending(&self) -> bool {
-        let (roster, mut nodes) = (&self.roster, self.site.nodes.iter());
+        let (process_registry, mut nodes) = (&self.process_registry, self.site.nodes.iter());
         let has_witness = || {
-            let mut members = roster.members().peekable();
-            members.peek().is_none() || members.any(|member| roster.is_acknowledged_by(member.0))
+            let mut members = process_registry.members().peekable();
+            members.peek().is_none()
+                || members.any(|member| process_registry.is_acknowledged_by(member.0))
         };
         (nodes.clone()).any(|node| node.process == self.local && node.is_drained)
-            && (roster.is_member(self.local)
-                || !nodes.all(|node| roster.is_acknowledged_by(node.process))
+            && (process_registry.is_member(self.local)
+                || !nodes.all(|node| process_registry.is_acknowledged_by(node.process))
                 || !has_witness())
     }
 
@@ -75,8 +76,12 @@ impl Enrollment {
     ) -> Instant {
         self.update_state(now);
         let mut messages = self.list_messages(random);
-        let confirmation_count = self.roster.count_confirmations();
-        let state = (self.roster.version(), confirmation_count, self.permit);
+        let confirmation_count = self.process_registry.count_confirmations();
+        let state = (
+            self.process_registry.version(),
+            confirmation_count,
+            self.permit,
+        );
         let has_messages = !messages.is_empty();
         // Each acknowledgment changes the version, and must not repeat the other hellos.
         let is_new = std::mem::replace(&mut self.sent_state, state) != state
@@ -90,42 +95,42 @@ impl Enrollment {
         }
         if now >= self.compare_at {
             self.compare_at = now + COMPARISON_INTERVAL;
-            let hello = Message::Hello(self.roster.create_hello(true));
+            let hello = Message::Hello(self.process_registry.create_hello(true));
             let peer = self.list_peers().choose(random).copied();
             outbox.extend(peer.map(|peer| (peer.get_first_worker(), hello)));
         }
         let repeat_at = has_messages.then_some(self.repeat.due_at);
-        let found_at = Some(self.found_at).filter(|&found_at| found_at > now);
-        (repeat_at.into_iter().chain(found_at)).fold(self.compare_at, Instant::min)
+        let bootstrap_at = Some(self.bootstrap_at).filter(|&bootstrap_at| bootstrap_at > now);
+        (repeat_at.into_iter().chain(bootstrap_at)).fold(self.compare_at, Instant::min)
     }
 
     fn update_state(&mut self, now: Instant) {
         let site = &self.site;
         let is_member = site.is_member(self.local);
-        if is_member && !self.roster.is_member(self.local) {
-            self.roster.set_member(true);
-            self.found_at = now + FOUNDING_DELAY;
+        if is_member && !self.process_registry.is_member(self.local) {
+            self.process_registry.set_member(true);
+            self.bootstrap_at = now + FOUNDING_DELAY;
             self.warn_at = now + WARNING_DELAY;
         }
-        if now >= self.found_at
-            && !self.roster.is_enrolled()
+        if now >= self.bootstrap_at
+            && !self.process_registry.is_registered()
             && site.has_all_nodes
             && site.absent_nodes.is_empty()
             && site.absent_seeds.is_empty()
         {
-            (self.roster).found_site(site.nodes.iter().map(|node| node.process));
+            (self.process_registry).bootstrap_site(site.nodes.iter().map(|node| node.process));
         }
-        if (is_member && self.roster.is_enrolled()) != (self.permit % 2 == 1) {
+        if (is_member && self.process_registry.is_registered()) != (self.permit % 2 == 1) {
             self.permit += 1;
         }
         if !is_member && (self.acknowledged_permits.iter()).all(|permit| *permit == self.permit) {
-            self.roster.set_member(false);
+            self.process_registry.set_member(false);
         }
-        if now >= self.warn_at && is_member && !self.roster.is_enrolled() {
+        if now >= self.warn_at && is_member && !self.process_registry.is_registered() {
             self.warn_at = Instant::NEVER;
-            let members = self.roster.members().map(|(process, _)| process);
+            let members = self.process_registry.members().map(|(process, _)| process);
             let silent_nodes: BTreeSet<_> = (members
-                .filter(|p| !self.roster.is_acknowledged_by(*p)))
+                .filter(|p| !self.process_registry.is_acknowledged_by(*p)))
             .map(|process| process.server_id.0)
             .chain((site.silent_nodes.iter().chain(&site.absent_nodes)).map(|id| id.0))
             .collect();
@@ -139,13 +144,16 @@ impl Enrollment {
         }
     }
 
-    /// The server IDs of the nodes that answer without confirming the roster, as one with
+    /// The server IDs of the nodes that answer without confirming the registry, as one with
     /// [`Site::absent_nodes`] does. No node is asked to confirm while a member is silent.
     fn list_waiting_nodes(&self) -> Vec<u16> {
-        let roster = &self.roster;
+        let process_registry = &self.process_registry;
         (self.list_peers().into_iter())
-            .filter(|_| roster.is_acknowledged_by_members())
-            .filter(|peer| roster.is_acknowledged_by(*peer) && !roster.is_confirmed_by(*peer))
+            .filter(|_| process_registry.is_acknowledged_by_members())
+            .filter(|peer| {
+                process_registry.is_acknowledged_by(*peer)
+                    && !process_registry.is_confirmed_by(*peer)
+            })
             .map(|peer| peer.server_id.0)
             .collect()
     }
@@ -158,23 +166,29 @@ impl Enrollment {
 
     /// The messages that have not been answered.
     fn list_messages(&self, random: &mut Random) -> Vec<(Holder, Message)> {
-        let roster = &self.roster;
-        let is_enrolling = roster.is_member(self.local) && !roster.is_enrolled();
+        let process_registry = &self.process_registry;
+        let is_registering =
+            process_registry.is_member(self.local) && !process_registry.is_registered();
         let create_hello = |process: Process, compares| {
-            let hello = Message::Hello(roster.create_hello(compares));
+            let hello = Message::Hello(process_registry.create_hello(compares));
             (process.get_first_worker(), hello)
         };
         let mut peers = self.list_peers();
-        if is_enrolling || self.is_departure_pending() {
-            peers.extend(roster.members().map(|(process, _)| process));
+        if is_registering || self.is_departure_pending() {
+            peers.extend(process_registry.members().map(|(process, _)| process));
             peers.sort_unstable();
             peers.dedup();
         }
-        let unacknowledged = peers.iter().filter(|p| !roster.is_acknowledged_by(**p));
+        let unacknowledged = peers
+            .iter()
+            .filter(|p| !process_registry.is_acknowledged_by(**p));
         let mut messages: Vec<_> = unacknowledged.map(|p| create_hello(*p, false)).collect();
-        if is_enrolling && roster.is_acknowledged_by_members() {
-            // One enrolled peer is enough. A site without any needs the confirmation of all.
-            peers.retain(|peer| roster.is_acknowledged_by(*peer) && !roster.is_confirmed_by(*peer));
+        if is_registering && process_registry.is_acknowledged_by_members() {
+            // One registered peer is enough. A site without any needs the confirmation of all.
+            peers.retain(|peer| {
+                process_registry.is_acknowledged_by(*peer)
+                    && !process_registry.is_confirmed_by(*peer)
+            });
             select_burst(&mut peers, 8, random);
             messages.extend(peers.into_iter().map(|peer| create_hello(peer, true)));
         }
@@ -216,16 +230,17 @@ mod tests {
             absent_nodes: Vec::new(),
             absent_seeds: Vec::new(),
         };
-        let mut seed = Enrollment::new(Instant::default(), nodes[0].process, 1, site);
+        let mut seed = Registration::new(Instant::default(), nodes[0].process, 1, site);
         seed.update_state(Instant::default());
         for node in nodes[1..].iter().cycle().take(4) {
             let id = node.process.server_id.0;
-            let mut peer = Roster::new(node.process, 1, get_address(id));
-            let mut welcome = peer.handle_hello(seed.local, &seed.roster.create_hello(true));
+            let mut peer = ProcessRegistry::new(node.process, 1, get_address(id));
+            let mut welcome =
+                peer.handle_hello(seed.local, &seed.process_registry.create_hello(true));
             if id == 3 {
                 welcome.remove_comparison();
             }
-            seed.roster.handle_welcome(node.process, &welcome);
+            seed.process_registry.handle_welcome(node.process, &welcome);
         }
         assert_eq!(seed.list_waiting_nodes(), [3]);
     }

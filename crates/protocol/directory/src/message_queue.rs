@@ -33,13 +33,13 @@ pub enum Recipient {
     Group(NameHash),
 }
 
-/// What the owner of a [`Mail`] must do.
+/// What the owner of a [`MessageQueue`] must do.
 #[derive(Debug, PartialEq, Eq)]
-pub enum MailAction {
-    /// Look for the recipient, and pass its worker to [`Mail::set_location`]. The flag says that
+pub enum MessageAction {
+    /// Look for the recipient, and pass its worker to [`MessageQueue::set_location`]. The flag says that
     /// the last location was wrong.
     Locate(Recipient, bool),
-    /// Pass these bytes to that worker's [`Mail::handle_message`].
+    /// Pass these bytes to that worker's [`MessageQueue::handle_message`].
     Send(WorkerId, Vec<u8>),
     /// Tell the application whether the message with this number was handled, if that is known.
     Report(u64, Option<bool>),
@@ -92,7 +92,7 @@ struct Answers {
 }
 
 /// One worker's outgoing and incoming messages.
-pub struct Mail {
+pub struct MessageQueue {
     incarnation: u64,
     queues: BTreeMap<Recipient, Queue>,
     /// Each queue, by the `due_at` of its `repeat`.
@@ -103,11 +103,11 @@ pub struct Mail {
     drained_number: Option<u64>,
     queued_bytes: usize,
     answers: BTreeMap<WorkerId, Answers>,
-    actions: VecDeque<MailAction>,
+    actions: VecDeque<MessageAction>,
 }
 
-impl Mail {
-    /// The mail of a worker of the process `incarnation`.
+impl MessageQueue {
+    /// The message queue of a worker of the process `incarnation`.
     pub fn new(incarnation: u64) -> Self {
         Self {
             incarnation,
@@ -167,7 +167,7 @@ impl Mail {
         Some(number)
     }
 
-    /// Answers [`MailAction::Locate`].
+    /// Answers [`MessageAction::Locate`].
     pub fn set_location(&mut self, now: Instant, recipient: Recipient, location: Holder) {
         let queue = self.queues.get_mut(&recipient);
         let Some(queue) = queue.filter(|queue| queue.location.is_none()) else {
@@ -220,7 +220,7 @@ impl Mail {
         self.drained_number = is_drained.then(|| self.drained_number.unwrap_or(self.next_number));
     }
 
-    /// Handles the bytes of a [`MailAction::Send`] of `origin`, and returns an attempt that needs
+    /// Handles the bytes of a [`MessageAction::Send`] of `origin`, and returns an attempt that needs
     /// [`answer_attempt`](Self::answer_attempt) before the next call.
     pub fn handle_message(
         &mut self,
@@ -278,10 +278,13 @@ impl Mail {
                     self.restart_queue(now, recipient);
                 } else {
                     queue.location = None;
-                    self.actions.push_back(MailAction::Locate(recipient, true));
+                    self.actions
+                        .push_back(MessageAction::Locate(recipient, true));
                 }
             }
-            Message::PendingJoin(name) => self.actions.push_back(MailAction::PrioritizeGroup(name)),
+            Message::PendingJoin(name) => {
+                self.actions.push_back(MessageAction::PrioritizeGroup(name))
+            }
             _ => {}
         }
         None
@@ -290,7 +293,7 @@ impl Mail {
     /// Tells `holder` once, without an answer, that a join waits for its group `name`.
     pub fn report_pending_join(&mut self, holder: WorkerId, name: NameHash) {
         let bytes = encode_message(&Message::PendingJoin(name));
-        self.actions.push_back(MailAction::Send(holder, bytes));
+        self.actions.push_back(MessageAction::Send(holder, bytes));
     }
 
     /// Says whether the recipient has handled `incoming`, or is not on this worker. While it is in
@@ -303,11 +306,14 @@ impl Mail {
             number: incoming.number,
             is_handled,
         };
-        (self.actions).push_back(MailAction::Send(incoming.origin, encode_message(&answer)));
+        (self.actions).push_back(MessageAction::Send(
+            incoming.origin,
+            encode_message(&answer),
+        ));
     }
 
     /// The next thing to do.
-    pub fn poll_action(&mut self, now: Instant) -> Option<MailAction> {
+    pub fn poll_action(&mut self, now: Instant) -> Option<MessageAction> {
         while self.actions.is_empty()
             && let Some(&(due_at, recipient)) = self.schedule.first()
             && due_at <= now
@@ -343,9 +349,10 @@ impl Mail {
                 recipient,
                 payload: &message.payload,
             };
-            (self.actions).push_back(MailAction::Send(holder.into(), encode_message(&attempt)));
+            (self.actions).push_back(MessageAction::Send(holder.into(), encode_message(&attempt)));
         } else {
-            self.actions.push_back(MailAction::Locate(recipient, false));
+            self.actions
+                .push_back(MessageAction::Locate(recipient, false));
         }
         Some(())
     }
@@ -367,7 +374,7 @@ impl Mail {
             (queue.attempt.take()).and_then(|number| self.attempts.remove(&number));
             self.queued_bytes -= message.payload.len().max(MIN_MESSAGE_COST);
             self.actions
-                .push_back(MailAction::Report(message.number, result));
+                .push_back(MessageAction::Report(message.number, result));
         }
     }
 

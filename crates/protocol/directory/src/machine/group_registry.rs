@@ -1,12 +1,12 @@
-//! One worker's part of the directory: the groups that it holds, its promises to their homes, and
-//! the censuses that it runs.
+//! One worker's part of the directory: the groups that it holds, its promises to their leaders, and
+//! the recoveries that it runs.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use quic_handoff_types::mutation::Mutation;
 use serde::{Deserialize, Serialize};
 
-use super::census::{Ballot, Census, HolderState, Location};
+use super::shard_recovery::{Ballot, HolderState, Location, ShardRecovery};
 use crate::{GroupId, Holder, NameHash, Process};
 
 /// The updates in one report, which then fits one datagram.
@@ -17,7 +17,7 @@ const MAX_LOG_LENGTH: usize = 4_096;
 /// The messages to send, each with its destination.
 pub type Outbox = Vec<(Holder, RegistryMessage)>;
 
-/// A change that a worker reports to a home.
+/// A change that a worker reports to a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Update {
     /// The worker has the group.
@@ -28,7 +28,7 @@ pub enum Update {
     Declined(GroupId),
 }
 
-/// A message between a worker and a home.
+/// A message between a worker and a leader.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants describe their fields")]
 pub enum RegistryMessage {
@@ -50,7 +50,7 @@ pub enum RegistryMessage {
         updates: Vec<Update>,
     },
     /// Asks where a group is. With a `claim`, the sender offers to create it with that nonce.
-    /// `ballot` is the sender's promise, which ends any census with a lower one.
+    /// `ballot` is the sender's promise, which ends any recovery with a lower one.
     Query {
         name: NameHash,
         claim: Option<u64>,
@@ -78,7 +78,7 @@ pub enum Resolution {
     AbsentSince(u64),
 }
 
-/// The highest ballot that the worker has seen for a shard, and what that home has not acknowledged.
+/// The highest ballot that the worker has seen for a shard, and what that leader has not acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Promise {
     ballot: Ballot,
@@ -88,16 +88,16 @@ struct Promise {
 
 /// One worker's part of the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Registry {
+pub struct GroupRegistry {
     local: Holder,
     held: BTreeMap<(u8, GroupId), HolderState>,
     /// The nonce of each group that the worker is asking to create.
     claims: BTreeMap<NameHash, u64>,
     promises: BTreeMap<u8, Promise>,
-    censuses: BTreeMap<u8, Census>,
+    recoveries: BTreeMap<u8, ShardRecovery>,
 }
 
-impl Registry {
+impl GroupRegistry {
     /// The registry of a worker that has just started.
     pub fn new(local: Holder) -> Self {
         Self {
@@ -105,7 +105,7 @@ impl Registry {
             held: BTreeMap::new(),
             claims: BTreeMap::new(),
             promises: BTreeMap::new(),
-            censuses: BTreeMap::new(),
+            recoveries: BTreeMap::new(),
         }
     }
 
@@ -114,7 +114,7 @@ impl Registry {
         self.held.is_empty()
     }
 
-    /// Records that the worker has prepared or activated `group`. The process must be enrolled.
+    /// Records that the worker has prepared or activated `group`. The process must be registered.
     pub fn hold_group(&mut self, group: GroupId, holder_state: HolderState, outbox: &mut Outbox) {
         if holder_state != HolderState::Prepared || !Mutation::HidePreparedGroup.is_active() {
             self.held
@@ -134,8 +134,8 @@ impl Registry {
         self.log_update(group, Update::Ended(group), outbox);
     }
 
-    /// Asks the home where `name` is. With a fresh `nonce` the worker offers to create it, until
-    /// [`withdraw_claims`](Self::withdraw_claims); the process must then be enrolled.
+    /// Asks the leader where `name` is. With a fresh `nonce` the worker offers to create it, until
+    /// [`withdraw_claims`](Self::withdraw_claims); the process must then be registered.
     pub fn send_query(&mut self, name: NameHash, nonce: Option<u64>, outbox: &mut Outbox) {
         let claim = nonce.map(|nonce| *self.claims.entry(name).or_insert(nonce));
         if let Some(promise) = self.promises.get(&name.get_shard()) {
@@ -145,7 +145,7 @@ impl Registry {
                 claim,
                 ballot,
             };
-            outbox.push((promise.ballot.home.get_first_worker(), query));
+            outbox.push((promise.ballot.leader.get_first_worker(), query));
         }
     }
 
@@ -157,29 +157,30 @@ impl Registry {
         }
     }
 
-    /// Makes this worker the home of `shard`. `members` is the roster of its enrolled process.
-    pub fn start_census(&mut self, shard: u8, members: &[(Process, u8)]) {
+    /// Makes this worker the leader of `shard`. `members` is the registry of its registered process.
+    pub fn start_recovery(&mut self, shard: u8, members: &[(Process, u8)]) {
         let promised = self.promises.get(&shard);
         let ballot = Ballot {
             number: promised.map_or(0, |promise| promise.ballot.number) + 1,
-            home: self.local.process,
+            leader: self.local.process,
         };
         self.promise_ballot(shard, ballot);
-        self.censuses.insert(shard, Census::new(ballot, members));
+        self.recoveries
+            .insert(shard, ShardRecovery::new(ballot, members));
     }
 
-    /// Applies a change of the roster to the censuses. `None` ends them: the process has left.
+    /// Applies a change of the registry to the recoveries. `None` ends them: the process has left.
     pub fn set_members(&mut self, members: Option<&[(Process, u8)]>) {
         match members {
-            Some(members) => (self.censuses.values_mut()).for_each(|c| c.set_members(members)),
-            None => self.censuses.clear(),
+            Some(members) => (self.recoveries.values_mut()).for_each(|c| c.set_members(members)),
+            None => self.recoveries.clear(),
         }
     }
 
-    /// The ballot and the round of this worker's census of `shard`, and whether it is complete.
-    pub fn get_census(&self, shard: u8) -> Option<(Ballot, u32, bool)> {
-        let census = self.censuses.get(&shard)?;
-        Some((census.ballot, census.round, census.is_complete))
+    /// The ballot and the round of this worker's recovery of `shard`, and whether it is complete.
+    pub fn get_recovery(&self, shard: u8) -> Option<(Ballot, u32, bool)> {
+        let recovery = self.recoveries.get(&shard)?;
+        Some((recovery.ballot, recovery.round, recovery.is_complete))
     }
 
     /// The highest ballot that the worker has seen for `shard`.
@@ -187,36 +188,38 @@ impl Registry {
         Some(self.promises.get(&shard)?.ballot)
     }
 
-    /// Where this worker's census has `name`, and whether that holder is still on the roster.
+    /// Where this worker's recovery has `name`, and whether that holder is still in the registry.
     pub fn find_group(&self, name: NameHash) -> Option<(Location, bool)> {
-        let census = self.censuses.get(&name.get_shard())?;
-        let location = census.find_group(name)?;
-        Some((location, census.has_participant(location.holder)))
+        let recovery = self.recoveries.get(&name.get_shard())?;
+        let location = recovery.find_group(name)?;
+        Some((location, recovery.has_participant(location.holder)))
     }
 
-    /// A poll for each worker that has not answered the current round of the census of `shard`.
+    /// A poll for each worker that has not answered the current round of the recovery of `shard`.
     pub fn list_polls(&self, shard: u8) -> impl Iterator<Item = (Holder, RegistryMessage)> {
-        self.censuses
+        self.recoveries
             .get(&shard)
             .into_iter()
-            .flat_map(move |census| {
-                census.list_unanswered().map(move |(holder, participant)| {
-                    let poll = RegistryMessage::Poll {
-                        shard,
-                        ballot: census.ballot,
-                        round: Some(census.round),
-                        next_sequence: participant.next_sequence,
-                    };
-                    (holder, poll)
-                })
+            .flat_map(move |recovery| {
+                recovery
+                    .list_unanswered()
+                    .map(move |(holder, participant)| {
+                        let poll = RegistryMessage::Poll {
+                            shard,
+                            ballot: recovery.ballot,
+                            round: Some(recovery.round),
+                            next_sequence: participant.next_sequence,
+                        };
+                        (holder, poll)
+                    })
             })
     }
 
     /// The report that repeats the unacknowledged updates of `shard`, if there are any.
     pub fn repeat_report(&self, shard: u8) -> Option<(Holder, RegistryMessage)> {
         let promise = self.promises.get(&shard)?;
-        let home = promise.ballot.home.get_first_worker();
-        (!promise.log.is_empty()).then(|| (home, promise.create_report(shard, None)))
+        let leader = promise.ballot.leader.get_first_worker();
+        (!promise.log.is_empty()).then(|| (leader, promise.create_report(shard, None)))
     }
 
     /// Handles a message, and returns what it resolves.
@@ -249,14 +252,14 @@ impl Registry {
                 ref updates,
             } => {
                 self.promise_ballot(shard, ballot);
-                let census = (self.censuses.get_mut(&shard)).filter(|c| c.ballot == ballot)?;
+                let recovery = (self.recoveries.get_mut(&shard)).filter(|c| c.ballot == ballot)?;
                 let next_sequence =
-                    census.handle_report(sender, first_sequence, updates, answered_round)?;
+                    recovery.handle_report(sender, first_sequence, updates, answered_round)?;
                 let is_truncated = updates.len() == MAX_REPORT_LENGTH && answered_round.is_none();
                 let acknowledgment = RegistryMessage::Poll {
                     shard,
                     ballot,
-                    round: is_truncated.then_some(census.round),
+                    round: is_truncated.then_some(recovery.round),
                     next_sequence,
                 };
                 outbox.extend((!updates.is_empty()).then_some((sender, acknowledgment)));
@@ -285,20 +288,20 @@ impl Registry {
         name: NameHash,
         claim: Option<u64>,
     ) -> Option<RegistryMessage> {
-        let census = self.censuses.get_mut(&name.get_shard())?;
-        if census.find_group(name).is_none() {
-            if !census.is_complete && !Mutation::GrantBeforeCensus.is_active() {
+        let recovery = self.recoveries.get_mut(&name.get_shard())?;
+        if recovery.find_group(name).is_none() {
+            if !recovery.is_complete && !Mutation::GrantBeforeShardRecovery.is_active() {
                 return None;
             }
             if let Some(nonce) = claim {
                 let grant = Update::Held(GroupId { name, nonce }, HolderState::Granted);
-                census.apply_update(sender, grant);
+                recovery.apply_update(sender, grant);
             }
         }
         Some(RegistryMessage::Answer {
             name,
-            ballot: census.ballot,
-            location: census.find_group(name),
+            ballot: recovery.ballot,
+            location: recovery.find_group(name),
         })
     }
 
@@ -309,7 +312,7 @@ impl Registry {
         location: Option<Location>,
         outbox: &mut Outbox,
     ) -> Option<Resolution> {
-        // A later census has not counted what an earlier home has granted.
+        // A later recovery has not counted what an earlier leader has granted.
         let is_current = self.promises.get(&name.get_shard())?.ballot == ballot;
         if !is_current && !Mutation::AcceptOutdatedGrant.is_active() {
             return None;
@@ -346,7 +349,7 @@ impl Registry {
             log: (held.map(|(key, holder_state)| Update::Held(key.1, *holder_state))).collect(),
         };
         self.promises.insert(shard, promise);
-        self.censuses.remove(&shard);
+        self.recoveries.remove(&shard);
     }
 
     fn log_update(&mut self, group: GroupId, update: Update, outbox: &mut Outbox) {
@@ -361,7 +364,7 @@ impl Registry {
         if promise.log.len() == 1 {
             outbox.extend(self.repeat_report(shard));
         } else if promise.log.len() > MAX_LOG_LENGTH + self.held.len() {
-            // A promise of the home's next ballot needs no history, and makes it start again.
+            // A promise of the leader's next ballot needs no history, and makes it start again.
             let mut ballot = promise.ballot;
             ballot.number += 1;
             self.promise_ballot(shard, ballot);

@@ -1,8 +1,8 @@
 //! Which processes may hold groups.
 //!
-//! The invariant is that every enrolled process has every other live, enrolled process on its
-//! roster. A process enrolls when all on its roster have acknowledged it, and an enrolled one has
-//! after that confirmed that the roster lacks nobody. A process comes off the rosters only by
+//! The invariant is that every registered process has every other live, registered process in its
+//! registry. A process registers when all in its registry have acknowledged it, and a registered one has
+//! after that confirmed that the registry lacks nobody. A process comes out of the registries only by
 //! leaving or by a proof of its death, never by silence.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::Process;
 
 const DEAD_TERM: u32 = u32::MAX - 1;
-/// The most records of departed processes. They only overrule outdated rosters.
+/// The most records of departed processes. They only overrule outdated registries.
 const MAX_DEPARTED_COUNT: usize = 512;
 
-/// What a roster says about one process.
+/// What a registry says about one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Record {
     /// It is odd while the process may hold groups. It only rises, so the higher one is newer.
@@ -34,11 +34,11 @@ impl Record {
     }
 }
 
-/// Announces the sender's record, and may ask for a comparison of rosters.
+/// Announces the sender's record, and may ask for a comparison of registries.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Hello {
     record: Record,
-    /// The sender's version and its roster.
+    /// The sender's version and its registry.
     comparison: Option<(u32, Vec<(Process, Record)>)>,
 }
 
@@ -46,21 +46,21 @@ pub struct Hello {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Welcome {
     acknowledged_term: u32,
-    is_enrolled: bool,
-    /// The version in the hello, and the sender's roster.
+    is_registered: bool,
+    /// The version in the hello, and the sender's registry.
     comparison: Option<(u32, Vec<(Process, Record)>)>,
 }
 
 impl Welcome {
-    /// Makes it acknowledge the hello without confirming its roster.
+    /// Makes it acknowledge the hello without confirming its registry.
     pub fn remove_comparison(&mut self) {
         self.comparison = None;
     }
 }
 
-/// One process's roster.
+/// One process's registry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Roster {
+pub struct ProcessRegistry {
     local: Process,
     records: BTreeMap<Process, Record>,
     /// The departed processes in `records`, oldest first.
@@ -69,13 +69,13 @@ pub struct Roster {
     version: u32,
     /// The processes that have the local record of the current term.
     acknowledged_by: BTreeSet<Process>,
-    /// The processes that have found this version complete, without being enrolled.
+    /// The processes that have found this version complete, without being registered.
     confirmed_by: BTreeSet<Process>,
-    is_enrolled: bool,
+    is_registered: bool,
 }
 
-impl Roster {
-    /// The roster of a process that has just started, and is not on it yet.
+impl ProcessRegistry {
+    /// The registry of a process that has just started, and is not on it yet.
     pub fn new(local: Process, worker_count: u8, address: SocketAddr) -> Self {
         let record = Record {
             term: 0,
@@ -89,13 +89,13 @@ impl Roster {
             version: 0,
             acknowledged_by: [local].into(),
             confirmed_by: BTreeSet::new(),
-            is_enrolled: false,
+            is_registered: false,
         }
     }
 
-    /// Whether the process may hold groups and run censuses.
-    pub fn is_enrolled(&self) -> bool {
-        self.is_enrolled
+    /// Whether the process may hold groups and run recoveries.
+    pub fn is_registered(&self) -> bool {
+        self.is_registered
     }
 
     /// A number that changes whenever [`members`](Self::members) does.
@@ -124,7 +124,7 @@ impl Roster {
         (self.members()).all(|(process, _)| self.is_acknowledged_by(process))
     }
 
-    /// Whether `process` has found the roster complete since it last changed.
+    /// Whether `process` has found the registry complete since it last changed.
     pub fn is_confirmed_by(&self, process: Process) -> bool {
         process == self.local || self.confirmed_by.contains(&process)
     }
@@ -134,14 +134,14 @@ impl Roster {
         self.confirmed_by.len()
     }
 
-    /// Starts to enroll, or leaves. A process may leave only while it holds no group.
+    /// Starts to register, or leaves. A process may leave only while it holds no group.
     pub fn set_member(&mut self, is_member: bool) {
         let mut record = self.records[&self.local];
         if record.is_member() != is_member {
             record.term += 1;
             self.records.insert(self.local, record);
             self.acknowledged_by = [self.local].into();
-            self.is_enrolled = false;
+            self.is_registered = false;
             self.advance_version();
         }
     }
@@ -154,7 +154,7 @@ impl Roster {
         }
     }
 
-    /// The message that announces the local process. With `compares` it also exchanges rosters.
+    /// The message that announces the local process. With `compares` it also exchanges registries.
     pub fn create_hello(&self, compares: bool) -> Hello {
         Hello {
             record: self.records[&self.local],
@@ -166,12 +166,12 @@ impl Roster {
     pub fn handle_hello(&mut self, sender: Process, hello: &Hello) -> Welcome {
         self.merge_record(sender, hello.record);
         let comparison = hello.comparison.as_ref().map(|(version, records)| {
-            self.merge_roster(records);
+            self.merge_process_registry(records);
             (*version, self.list_records())
         });
         Welcome {
             acknowledged_term: hello.record.term,
-            is_enrolled: self.is_enrolled,
+            is_registered: self.is_registered,
             comparison,
         }
     }
@@ -186,33 +186,33 @@ impl Roster {
         let Some((version, records)) = &welcome.comparison else {
             return;
         };
-        self.merge_roster(records);
+        self.merge_process_registry(records);
         let is_acknowledged =
-            self.is_acknowledged_by_members() || Mutation::EnrollUnacknowledged.is_active();
+            self.is_acknowledged_by_members() || Mutation::RegisterUnacknowledged.is_active();
         // An equal version shows that the hello left after the last acknowledgment arrived.
         if *version == self.version && is_acknowledged && self.is_member(self.local) {
-            self.is_enrolled |= welcome.is_enrolled;
-            if !self.is_enrolled {
+            self.is_registered |= welcome.is_registered;
+            if !self.is_registered {
                 self.confirmed_by.insert(sender);
             }
         }
     }
 
-    /// Enrolls without an enrolled process, if every member and all of `contacts` have confirmed the
-    /// roster. `contacts` must include the site's seeds, through which two founders learn of each
+    /// Registers without a registered process, if every member and all of `contacts` have confirmed the
+    /// registry. `contacts` must include the site's seeds, through which two bootstrapping processes learn of each
     /// other.
-    pub fn found_site(&mut self, contacts: impl IntoIterator<Item = Process>) {
+    pub fn bootstrap_site(&mut self, contacts: impl IntoIterator<Item = Process>) {
         let is_confirmed = (self.members().map(|(process, _)| process))
             .chain(contacts)
             .all(|process| self.is_confirmed_by(process));
-        self.is_enrolled |= is_confirmed && self.is_member(self.local);
+        self.is_registered |= is_confirmed && self.is_member(self.local);
     }
 
     fn list_records(&self) -> Vec<(Process, Record)> {
         self.records.clone().into_iter().collect()
     }
 
-    fn merge_roster(&mut self, records: &[(Process, Record)]) {
+    fn merge_process_registry(&mut self, records: &[(Process, Record)]) {
         for &(process, record) in records {
             // Departures are not passed on to newcomers, so a rolling restart forgets them.
             if record.is_member() || self.records.contains_key(&process) {
