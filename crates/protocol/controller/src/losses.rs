@@ -197,10 +197,8 @@ impl Holder {
     /// The drain's connections and groups that it holds.
     fn count_held(&self) -> [u64; 2] {
         let report = &self.report;
-        let connection_count = report.confirmed_count
-            + report.unconfirmed_count
-            + report.unreported_count
-            + report.unrecovered_count;
+        let connection_count =
+            report.confirmed_count + report.unconfirmed_count + report.unrecovered_count;
         let mut counts = [connection_count, report.group_count];
         add_counts(&mut counts, self.inherited_counts);
         [0, 1].map(|index| counts[index].saturating_sub(self.passed_counts[index]))
@@ -340,14 +338,5 @@ mod tests {
             }
             assert_eq!(holders.count_losses().is_uncertain, expected);
         }
-    }
-
-    #[test]
-    fn connections_on_a_release_without_confirmations_are_counted() {
-        let report = TargetReport {
-            unreported_count: 50,
-            ..TargetReport::default()
-        };
-        assert_eq!(count_losses(report, &[]), (50, false));
     }
 }

@@ -373,8 +373,7 @@ impl Record {
     /// Whether it holds connections of this drain, and has not failed.
     fn is_in_use(&self) -> bool {
         let report = &self.report;
-        self.failure.is_none()
-            && report.confirmed_count + report.unconfirmed_count + report.unreported_count > 0
+        self.failure.is_none() && report.confirmed_count + report.unconfirmed_count > 0
     }
 
     fn is_excluded(&self) -> bool {

@@ -11,6 +11,9 @@ use quic_handoff_types::Cost;
 use crate::machine::{HandoffId, Nonce, Preparation};
 use crate::refusal::Refusal;
 
+/// Tells release 0.1.1 that the target reports confirmations and stores copies. Nothing else reads it.
+const CREDIT_FLAGS: u8 = 1 | 1 << 4;
+
 /// The bytes before the data of a [`Message::Fragment`].
 pub(crate) const FRAGMENT_HEADER_SIZE: usize = PAYLOAD_HEADER_SIZE + 3 * 4;
 
@@ -28,13 +31,12 @@ pub(crate) struct Request {
     pub byte_count: u32,
     /// When to repeat READY. Only the source measures the round-trip time.
     pub repeat_interval: Duration,
-    /// What the connections use. An earlier release omits it.
-    pub cost: Option<Cost>,
+    /// What the connections use.
+    pub cost: Cost,
     /// Whether they can go to no other worker.
     pub is_directed: bool,
     pub has_group: bool,
-    /// Whether the source is about to close them, so that the target may use its reserve. An earlier
-    /// release ignores it.
+    /// Whether the source is about to close them, so that the target may use its reserve.
     pub needs_reserve: bool,
 }
 
@@ -57,11 +59,7 @@ pub(crate) struct Credit<'a> {
     pub grant: Result<u16, Refusal>,
     /// The worker's unreserved capacity, by which the source weights its targets.
     pub free_capacity: u32,
-    /// Whether the target reports confirmations. An earlier release omits it.
-    pub reports_confirmations: bool,
-    /// Whether the target stores [`Message::Chunk`].
-    pub accepts_copies: bool,
-    /// An earlier release omits it.
+    /// `None` if each key must stay on its default worker.
     pub spares: Option<SpareReport<'a>>,
 }
 
@@ -152,13 +150,13 @@ impl Payload for Message<'_> {
                 buffer.put_u16(request.connection_count);
                 buffer.put_u32(request.byte_count);
                 put_duration(buffer, request.repeat_interval);
-                for amount in request.cost.into_iter().flat_map(Cost::to_array) {
+                for amount in request.cost.to_array() {
                     buffer.put_u64(amount);
                 }
                 let flags = u8::from(request.is_directed)
                     | u8::from(request.has_group) << 1
                     | u8::from(request.needs_reserve) << 2;
-                buffer.extend(request.cost.map(|_| flags));
+                buffer.put_u8(flags);
             }
             Self::Credit(credit) => {
                 put_header(buffer, 2, credit.handoff_id);
@@ -166,9 +164,7 @@ impl Payload for Message<'_> {
                 buffer.put_u8(encode_result(credit.grant.map(drop)));
                 buffer.put_u16(credit.grant.unwrap_or(0));
                 buffer.put_u32(credit.free_capacity);
-                buffer.put_u8(
-                    u8::from(credit.reports_confirmations) | u8::from(credit.accepts_copies) << 4,
-                );
+                buffer.put_u8(CREDIT_FLAGS);
                 if let Some(spares) = credit.spares {
                     buffer.put_u64(spares.core_capacity);
                     buffer.put_u8(spares.worker_spares.len() as u8);
@@ -222,7 +218,7 @@ impl<'a> Message<'a> {
                 connection_count: bytes.try_get_u16().ok()?,
                 byte_count: bytes.try_get_u32().ok()?,
                 repeat_interval: decode_duration(&mut bytes)?,
-                cost: decode_cost(&mut bytes),
+                cost: decode_cost(&mut bytes)?,
                 is_directed: bytes.first().is_some_and(|flags| flags & 1 != 0),
                 has_group: bytes.first().is_some_and(|flags| flags & 1 << 1 != 0),
                 needs_reserve: bytes.first().is_some_and(|flags| flags & 1 << 2 != 0),
@@ -232,9 +228,7 @@ impl<'a> Message<'a> {
                 requested_at: bytes.try_get_u64().ok()?,
                 grant: decode_result(bytes.try_get_u8().ok()?).and(Ok(bytes.try_get_u16().ok()?)),
                 free_capacity: bytes.try_get_u32().ok()?,
-                accepts_copies: bytes.first().is_some_and(|flags| flags & 1 << 4 != 0),
-                reports_confirmations: bytes.try_get_u8().is_ok_and(|flags| flags & 1 != 0),
-                spares: decode_spares(&mut bytes),
+                spares: decode_spares(bytes.get(1..)?),
             }),
             3 => Self::Fragment(decode_fragment(handoff_id, bytes)?),
             22 => Self::Parity(decode_fragment(handoff_id, bytes)?),
@@ -340,7 +334,7 @@ fn decode_cost(bytes: &mut &[u8]) -> Option<Cost> {
     ]))
 }
 
-fn decode_spares<'a>(bytes: &mut &'a [u8]) -> Option<SpareReport<'a>> {
+fn decode_spares(mut bytes: &[u8]) -> Option<SpareReport<'_>> {
     let core_capacity = bytes.try_get_u64().ok()?;
     let worker_count = bytes.try_get_u8().ok()?;
     Some(SpareReport {

@@ -152,7 +152,7 @@ impl<R> Target<R> {
         let health = &*context.health;
         let is_return = health.is_recalling_from(source.worker.server_id);
         // A join has no cost and no other target, so a worker that is behind takes it too.
-        let is_join = request.is_directed && request.cost.is_some_and(|cost| cost.cpu == 0);
+        let is_join = request.is_directed && request.cost.cpu == 0;
         let is_overloaded =
             context.shared.capacity.is_behind(context.now) && !is_join && !is_return
                 || self.is_restoring_parts(context.now);
@@ -168,7 +168,7 @@ impl<R> Target<R> {
         let free_capacity = count_free_slots(context, source).saturating_sub(reserved_count);
         let capacity = &mut context.shared.capacity;
         capacity.publish_credit(self.sum_credit(), free_capacity == 0);
-        let cost = (request.cost).unwrap_or_else(|| capacity.guess_cost(request.connection_count));
+        let cost = request.cost;
         // An upgrade in place adds no load to the machine.
         let is_upgrade = context.host.is_replacing(source.worker.server_id);
         let added_cost = if is_upgrade { Cost::default() } else { cost };
@@ -222,8 +222,6 @@ impl<R> Target<R> {
             requested_at: request.sent_at,
             grant,
             free_capacity: u32::try_from(free_capacity).unwrap_or(u32::MAX),
-            reports_confirmations: true,
-            accepts_copies: true,
         };
         context.send(source, Route::Direct, &Message::Credit(credit));
     }

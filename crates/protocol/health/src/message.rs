@@ -5,7 +5,7 @@
 //! caused its connection's close, the flags are [`IS_CLOSED_BY_SERVER`] alone,
 //! and the second byte is a hash of the client's address. Likewise [`IS_RUNNING`] alone
 //! is followed by the index of another worker of the target, to which the connection has moved. One further
-//! byte says that only a full-size packet has counted as a confirmation.
+//! byte is [`FULL_SIZE_TRAILER`].
 
 use bytes::{Buf, BufMut};
 use quic_handoff_peer::{Payload, Peer};
@@ -19,6 +19,9 @@ pub(crate) const MAX_QUERY_COUNT: usize = 48;
 
 const QUERY_TYPE: u8 = 10;
 const REPORT_TYPE: u8 = 11;
+
+/// Tells release 0.1.1 that only a full-size packet has counted as a confirmation.
+const FULL_SIZE_TRAILER: u8 = 1;
 
 const IS_PRESENT: u8 = 1;
 const IS_RUNNING: u8 = 2;
@@ -156,7 +159,7 @@ pub(crate) fn answer_confirmation_query<H: HealthHost>(
         }
         body.put_slice(&observation.encode());
     }
-    body.put_u8(1);
+    body.put_u8(FULL_SIZE_TRAILER);
     let report = Message::Report(Exchange {
         body: &body,
         ..query
@@ -181,11 +184,6 @@ pub(crate) fn observe_connection(host: &mut impl HealthHost, key: ConnectionKey)
         None if host.get_epoch(key).is_some() => Observation::Suspended,
         None => Observation::Absent,
     }
-}
-
-/// Whether the target of a REPORT sends full-size packets for its clients to acknowledge.
-pub(crate) fn is_full_size_required(body: &[u8]) -> bool {
-    body.chunks_exact(2).remainder() == [1]
 }
 
 pub(crate) fn decode_report(body: &[u8]) -> impl Iterator<Item = Observation> + Clone {

@@ -13,7 +13,7 @@ use crate::context::{Context, Departure, SourceLoad};
 use crate::host::{HealthHost, list_client_keys};
 use crate::message::{
     Exchange, MAX_QUERY_COUNT, Message, Observation, QueryId, answer_confirmation_query,
-    decode_report, is_full_size_required, observe_connection,
+    decode_report, observe_connection,
 };
 use crate::query::{ConfirmationQuery, change_state};
 use crate::state::{Reason, State};
@@ -94,8 +94,6 @@ struct ControlProbe {
     start_time: Instant,
     /// Whether the result counts for or against the target.
     is_counted: bool,
-    /// As [`ConfirmationQuery::requires_full_size`].
-    requires_full_size: bool,
 }
 
 /// One worker's confirmations in both directions.
@@ -266,24 +264,19 @@ impl HealthMonitor {
     }
 
     /// Starts to follow the connections `keys`, which `target` has just activated with `group_count` groups.
-    /// Unless
-    /// `is_reported`, its release answers no query, and they are only counted.
     pub fn record_moves(
         &mut self,
         now: Instant,
         target: Peer,
         keys: &[ConnectionKey],
         group_count: usize,
-        is_reported: bool,
+
         is_directed: bool,
     ) {
         let stats = self.stats.entry(target.worker.server_id).or_default();
 
         stats.report.group_count += group_count as u64;
-        if !is_reported {
-            stats.report.unreported_count += keys.len() as u64;
-            return;
-        }
+
         stats.pending_count += keys.len();
         let query_at = compute_query_time(now, select_interval(stats));
         for keys in keys.chunks(MAX_QUERY_COUNT) {
@@ -496,7 +489,6 @@ impl HealthMonitor {
                 moved_at: query.moved_at,
                 start_time: now,
                 is_counted,
-                requires_full_size: query.requires_full_size,
             });
             stats.suspect_count += 1;
             self.probe_at = now;
@@ -551,7 +543,6 @@ impl HealthMonitor {
         let (target, moved_at) = (query.target, query.moved_at);
         let stats = self.stats.entry(target.worker.server_id).or_default();
         query.unanswered_count = 0;
-        query.requires_full_size = is_full_size_required(report.body);
         let mut entries_by_worker = BTreeMap::<_, Vec<_>>::new();
         let mut ended_sample_count = 0;
         // A confirmation changes the result of the other clients.
@@ -792,15 +783,10 @@ impl HealthMonitor {
         match observation {
             Observation::Running(response) if response.is_confirmed && !probe.is_counted => {}
             // The client was only slow. No RTT sample spans a handoff, so it would be overdue again.
+            // The full-size packet may be one of this worker's own, from before the handoff.
             Observation::Running(response)
-                if match probe.requires_full_size {
-                    // That packet may be one of this worker's own, from before the handoff.
-                    true => {
-                        response.is_previous_full_size_confirmed
-                            && (response.is_previous_owner_confirmed || stats.is_confirmed)
-                    }
-                    false => response.is_previous_owner_confirmed,
-                } =>
+                if response.is_previous_full_size_confirmed
+                    && (response.is_previous_owner_confirmed || stats.is_confirmed) =>
             {
                 stats.report.late_count += 1;
                 if stats.is_widely_confirmed() {

@@ -17,8 +17,6 @@ pub(crate) struct ConfirmationQuery {
     pub target: Peer,
     pub entries: Vec<(ConnectionKey, State)>,
     pub moved_at: Instant,
-    /// Whether the target's release sends each client a full-size packet, and counts only that.
-    pub requires_full_size: bool,
     /// Whether the connections have moved apart from a drain, in order to join a group.
     pub is_join: bool,
     /// Whether their batch has belonged to no drain. Unlike `is_join`, it is also set during one.
@@ -37,7 +35,6 @@ impl ConfirmationQuery {
             target,
             entries: keys.iter().map(|key| (*key, state)).collect(),
             moved_at: now,
-            requires_full_size: false,
             is_join: false,
             is_directed: false,
             query_at: now,

@@ -46,8 +46,6 @@ pub struct TargetReport {
     pub confirmed_count: u64,
     /// Connections that were left there without a confirmation.
     pub unconfirmed_count: u64,
-    /// Connections that were left on a target whose release reports no confirmations.
-    pub unreported_count: u64,
     /// Groups that moved there and stayed, with or without members.
     pub group_count: u64,
     /// Connections that the target closed before it had processed a packet of their clients.
@@ -83,7 +81,6 @@ impl TargetReport {
             *counts = (counts.0 + other.0, counts.1 + other.1);
         }
         self.conclusive_failure_count += other.conclusive_failure_count;
-        self.unreported_count += other.unreported_count;
         self.group_count += other.group_count;
         self.min_idle_timeout = self
             .min_idle_timeout

@@ -57,8 +57,6 @@ const MAX_TARGET_INTERVAL: Duration = Duration::from_micros(250);
 /// How far ahead of its pace a target grants credit: by this time, or by this many connections.
 /// It covers a source's round trip and pause after a refusal.
 const MAX_GRANT_BURST: (Duration, u32) = (Duration::from_millis(5), 48);
-/// A worker with fewer connections says little about the cost of others.
-const MIN_GUESS_COUNT: usize = 100;
 /// The assumed time for one side of a handoff, and how many handoffs that assumption counts as.
 const INITIAL_HANDOFF_TIME: (f64, f64) = (35e-6, 16.0);
 /// The work that follows a handoff, in forwarded packets and new connection IDs, as a multiple of
@@ -344,12 +342,6 @@ impl Capacity {
         let initial_limit = (INITIAL_UNMEASURED_LIMIT * self.core_capacity as f64) as u64;
         let unmeasured_cpu = (self.unmeasured + self.arrived).cpu + self.credit_cpu;
         (self.measured.cpu.max(initial_limit)).saturating_sub(unmeasured_cpu)
-    }
-
-    /// The cost of `count` connections whose source reports none: that of the worker's own.
-    pub(crate) fn guess_cost(&self, count: u16) -> Cost {
-        let own_count = self.load.connection_count.max(MIN_GUESS_COUNT);
-        self.measured.scale(f64::from(count) / own_count as f64)
     }
 
     /// Spaces the grants to all sources by [`Self::compute_interval`].

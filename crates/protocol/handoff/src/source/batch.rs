@@ -34,8 +34,7 @@ pub(super) struct Batch {
     /// Whether it is apart from any drain.
     pub is_directed: bool,
     pub needs_confirmation: bool,
-    /// Whether the target's release answers queries about the clients.
-    pub reports_confirmations: bool,
+
     /// The connections that the target has not refused.
     pub entries: Vec<OfferEntry>,
     pub transfer: OutgoingTransfer,
@@ -278,7 +277,6 @@ impl Batch {
                 self.target,
                 &keys,
                 groups.count(),
-                self.reports_confirmations,
                 self.is_directed,
             );
         }

@@ -501,12 +501,7 @@ impl<F> Source<F> {
                     .is_ok()
             });
             let path = (self.scheduler).get_path(context, plan.target.worker.server_id);
-            // A directed plan follows no probe, so only its credit shows that the target takes copies.
-            if plan.is_directed && plan.purpose == Purpose::Large {
-                let size = plan.byte_count + plan.copy_bytes;
-                plan.copy_bytes = path.count_copy_bytes(context.host, &plan.keys, size);
-                plan.byte_count = size - plan.copy_bytes;
-            }
+
             if let (1.., &[key]) = (plan.copy_bytes, &plan.keys[..]) {
                 // Another batch may have frozen it since the plan was made.
                 if context.host.check_candidate(key) != Candidate::Gone {
@@ -567,7 +562,6 @@ impl<F> Source<F> {
             purpose: plan.purpose,
             is_directed: plan.is_directed,
             needs_confirmation: plan.needs_confirmation,
-            reports_confirmations: path.reports_confirmations,
             entries,
             transfer: OutgoingTransfer::new(payload, fragment_size, path.get_repeat_interval()),
             chunks,

@@ -31,10 +31,6 @@ const MIN_WINDOW_SCALE: f64 = 1.0 / 16.0;
 pub(super) struct Path {
     /// Whether the node has answered since its last timeout. If not, it only gets a probe.
     pub is_responsive: bool,
-    /// Whether its release reports what clients have acknowledged.
-    pub reports_confirmations: bool,
-    /// Whether its release stores a copy ahead of a snapshot.
-    pub accepts_copies: bool,
     /// The congestion window of copies and large snapshots.
     pub window: Window,
     /// When the window's pace allows the next chunk of a copy.
@@ -63,8 +59,6 @@ impl Path {
     pub fn new(next_position: u32) -> Self {
         Self {
             is_responsive: false,
-            reports_confirmations: false,
-            accepts_copies: false,
             window: Window::default(),
             next_chunk_at: Instant::default(),
             probe_worker_index: 0,
@@ -148,7 +142,7 @@ impl Path {
 
     /// Whether a retransmission would take so long that a freeze's messages carry redundancy.
     pub fn needs_redundancy(&self) -> bool {
-        self.accepts_copies && self.window.get_min_rtt() >= MIN_REDUNDANCY_RTT
+        self.window.get_min_rtt() >= MIN_REDUNDANCY_RTT
     }
 
     /// Stops using the node until worker `worker_index` answers, and then uses half the window.
@@ -171,19 +165,6 @@ impl Path {
             .min(config.max_ready_timeout)
     }
 
-    /// How many of the `size` bytes of these connections' snapshots can be copied before the freeze.
-    pub fn count_copy_bytes(
-        &self,
-        host: &mut impl SourceHost,
-        keys: &[ConnectionKey],
-        size: usize,
-    ) -> usize {
-        let keys = keys.iter().filter(|_| self.accepts_copies);
-        let byte_count: usize = keys.map(|key| host.count_copyable_bytes(*key)).sum();
-        // A request for no bytes would be a probe.
-        byte_count.min(size.saturating_sub(1))
-    }
-
     pub fn get_measured_rate(&self, now: Instant) -> Option<f64> {
         let (rate, measured_at) = self.rate?;
         (now - measured_at < RATE_LIFETIME).then_some(rate)
@@ -195,4 +176,15 @@ impl Path {
         let rate = self.get_measured_rate(now).unwrap_or(default_rate);
         self.smoothed_rtt.unwrap_or_default() + Duration::from_secs_f64(byte_count as f64 / rate)
     }
+}
+
+/// How many of the `size` bytes of these connections' snapshots can be copied before the freeze.
+pub(super) fn count_copy_bytes(
+    host: &mut impl SourceHost,
+    keys: &[ConnectionKey],
+    size: usize,
+) -> usize {
+    let byte_count: usize = keys.iter().map(|key| host.count_copyable_bytes(*key)).sum();
+    // A request for no bytes would be a probe.
+    byte_count.min(size.saturating_sub(1))
 }

@@ -8,7 +8,7 @@ use quic_handoff_peer::{Backoff, Peer, Route};
 use quic_handoff_types::{ConnectionKey, Cost, Instant, ServerId, WorkerId};
 use rand::RngExt;
 
-use super::path::Path;
+use super::path::{Path, count_copy_bytes};
 use super::queue::{DrainQueue, count_connections};
 use crate::context::Context;
 use crate::host::{Candidate, SourceHost};
@@ -266,11 +266,9 @@ impl Scheduler {
         let rtt = now - Instant::from_micros(credit.requested_at);
         path.record_rtt(rtt);
         (path.window).record_rtt(rtt, context.shared.config.get_limit_divisor());
-        path.accepts_copies = credit.accepts_copies;
         (path.pace).record_rtt(now, rtt, &path.window);
         path.record_free_capacity(credit.free_capacity);
         path.is_responsive = true;
-        path.reports_confirmations = credit.reports_confirmations;
         path.refusal = credit.grant.err();
         if let Some(report) = credit.spares {
             path.spares.record_report(report);
@@ -437,12 +435,10 @@ impl Scheduler {
             let window_bytes = path.compute_small_window(window_bytes);
             let max_in_doubt_count = path.compute_max_in_doubt_count(config);
             let health = &*context.health;
-            let allowance = match path.reports_confirmations {
-                true => health.get_allowance(context.now, server_id, config.get_limit_divisor()),
-                false => usize::MAX,
-            };
+            let allowance =
+                health.get_allowance(context.now, server_id, config.get_limit_divisor());
             let choice = Choice {
-                is_unproven: path.reports_confirmations && health.is_unproven(server_id),
+                is_unproven: health.is_unproven(server_id),
                 server_id,
                 worker_count,
                 allowance,
@@ -474,7 +470,7 @@ impl Scheduler {
         drawn.or(choices.last()).copied()
     }
 
-    /// Returns `None` for a release that needs each key on its default worker.
+    /// Returns `None` for a node that needs each key on its default worker.
     fn draw_worker<H>(
         &self,
         context: &mut Context<'_, H>,
@@ -597,7 +593,7 @@ impl Scheduler {
         let path = self.paths.get(&choice.server_id)?;
         let backlog_bytes: usize = loads.values().map(|load| load.large_bytes).sum();
         let total_size = size;
-        let size = total_size - path.count_copy_bytes(context.host, &[key], total_size);
+        let size = total_size - count_copy_bytes(context.host, &[key], total_size);
         let copy_backlog = loads
             .get(&choice.server_id)
             .map_or(0, |load| load.copy_bytes);
@@ -655,7 +651,7 @@ impl Scheduler {
             _ => context.shared.config.max_ready_timeout,
         };
         let copy_bytes = match purpose {
-            Purpose::Large => path.count_copy_bytes(context.host, &keys, byte_count),
+            Purpose::Large => count_copy_bytes(context.host, &keys, byte_count),
             _ => 0,
         };
         let plan = Plan {
@@ -710,7 +706,7 @@ impl Plan {
     fn send_request<H: SourceHost>(&self, context: &mut Context<'_, H>) {
         let request = Request {
             repeat_interval: self.repeat.interval,
-            cost: Some(self.cost),
+            cost: self.cost,
             is_directed: self.is_directed,
             has_group: (self.keys.iter()).any(|key| context.host.list_members(*key).is_some()),
             needs_reserve: context.shared.capacity.needs_reserve && !self.is_directed,

@@ -10,7 +10,7 @@ use crate::message::SpareReport;
 
 /// The pause after a worker refuses credit, mostly because handoffs reach it too fast.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(3);
-/// The spare fraction that is assumed for a release that reports none.
+/// The spare fraction that is assumed for a node that reports none.
 const UNKNOWN_SPARE_FRACTION: f64 = 0.5;
 /// A key's default worker replaces the drawn one if it has this part of that one's spare CPU time.
 const MIN_DEFAULT_SPARE_RATIO: f64 = 0.8;
@@ -26,7 +26,7 @@ struct WorkerSpare {
 #[derive(Default)]
 pub(super) struct Spares {
     core_capacity: u64,
-    /// Empty if the node's release reports nothing. It then needs each key on its default worker.
+    /// Empty if the node reports nothing. It then needs each key on its default worker.
     workers: Vec<WorkerSpare>,
 }
 

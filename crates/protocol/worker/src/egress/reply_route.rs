@@ -218,7 +218,7 @@ fn select_routers(entries: &[RouterEntry], ingress: IngressId) -> Vec<Destinatio
         .unwrap_or_default()
 }
 
-/// A release that announces no address requires all routers to have the same ones.
+/// A router that announces no address is taken to have all of them.
 fn has_address_of(entry: &RouterEntry, ingress: IngressId) -> bool {
     (entry.ingress).is_none_or(|other| other.has_same_service_address(ingress))
 }

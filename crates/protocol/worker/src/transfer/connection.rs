@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_handoff::{Candidate, Outcome, Refusal, Snapshot, compute_cooldown};
-use quic_handoff_snapshot::{CLOSED_FEATURE, HANDSHAKE_FEATURE};
+use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 
 use quic_handoff_transport::Connection;
@@ -54,7 +54,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         match session {
             ApplicationSession::Closed => Candidate::Gone,
             _ if metadata.is_pinned_by_close()
-                || connection.is_closed() && !self.transfers.has_peer_with(CLOSED_FEATURE) =>
+                || connection.is_closed() && !self.transfers.has_any_link() =>
             {
                 self.leave_group_after_end(key);
                 Candidate::Gone
@@ -103,13 +103,11 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let slot = self.core.table.find_by_key(key).ok_or(Refusal::Unknown)?;
         // The link can have ended since the target granted its credit.
         let features = (self.transfers.get_peer_features(target)).ok_or(Refusal::NoTarget)?;
-        if let Some((_, connection, _)) = self.core.table.get_running(slot) {
-            if features & HANDSHAKE_FEATURE == 0 && connection.is_handshaking() {
-                return Err(Refusal::Handshake);
-            } else if features & CLOSED_FEATURE == 0 && connection.is_closed() {
-                self.leave_group_after_end(key);
-                return Err(Refusal::ApplicationDelayed);
-            }
+        // The link between a node's own workers takes no handshakes.
+        if features & HANDSHAKE_FEATURE == 0
+            && (self.core.table.get_transport(key)).is_some_and(Connection::is_handshaking)
+        {
+            return Err(Refusal::Handshake);
         }
         let (frozen, saved_state) =
             self.transfers

@@ -78,6 +78,10 @@ impl<A: Application> Transfers<A> {
                 == Some(node.endpoint.incarnation)
     }
 
+    fn has_any_link(&self) -> bool {
+        !self.peer_features.is_empty()
+    }
+
     fn has_peer_with(&self, feature: u64) -> bool {
         (self.peer_features.values()).any(|features| features & feature != 0)
     }

@@ -14,8 +14,6 @@ use crate::connections::{ConnectionTable, Owner, Phase};
 
 /// Stands for every process. A history has it after it was lost or has grown too long.
 const ANY_OWNER: u64 = u64::MAX;
-/// Stands for a first owner of 8a0f9d9, whose tokens no other process can compute.
-const UNNAMED_OWNER: u64 = 0;
 const MAX_OWNER_COUNT: usize = 64;
 /// How many low bits of an owner are those of its incarnation. The others are its server ID.
 const INCARNATION_BITS: u32 = 48;
@@ -83,12 +81,11 @@ impl OwnerHistory {
         owners
     }
 
-    /// Records the `owners` of a snapshot at `epoch`. Its connection must enter the table before the
+    /// Records the `owners` of a snapshot. Its connection must enter the table before the
     /// next [`Self::remove_stale`].
-    pub(super) fn record_arrival(&mut self, key: ConnectionKey, owners: &[u64], epoch: u64) {
-        let owners: &[u64] = match (owners.len(), epoch) {
-            (0, 0) => &[UNNAMED_OWNER],
-            (1..=MAX_OWNER_COUNT, _) => owners,
+    pub(super) fn record_arrival(&mut self, key: ConnectionKey, owners: &[u64]) {
+        let owners: &[u64] = match owners.len() {
+            1..=MAX_OWNER_COUNT => owners,
             _ => &[ANY_OWNER],
         };
         for &owner in owners {
@@ -168,9 +165,7 @@ impl OwnerHistory {
         subject: &QuerySubject,
         table: &ConnectionTable<State>,
     ) -> Option<Vec<ConnectionKey>> {
-        let is_same_node = |&owner: &u64| {
-            owner == UNNAMED_OWNER || (owner ^ subject.owner) >> INCARNATION_BITS == 0
-        };
+        let is_same_node = |&owner: &u64| (owner ^ subject.owner) >> INCARNATION_BITS == 0;
         let mut survivors = Vec::new();
         for (&key, owners) in &self.owners {
             let is_descendant = includes_owner(owners, subject.owner);

@@ -211,7 +211,7 @@ impl<A: Application> Transfers<A> {
             Some(reference) => self.take_restored(core, now, key, reference),
             None => self.decode_snapshot(core, now, key, bytes),
         }?;
-        (self.owner_history).record_arrival(key, &restored.owners, restored.epoch);
+        (self.owner_history).record_arrival(key, &restored.owners);
         Ok(restored)
     }
 
