@@ -1,12 +1,14 @@
-# KB370 (open): a small `drain --limit` counts joins as its moves, and can pass a broken target
+# KB370 (partly open): a small `drain --limit` counted joins as its moves, and can pass a broken target
 
 **Found by** a model reviewing the fixes of drains. `f22cd66` has it too.
 
 **Symptom.** No room fitted a limit of 1 or 5, so the drain listed only clients between two rooms. It exited with 0 in 8 of 8 runs, although the target's replies were dropped. `confirmed` was 0, and nothing was lost.
 In 1 or 2 of 8 runs with a limit of 1, `moved` was 1 although no connection had left the node.
 
-**Cause.** By reading: a join's move counts for the drain if the connection is in its queue, also within the node. A connection that does reach the target returns with its next join, before it has a result.
+**Cause.** A join's move counted for the drain if the connection was in its queue, also within the node. A connection that did reach the target returned with its next join, before it had a result.
 
-**Not fixed.** No fix was tried. A limited drain would have to skip connections with a pending join, and replace those that a join takes.
+**Fix.** A join counts only for a drain without a limit, and only if it leaves the node. [KB371](kb371-join-returns-to-a-failed-target.md)'s wait keeps a connection on the target for a result.
 
-**Test.** `known_issue_limited_drain_counts_a_join_within_its_node` shows the wrong count.
+**Still open.** A limited drain does not replace a listed connection that a join has taken, so it can end with fewer moves than its limit. The finder's scenario has not been repeated.
+
+**Test.** `limited_drain_does_not_count_a_join_within_its_node`.

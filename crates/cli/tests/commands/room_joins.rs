@@ -171,3 +171,41 @@ async fn chats_of_a_client_that_acknowledges_nothing_reach_the_rooms_of_other_wo
         listener.wait_for_response(MEMBER_CHAT).await;
     }
 }
+
+/// A connection that moved on at once would arrive as one whose client had been silent before.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn join_waits_for_the_client_to_confirm_a_node_before_it_leaves_that_node() {
+    let edit_options = |options: &mut ClusterOptions| {
+        select_rooms(options);
+        options.workers = 1;
+    };
+    let site = TestSite::start_with(2, edit_options, |_| {});
+    let endpoint = create_endpoint(&site, PROTOCOL);
+    let (mut listeners, mut requests) = (Vec::new(), Vec::new());
+    for index in [1, 0] {
+        site.undrain(index).unwrap();
+        site.cordon(1 - index).unwrap();
+        let mut listener = Member::connect(&site, &endpoint).await;
+        let join = (JOIN, format!("room of node {index}"));
+        listener.send_requests(std::slice::from_ref(&join)).await;
+        listener.wait_for_response(JOINED).await;
+        requests.extend([join, (CHAT, "text".into()), (LEAVE, String::new())]);
+        listeners.push(listener);
+    }
+    let drops_replies = Arc::<AtomicBool>::default();
+    let proxy_address = start_proxy(site.service_address(), drops_replies.clone()).await;
+    let mut sender = Member::connect_to_address(proxy_address, &endpoint).await;
+    site.undrain(1).unwrap();
+    // The first round sets up the links between the nodes.
+    let mut durations = Vec::new();
+    for is_dropping in [false, true] {
+        drops_replies.store(is_dropping, Ordering::Relaxed);
+        let start = std::time::Instant::now();
+        sender.send_requests(&requests).await;
+        listeners[1].wait_for_response(MEMBER_CHAT).await;
+        durations.push(start.elapsed());
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    // A probe timeout includes the client's `max_ack_delay` of 25 ms.
+    assert!(durations[1] > Duration::from_millis(75), "{durations:?}");
+}

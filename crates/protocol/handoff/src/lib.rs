@@ -25,6 +25,7 @@ mod host;
 pub mod machine;
 mod message;
 mod offer;
+mod reason;
 mod refusal;
 mod source;
 mod stack;
@@ -40,6 +41,7 @@ pub use capacity::{
 pub use config::{Config, GroupPriority, compute_cooldown};
 pub use endpoint::HandoffEndpoint;
 pub use host::{Candidate, CopyHost, HandoffHost, Outcome, Snapshot, SourceHost, TargetHost};
+pub use reason::MoveReason;
 pub use refusal::Refusal;
 pub use stack::{Host, ProtocolStack};
 pub use statistics::{Distribution, DrainStatus, Statistics, TableSizes};

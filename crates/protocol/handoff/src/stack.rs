@@ -12,6 +12,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::endpoint::{self, HandoffEndpoint};
 use crate::host::{SourceHost, TargetHost};
+use crate::reason::MoveReason;
 use crate::source::Source;
 use crate::statistics::TableSizes;
 use crate::target::Target;
@@ -109,13 +110,14 @@ impl<P, F, R> ProtocolStack<P, F, R> {
     pub fn move_connections(
         &mut self,
         now: Instant,
+        reason: MoveReason,
         worker: WorkerId,
         keys: &[ConnectionKey],
         host: &mut impl Host<P, F, R>,
     ) {
         let (context, source, _) = &mut self.borrow_handoff(now, host);
-        let needs_confirmation = worker.server_id != context.shared.local.server_id;
-        source.move_connections(context, worker, keys, needs_confirmation);
+
+        source.move_connections(context, reason, worker, keys);
         self.handoff.needs_poll = true;
     }
 
@@ -179,7 +181,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
                     &plaintext,
                     find_departure,
                 )?;
-                source.move_connections(context, origin, &recalled_keys, false);
+                source.move_connections(context, MoveReason::Recall, origin, &recalled_keys);
             }
             Protocol::Application => {
                 plaintext.drain(..PAYLOAD_HEADER_SIZE);
@@ -219,7 +221,8 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         {
             let index = context.shared.local.index % worker_count;
             let keys = context.health.list_unreached_keys();
-            source.move_connections(context, WorkerId { server_id, index }, &keys, false);
+            let worker = WorkerId { server_id, index };
+            source.move_connections(context, MoveReason::UnreachedClient, worker, &keys);
         }
 
         source.poll(context);

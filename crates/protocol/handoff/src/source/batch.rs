@@ -15,6 +15,7 @@ use crate::host::{Outcome, SourceHost};
 use crate::machine::{HandoffId, Preparation, SourceState};
 use crate::message::{Decision, Message};
 use crate::offer::OfferEntry;
+use crate::reason::MoveReason;
 use crate::refusal::Refusal;
 use crate::step::Step;
 use crate::transfer::OutgoingTransfer;
@@ -31,9 +32,7 @@ pub(super) struct Batch {
     pub handoff_id: HandoffId,
     pub target: Peer,
     pub purpose: Purpose,
-    /// Whether it is apart from any drain.
-    pub is_directed: bool,
-    pub needs_confirmation: bool,
+    pub reason: MoveReason,
 
     /// The connections that the target has not refused.
     pub entries: Vec<OfferEntry>,
@@ -137,9 +136,7 @@ impl Batch {
         self.send_commit(context, preparation, 0);
         // Dropping a thousand members or megabytes takes milliseconds. Within one process, however,
         // the application must see `remove` before `activate`.
-        if self.purpose == Purpose::Large
-            && self.target.worker.server_id != context.shared.local.server_id
-        {
+        if self.purpose == Purpose::Large && self.leaves_node(context) {
             context.host.flush_messages();
         }
         let mut idle_timeout = Duration::ZERO;
@@ -148,7 +145,7 @@ impl Batch {
             let min_timeout = context.host.find_min_idle_timeout(&frozen);
             let timeout = context.host.commit(entry.key, frozen, self.target.worker);
             idle_timeout = idle_timeout.max(timeout);
-            if let Some(min_timeout) = min_timeout.filter(|_| self.needs_confirmation) {
+            if let Some(min_timeout) = min_timeout.filter(|_| self.needs_confirmation(context)) {
                 (context.health).record_idle_timeout(self.target.worker.server_id, min_timeout);
             }
         }
@@ -173,6 +170,14 @@ impl Batch {
             };
             context.send(self.target, route, &Message::Commit(commit));
         }
+    }
+
+    fn leaves_node<H>(&self, context: &Context<'_, H>) -> bool {
+        self.target.worker.server_id != context.shared.local.server_id
+    }
+
+    fn needs_confirmation<H>(&self, context: &Context<'_, H>) -> bool {
+        self.reason.needs_confirmation() && self.leaves_node(context)
     }
 
     fn insert_redirect<H>(&self, context: &mut Context<'_, H>, entry: &OfferEntry, route: Route) {
@@ -255,7 +260,10 @@ impl Batch {
             }
             context.host.finish(entry.key, Outcome::Done);
             context.shared.statistics.moved_count += entry.count_connections();
-            if !queue.remove(entry.key) && self.is_directed {
+            // Any departure helps to empty a node, but a limit counts only moves to the drain's own targets.
+            let helps_drain =
+                queue.remove(entry.key) && !queue.is_limited() && self.leaves_node(context);
+            if self.reason.is_directed() && !helps_drain {
                 context.shared.statistics.directed_count += entry.count_connections();
                 continue;
             }
@@ -267,7 +275,7 @@ impl Batch {
             (entry.list_connections())
                 .for_each(|_| queue.status.freeze_times.record_duration(frozen_for));
         }
-        if self.needs_confirmation {
+        if self.needs_confirmation(context) {
             // Each member of a group has its own path, and can leave the group at any time.
             let connections = self.entries.iter().flat_map(OfferEntry::list_connections);
             let keys: Vec<_> = connections.map(|(key, _)| key).collect();
@@ -277,7 +285,7 @@ impl Batch {
                 self.target,
                 &keys,
                 groups.count(),
-                self.is_directed,
+                self.reason.is_directed(),
             );
         }
         context.host.reach_step(Step::DoneReceived);

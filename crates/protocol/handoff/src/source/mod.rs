@@ -18,6 +18,7 @@ use self::batch::Batch;
 use self::overruns::Overruns;
 use self::precopy::{ChunkSender, Precopies, Precopy};
 use crate::host::{Candidate, Snapshot, SourceHost};
+use crate::reason::MoveReason;
 use crate::refusal::Refusal;
 use crate::statistics::DrainStatus;
 use crate::step::Step;
@@ -77,9 +78,9 @@ impl<F> Source<F> {
     pub fn move_connections<H: SourceHost<Frozen = F>>(
         &mut self,
         context: &mut Context<'_, H>,
+        reason: MoveReason,
         worker: WorkerId,
         keys: &[ConnectionKey],
-        needs_confirmation: bool,
     ) {
         let find_unit = |key: &ConnectionKey| context.host.find_group(*key).unwrap_or(*key);
         let mut keys: Vec<_> = keys.iter().map(find_unit).collect();
@@ -87,7 +88,7 @@ impl<F> Source<F> {
         keys.dedup();
         keys.retain(|key| self.check_new_move(context, *key).is_ok());
         self.scheduler
-            .plan_directed_batches(context, worker, &keys, needs_confirmation);
+            .plan_directed_batches(context, reason, worker, &keys);
     }
 
     /// Checks that a move of the running connection `key` may start. It runs on during its copy, so
@@ -560,8 +561,7 @@ impl<F> Source<F> {
             handoff_id: plan.handoff_id,
             target: plan.target,
             purpose: plan.purpose,
-            is_directed: plan.is_directed,
-            needs_confirmation: plan.needs_confirmation,
+            reason: plan.reason,
             entries,
             transfer: OutgoingTransfer::new(payload, fragment_size, path.get_repeat_interval()),
             chunks,
@@ -610,7 +610,7 @@ impl<F> Source<F> {
             let target = plan.target.worker.server_id;
             if is_any_member_held(context, key, |it, key| it.must_avoid(key, target)) {
                 queue.delay(context, key, Refusal::Cooldown);
-            } else if !plan.is_directed && queue.exceeds_limit(context.host, key) {
+            } else if !plan.reason.is_directed() && queue.exceeds_limit(context.host, key) {
                 queue.remove(key);
             } else if queue.check_candidate(context, key, max_size).is_some() {
                 let start_time = context.refresh_clock();

@@ -411,7 +411,7 @@ impl Precopies {
         let mut index = 0;
         while let Some(copy) = self.0.get(index) {
             let worker = copy.plan.target.worker;
-            let is_cancelled = !scheduler.queue.is_active && !copy.plan.is_directed;
+            let is_cancelled = !scheduler.queue.is_active && !copy.plan.reason.is_directed();
             let in_flight_bytes = (in_flight_by_node.entry(worker.server_id))
                 .or_insert_with(|| self.count_in_flight_bytes(worker.server_id));
             let path = scheduler.get_path(context, worker.server_id);

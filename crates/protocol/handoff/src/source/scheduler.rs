@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::host::{Candidate, SourceHost};
 use crate::machine::HandoffId;
 use crate::message::{Credit, Message, Request};
+use crate::reason::MoveReason;
 use crate::refusal::Refusal;
 
 /// How often a waiting drain checks for links, paused targets and its timeouts.
@@ -52,10 +53,7 @@ pub(super) struct Plan {
     pub handoff_id: HandoffId,
     pub target: Peer,
     pub purpose: Purpose,
-    /// Whether it belongs to no drain.
-    pub is_directed: bool,
-    /// Whether the source follows the connections until their clients have heard from the target.
-    pub needs_confirmation: bool,
+    pub reason: MoveReason,
     pub keys: Vec<ConnectionKey>,
     /// The members of the groups in `keys`, without the first of each.
     pub extra_member_count: usize,
@@ -207,9 +205,9 @@ impl Scheduler {
     pub fn plan_directed_batches<H: SourceHost>(
         &mut self,
         context: &mut Context<'_, H>,
+        reason: MoveReason,
         worker: WorkerId,
         keys: &[ConnectionKey],
-        needs_confirmation: bool,
     ) {
         if keys.is_empty() || context.links.get_peer(worker).is_none() {
             return;
@@ -232,7 +230,11 @@ impl Scheduler {
                 }
             }
         }
-        let plan_count = self.plans.iter().filter(|plan| plan.is_directed).count();
+        let plan_count = self
+            .plans
+            .iter()
+            .filter(|plan| plan.reason.is_directed())
+            .count();
         batches.truncate(MAX_DIRECTED_PLAN_COUNT.saturating_sub(plan_count));
         if !self.needs_credit() {
             self.progress_at = context.now;
@@ -243,8 +245,7 @@ impl Scheduler {
             } else {
                 Purpose::Small
             };
-            let plan = self.add_plan(context, &mut Loads::new(), worker, purpose, batch);
-            (plan.is_directed, plan.needs_confirmation) = (true, needs_confirmation);
+            self.add_plan(context, &mut Loads::new(), reason, worker, purpose, batch);
         }
     }
 
@@ -407,6 +408,7 @@ impl Scheduler {
                 self.add_plan(
                     context,
                     loads,
+                    MoveReason::Drain,
                     worker,
                     Purpose::LivenessProbe,
                     (Vec::new(), 0),
@@ -545,7 +547,14 @@ impl Scheduler {
                     || !spares.can_use_default_worker(context.now, default_index, index)
             });
             let worker = choice.get_worker(drawn_index, key);
-            self.add_plan(context, loads, worker, Purpose::Small, (keys, byte_count));
+            self.add_plan(
+                context,
+                loads,
+                MoveReason::Drain,
+                worker,
+                Purpose::Small,
+                (keys, byte_count),
+            );
         }
         Some(())
     }
@@ -571,7 +580,14 @@ impl Scheduler {
         ) {
             Some(choice) => {
                 let worker = choice.get_worker(self.draw_worker(context, choice, min_cpu), key);
-                self.add_plan(context, loads, worker, Purpose::Small, (vec![key], size));
+                self.add_plan(
+                    context,
+                    loads,
+                    MoveReason::Drain,
+                    worker,
+                    Purpose::Small,
+                    (vec![key], size),
+                );
             }
             None => self.queue.delay(context, key, Refusal::Cooldown),
         }
@@ -612,13 +628,21 @@ impl Scheduler {
             self.add_plan(
                 context,
                 loads,
+                MoveReason::Drain,
                 worker,
                 Purpose::Large,
                 (vec![key], total_size),
             );
         } else if can_fit && path.get_measured_rate(now).is_none() {
             let padding = (Vec::new(), size.min(MAX_RATE_PROBE_BYTES));
-            self.add_plan(context, loads, worker, Purpose::RateProbe, padding);
+            self.add_plan(
+                context,
+                loads,
+                MoveReason::Drain,
+                worker,
+                Purpose::RateProbe,
+                padding,
+            );
         } else {
             self.queue.large.pop_first();
             self.queue.delay(context, key, Refusal::StallBudget);
@@ -632,10 +656,11 @@ impl Scheduler {
         &mut self,
         context: &mut Context<'_, H>,
         loads: &mut Loads,
+        reason: MoveReason,
         worker: WorkerId,
         purpose: Purpose,
         (keys, byte_count): (Vec<ConnectionKey>, usize),
-    ) -> &mut Plan {
+    ) {
         let now = context.now;
         let target = context
             .links
@@ -658,8 +683,7 @@ impl Scheduler {
             handoff_id: HandoffId(context.random.random()),
             target,
             purpose,
-            is_directed: false,
-            needs_confirmation: true,
+            reason,
             extra_member_count: (keys.iter())
                 .map(|key| count_connections(context.host, *key).saturating_sub(1))
                 .sum(),
@@ -674,7 +698,6 @@ impl Scheduler {
         (loads.entry(worker.server_id).or_default()).add_plan(&plan, copy_bytes);
         plan.send_request(context);
         self.plans.push(plan);
-        self.plans.last_mut().expect("a plan has just been added")
     }
 }
 
@@ -707,9 +730,9 @@ impl Plan {
         let request = Request {
             repeat_interval: self.repeat.interval,
             cost: self.cost,
-            is_directed: self.is_directed,
+            is_directed: self.reason.is_directed(),
             has_group: (self.keys.iter()).any(|key| context.host.list_members(*key).is_some()),
-            needs_reserve: context.shared.capacity.needs_reserve && !self.is_directed,
+            needs_reserve: context.shared.capacity.needs_reserve && !self.reason.is_directed(),
             handoff_id: self.handoff_id,
             sent_at: context.now.as_micros(),
             connection_count: self.keys.len() as u16,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_handoff::Refusal;
+use quic_handoff_handoff::{MoveReason, Refusal};
 use quic_handoff_types::ConnectionKey;
 
 use crate::network::{Network, get_worker_id, milliseconds};
@@ -30,6 +30,7 @@ fn repeated_directed_moves_and_a_drain_share_one_copy() {
             if millis >= 15 {
                 (source.stack).move_connections(
                     now,
+                    MoveReason::Join,
                     get_worker_id(1, 0),
                     &keys,
                     &mut source.worker,

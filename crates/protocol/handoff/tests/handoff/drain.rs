@@ -1,6 +1,6 @@
 //! The scheduler: pace, placement, slow links, large snapshots and refusals.
 
-use quic_handoff_handoff::Refusal;
+use quic_handoff_handoff::{MoveReason, Refusal};
 use quic_handoff_locator::select_worker;
 use quic_handoff_types::{ClientResponse, Instant, ServerId};
 
@@ -291,7 +291,13 @@ fn limited_drain_waits_for_its_own_confirmations_and_not_for_those_of_joins() {
     network.run_for(milliseconds(20));
     let (now, source) = (network.now, network.get_process(0, 0));
     let keys = Vec::from_iter(source.worker.entries.keys().copied());
-    (source.stack).move_connections(now, get_worker_id(1, 0), &keys, &mut source.worker);
+    (source.stack).move_connections(
+        now,
+        MoveReason::Join,
+        get_worker_id(1, 0),
+        &keys,
+        &mut source.worker,
+    );
     network.run_for(milliseconds(20));
     assert_eq!(network.count_running(1), 3);
     let stack = &mut network.get_process(0, 0).stack;
@@ -415,7 +421,7 @@ fn close_after_a_join_does_not_count_against_a_target() {
             let (now, source) = (network.now, network.get_process(0, 0));
             if is_join {
                 let (stack, host) = (&mut source.stack, &mut source.worker);
-                stack.move_connections(now, get_worker_id(1, 0), &keys, host);
+                stack.move_connections(now, MoveReason::Join, get_worker_id(1, 0), &keys, host);
             }
             network.run_for(milliseconds(10));
         }
@@ -426,8 +432,7 @@ fn close_after_a_join_does_not_count_against_a_target() {
 }
 
 #[test]
-#[should_panic(expected = "no connection has left the node")]
-fn known_issue_limited_drain_counts_a_join_within_its_node() {
+fn limited_drain_does_not_count_a_join_within_its_node() {
     let mut network = Network::new(2, 2, 1);
     let key = network.add_connections(0, 1, 1_000)[0];
     let (now, owner) = (network.now, network.find_owner(0, key));
@@ -440,7 +445,13 @@ fn known_issue_limited_drain_counts_a_join_within_its_node() {
     for _ in 0..10 {
         network.run_for(milliseconds(50));
         let (now, source) = (network.now, network.get_process(0, owner.index));
-        (source.stack).move_connections(now, other_worker, &[key], &mut source.worker);
+        (source.stack).move_connections(
+            now,
+            MoveReason::Join,
+            other_worker,
+            &[key],
+            &mut source.worker,
+        );
     }
     assert_eq!(network.find_owner(0, key), other_worker);
     let status = network

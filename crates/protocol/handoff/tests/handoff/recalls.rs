@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quic_handoff_handoff::MoveReason;
 use quic_handoff_types::{ClientResponse, ServerId};
 
 use crate::network::{Network, get_worker_id};
@@ -39,7 +40,13 @@ fn recall_follows_a_connection_to_another_worker_of_the_target() {
     let keys: Vec<_> = process.worker.entries.keys().copied().collect();
     assert!(!keys.is_empty());
     process.worker.now = now;
-    (process.stack).move_connections(now, get_worker_id(1, 1), &keys, &mut process.worker);
+    (process.stack).move_connections(
+        now,
+        MoveReason::Join,
+        get_worker_id(1, 1),
+        &keys,
+        &mut process.worker,
+    );
     network.run_for(Duration::from_secs(1));
     assert!(network.get_process(1, 0).worker.entries.is_empty());
     assert_rejection_returns_all(&mut network);

@@ -12,6 +12,9 @@ use rand::seq::IteratorRandom;
 use super::Groups;
 use crate::connections::{ConnectionTable, Core};
 
+/// After this many probe timeouts, a join leaves a node that its client has not confirmed.
+const MAX_UNCONFIRMED_TIMEOUT_COUNT: u8 = 4;
+
 impl<A: Application> Groups<A> {
     /// Takes the joins that should move, and returns those that may, sorted by their targets. `has_link`
     /// tells whether the worker has the key of a node's current process.
@@ -37,8 +40,8 @@ impl<A: Application> Groups<A> {
             }
             peer => {
                 let families = find_families(&core.table, now, &[key]);
-                self.join_targets
-                    .check_target(now, peer, &dependencies, families)
+                can_leave_node(core, now, key)
+                    && (self.join_targets).check_target(now, peer, &dependencies, families)
             }
         });
         moves.sort_unstable();
@@ -113,6 +116,15 @@ pub(super) fn can_change_worker(
 ) -> bool {
     (core.table.get_transport(key)).is_some_and(|it| it.is_closed())
         || (core.poll_client_response(now, key)).is_some_and(|it| it.is_confirmed)
+}
+
+/// A connection that moves on before its client has confirmed this node arrives as one whose client
+/// was silent already. Nothing would then take it from a target that cannot reach the client.
+fn can_leave_node(core: &mut Core<impl Application>, now: Instant, key: ConnectionKey) -> bool {
+    !may_be_recalled(core, key)
+        || (core.poll_client_response(now, key)).is_some_and(|response| {
+            response.is_closed || response.elapsed_timeout_count >= MAX_UNCONFIRMED_TIMEOUT_COUNT
+        })
 }
 
 /// Whether the client has yet to confirm a move from another node, which alone requires a full-size packet.

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{Candidate, LoadSample, SourceHost};
+use quic_handoff_handoff::{Candidate, LoadSample, MoveReason, SourceHost};
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 
@@ -146,7 +146,7 @@ impl<A: Application> Worker<A> {
                 keys.len(),
                 loads.iter().sum(),
             );
-            protocols.move_connections(now, target, &keys, host);
+            protocols.move_connections(now, MoveReason::Balance, target, &keys, host);
         }
     }
 

@@ -10,7 +10,7 @@ mod status;
 use std::ops::Range;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{LoadSample, ProtocolStack};
+use quic_handoff_handoff::{LoadSample, MoveReason, ProtocolStack};
 use quic_handoff_locator::LocatorConfig;
 use quic_handoff_routing::{SiteReceiver, SiteSender};
 use quic_handoff_types::{Instant, Random};
@@ -250,7 +250,7 @@ impl<A: Application> Worker<A> {
                 .select_balancing_move(&mut self.core, now, capacity, worker_count)
         {
             let (protocols, host) = &mut self.borrow_protocols(now, output);
-            protocols.move_connections(now, target, &[key], host);
+            protocols.move_connections(now, MoveReason::Balance, target, &[key], host);
         }
         self.groups.run_groups(&mut self.core, now);
         let moves = self
@@ -259,7 +259,7 @@ impl<A: Application> Worker<A> {
         let (protocols, host) = &mut self.borrow_protocols(now, output);
         for moves in moves.chunk_by(|left, right| left.0 == right.0) {
             let keys: Vec<_> = moves.iter().map(|(_, key)| *key).collect();
-            protocols.move_connections(now, moves[0].0, &keys, host);
+            protocols.move_connections(now, MoveReason::Join, moves[0].0, &keys, host);
         }
     }
 
