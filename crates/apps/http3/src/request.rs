@@ -2,12 +2,11 @@
 //!
 //! Each function returns `None` for a malformed request.
 
-use h3::qpack::HeaderField;
 use http::header::{CONTENT_LENGTH, COOKIE, Entry, HOST};
 use http::uri::{Authority, Parts, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, Version};
 
-use crate::field_section::is_connection_specific;
+use crate::field_section::{Field, is_connection_specific};
 
 const PSEUDO_HEADERS: [&[u8]; 5] = [
     b":method",
@@ -25,7 +24,7 @@ pub(crate) struct RequestHead {
     pub(crate) content_length: Option<u64>,
 }
 
-pub(crate) fn parse_request(fields: &[HeaderField]) -> Option<RequestHead> {
+pub(crate) fn parse_request(fields: &[Field<'_>]) -> Option<RequestHead> {
     let pseudo_count = (fields.iter().take_while(|it| it.name.starts_with(b":"))).count();
     let mut pseudo_values = [None; PSEUDO_HEADERS.len()];
     for field in &fields[..pseudo_count] {
@@ -87,9 +86,9 @@ fn parse_path(bytes: &[u8], method: &Method) -> Option<PathAndQuery> {
 }
 
 /// Parses the fields after the pseudo-headers, or trailers.
-pub(crate) fn parse_fields(fields: &[HeaderField]) -> Option<HeaderMap> {
+pub(crate) fn parse_fields(fields: &[Field<'_>]) -> Option<HeaderMap> {
     let mut headers = HeaderMap::with_capacity(fields.len());
-    for HeaderField { name, value } in fields {
+    for Field { name, value } in fields {
         let is_te_trailers = **name == *b"te" && value.eq_ignore_ascii_case(b"trailers");
         if name.iter().any(u8::is_ascii_uppercase)
             || is_connection_specific(name) && !is_te_trailers
