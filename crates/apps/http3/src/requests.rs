@@ -1,10 +1,10 @@
 //! The open requests of a connection, as a [`Service`](crate::Service) uses them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use h3::error::Code;
 use quic_handoff_application::{Connection, Incoming, StreamError, StreamId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::body::{Body, BodyError, BodyReader};
@@ -14,7 +14,7 @@ use crate::output::append_frame_header;
 
 /// The requests that have an open direction, by stream ID.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct RequestStreams(BTreeMap<u64, RequestStream>);
+pub(crate) struct RequestStreams(FxHashMap<u64, RequestStream>);
 
 #[derive(Serialize, Deserialize)]
 struct RequestStream {

@@ -6,7 +6,7 @@
 mod request;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quic_handoff_application::{
@@ -42,7 +42,7 @@ pub struct HttpProxy {
 pub struct HttpProxyState {
     sessions: Vec<Session>,
     /// By stream ID.
-    proxied: BTreeMap<u64, ProxiedRequest>,
+    proxied: FxHashMap<u64, ProxiedRequest>,
     opened_session_count: u32,
 }
 
@@ -163,7 +163,10 @@ impl HttpProxy {
             let state = (gateway.relay.get_mut()).open_http_session(view, &session.connector);
             let state = session.state.insert(state);
             let waiting = view.proxied.iter().filter(|(_, it)| it.session_key == key);
-            for stream in waiting.map(|(id, _)| StreamId(*id)).collect::<Vec<_>>() {
+            for stream in waiting
+                .map(|(id, _)| StreamId(*id))
+                .collect::<BTreeSet<_>>()
+            {
                 gateway.handle_event(state, view, Event::Readable(stream));
             }
             gateway.request_poll();

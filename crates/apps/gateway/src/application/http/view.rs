@@ -1,6 +1,5 @@
 //! Presents the requests for one connector to the gateway as a connection, with a stream for each.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use quic_handoff_application::{
 };
 use quic_handoff_http3::Requests;
 use quic_handoff_http3::http::StatusCode;
+use rustc_hash::FxHashMap;
 
 use super::request::ProxiedRequest;
 use crate::protocol::ErrorCode;
@@ -18,7 +18,7 @@ pub(super) struct SessionView<'a, 'b> {
     pub deadline: Option<Duration>,
     /// The gateway has ended the session. The client's connection stays.
     pub is_ended: bool,
-    pub proxied: &'a mut BTreeMap<u64, ProxiedRequest>,
+    pub proxied: &'a mut FxHashMap<u64, ProxiedRequest>,
     pub requests: &'a mut Requests<'b>,
     /// The streams whose requests may have ended.
     pub ending_streams: &'a mut Vec<StreamId>,
@@ -134,7 +134,7 @@ impl Connection for SessionView<'_, '_> {
             true => StatusCode::SERVICE_UNAVAILABLE,
             false => StatusCode::BAD_GATEWAY,
         };
-        for (id, request) in (self.proxied).extract_if(.., |_, it| it.session_key == self.key) {
+        for (id, request) in (self.proxied).extract_if(|_, it| it.session_key == self.key) {
             request.fail(self.requests, StreamId(id), status);
         }
         self.is_ended = true;

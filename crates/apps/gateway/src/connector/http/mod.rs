@@ -42,8 +42,8 @@ pub(super) struct HttpSessions<S> {
 
 #[derive(Default, Serialize, Deserialize)]
 struct HttpSession {
-    /// In the order of their numbers.
-    exchanges: VecDeque<Exchange>,
+    /// By channel number.
+    exchanges: FxHashMap<u64, Box<Exchange>>,
     next_number: u64,
 }
 
@@ -73,19 +73,11 @@ impl Failures {
     }
 }
 
-impl HttpSession {
-    fn find_index(&self, number: u64) -> Option<usize> {
-        (self.exchanges.binary_search_by_key(&number, |it| it.number)).ok()
-    }
-}
-
 fn find_exchange(
     sessions: &mut FxHashMap<ConnectionKey, HttpSession>,
     id: SocketId,
 ) -> Option<&mut Exchange> {
-    let session = sessions.get_mut(&id.key)?;
-    let index = session.find_index(id.channel?)?;
-    session.exchanges.get_mut(index)
+    Some(sessions.get_mut(&id.key)?.exchanges.get_mut(&id.channel?)?)
 }
 
 fn schedule_exchange(key: ConnectionKey, exchange: &mut Exchange, queue: &mut VecDeque<SocketId>) {
@@ -118,7 +110,7 @@ impl<S: BackendStream> HttpSessions<S> {
             .sessions
             .remove(&key)
             .iter()
-            .flat_map(|it| &it.exchanges)
+            .flat_map(|it| it.exchanges.values())
         {
             exchange.cancel(&mut self.pool);
         }
@@ -126,7 +118,7 @@ impl<S: BackendStream> HttpSessions<S> {
 
     pub fn list_channels(&self) -> impl Iterator<Item = SocketId> {
         self.sessions.iter().flat_map(|(&key, session)| {
-            let channels = session.exchanges.iter().map(|it| Some(it.number));
+            let channels = session.exchanges.keys().copied().map(Some);
             channels.map(move |channel| SocketId { key, channel })
         })
     }
@@ -138,7 +130,8 @@ impl<S: BackendStream> HttpSessions<S> {
     /// Makes the channels with unsent output join their links' queues.
     pub fn schedule_unsent_output(&mut self, queue: &mut VecDeque<SocketId>) {
         for (key, session) in &mut self.sessions {
-            for exchange in (session.exchanges.iter_mut()).filter(|it| !it.pipe.is_output_sent()) {
+            for exchange in (session.exchanges.values_mut()).filter(|it| !it.pipe.is_output_sent())
+            {
                 schedule_exchange(*key, exchange, queue);
             }
         }
@@ -187,31 +180,26 @@ impl<B: Backend> Connector<B> {
             Frame::OpenChannel(number, _) => {
                 if (session.next_number..u64::MAX).contains(&number) {
                     session.next_number = number + 1;
-                    if session.exchanges.is_empty() {
-                        session.exchanges.reserve_exact(1);
-                    }
-                    session.exchanges.push_back(Exchange::new(number));
+                    session
+                        .exchanges
+                        .insert(number, Box::new(Exchange::new(number)));
                     self.http.request_count += 1;
                 }
             }
             Frame::Data(number, data) => {
-                if let Some(index) = session.find_index(number) {
-                    session.exchanges[index].pipe.handle_data(&data);
-                    schedule_exchange(key, &mut session.exchanges[index], queue);
+                if let Some(exchange) = session.exchanges.get_mut(&number) {
+                    exchange.pipe.handle_data(&data);
+                    schedule_exchange(key, exchange, queue);
                 }
             }
             Frame::RemoveChannel(number) => {
-                let index = session.find_index(number);
-                if let Some(exchange) = index.and_then(|index| session.exchanges.remove(index)) {
+                if let Some(exchange) = session.exchanges.remove(&number) {
                     exchange.cancel(pool);
-                }
-                if session.exchanges.is_empty() {
-                    session.exchanges.shrink_to(1);
                 }
             }
             Frame::Attach(_, numbers) => {
                 let (numbers, _) = numbers.as_chunks();
-                session.exchanges.retain_mut(|exchange| {
+                session.exchanges.retain(|_, exchange| {
                     let is_open = numbers
                         .binary_search(&exchange.number.to_be_bytes())
                         .is_ok();
@@ -226,7 +214,7 @@ impl<B: Backend> Connector<B> {
                 return false;
             }
             Frame::Closing => {
-                (session.exchanges.iter_mut()).for_each(|it| schedule_exchange(key, it, queue));
+                (session.exchanges.values_mut()).for_each(|it| schedule_exchange(key, it, queue));
                 return false;
             }
             _ => return false,
