@@ -8,7 +8,7 @@ use crate::field_section::{DecodeError, MAX_FIELD_SECTION_SIZE, decode_fields};
 use crate::frame_reader::{FrameReader, Part};
 use crate::input::frame_type::{DATA, HEADERS};
 use crate::input::{Violation, check_frame_type};
-use crate::request::parse_fields;
+use crate::request::is_valid_field;
 
 /// What is next in a request's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,9 +147,9 @@ impl BodyReader {
         if !self.frames.is_between_frames() {
             return Ok(());
         }
-        match decode_fields(&std::mem::take(payload)).map(|fields| parse_fields(&fields)) {
-            Ok(Some(_)) => Ok(()),
-            Ok(None) => Err(BodyError::Stream(Code::H3_MESSAGE_ERROR)),
+        match decode_fields(&std::mem::take(payload)).map(|it| it.iter().all(is_valid_field)) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(BodyError::Stream(Code::H3_MESSAGE_ERROR)),
             Err(DecodeError::TooLarge) => Err(BodyError::Stream(Code::H3_EXCESSIVE_LOAD)),
             Err(DecodeError::InvalidEncoding) => {
                 Err(BodyError::Connection(Violation::for_invalid_qpack(stream)))

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::field_section::encode_headers;
 use crate::input::frame_type;
 use crate::output::append_frame_header;
-use crate::{Body, Requests, Service, ServiceConnections};
+use crate::{Body, RequestHead, Requests, Service, ServiceConnections};
 
 /// Answers HTTP/3 requests. Its methods run on the worker's thread, and must not block.
 pub trait Handler: 'static {
@@ -250,10 +250,10 @@ impl<A: Application, H: Handler> Service<A> for H {
         open: &mut Self::State,
         requests: &mut Requests<'_>,
         stream: StreamId,
-        request: Request<()>,
+        head: &RequestHead<'_>,
     ) {
         let mut progress = Progress {
-            is_head_request: request.method() == Method::HEAD,
+            is_head_request: head.method == Method::HEAD,
             ..Progress::default()
         };
         let mut exchange = Exchange {
@@ -261,7 +261,7 @@ impl<A: Application, H: Handler> Service<A> for H {
             stream,
             progress: &mut progress,
         };
-        match Handler::handle_request(self, request, &mut exchange) {
+        match Handler::handle_request(self, head.to_request(), &mut exchange) {
             Some(state) => {
                 let has_deadline = progress.deadline.is_some();
                 open.0.insert(stream.0, (state, progress));

@@ -33,6 +33,7 @@ pub use field_section::{MAX_FIELD_SECTION_SIZE, encode_headers, is_connection_sp
 pub use h3::error::Code;
 pub use handler::{Exchange, Exchanges, Handler, HandlerState, RequestId};
 pub use output::{PendingOutput, append_frame_header, encode_frame, encode_integers};
+pub use request::RequestHead;
 pub use requests::Requests;
 pub use saved_state::{CompatibleFormat, RestoredLayer};
 pub use service::{NoRequests, Service, ServiceConnections};

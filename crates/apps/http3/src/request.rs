@@ -1,10 +1,9 @@
 //! Validates a request's fields ([RFC 9114 §4.1.2](https://www.rfc-editor.org/rfc/rfc9114#section-4.1.2)).
 //!
-//! Each function returns `None` for a malformed request.
+//! A parser returns `None` for a malformed request.
 
-use http::header::{CONTENT_LENGTH, COOKIE, Entry, HOST};
 use http::uri::{Authority, Parts, PathAndQuery, Scheme};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, Version};
+use http::{Method, Request, Uri, Version};
 
 use crate::field_section::{Field, is_connection_specific};
 
@@ -16,15 +15,40 @@ const PSEUDO_HEADERS: [&[u8]; 5] = [
     b":protocol",
 ];
 
-pub(crate) struct RequestHead {
-    /// Its URI has the authority, and its headers have no Host field.
-    pub(crate) request: Request<()>,
+/// The head of a well-formed request. No part of it can end a line of HTTP/1.1.
+pub struct RequestHead<'a> {
+    /// Its method.
+    pub method: Method,
+    /// Its scheme, authority, path and query.
+    pub uri: Uri,
+    /// The value of Content-Length, which the layer enforces.
+    pub content_length: Option<u64>,
     /// The protocol of an extended CONNECT request ([RFC 9220](https://www.rfc-editor.org/rfc/rfc9220)).
     pub(crate) protocol: Option<Vec<u8>>,
-    pub(crate) content_length: Option<u64>,
+    fields: Vec<Field<'a>>,
 }
 
-pub(crate) fn parse_request(fields: &[Field<'_>]) -> Option<RequestHead> {
+impl RequestHead<'_> {
+    /// The lowercase name and the value of each field but Host. Cookies are joined into one.
+    pub fn iter_fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.fields
+            .iter()
+            .map(|field| (&*field.name, &*field.value))
+    }
+
+    /// Copies it into the types of the `http` crate.
+    pub fn to_request(&self) -> Request<()> {
+        let builder = Request::builder().method(&self.method).uri(&self.uri);
+        (self.iter_fields())
+            .fold(builder.version(Version::HTTP_3), |it, (name, value)| {
+                it.header(name, value)
+            })
+            .body(())
+            .expect("the fields are valid")
+    }
+}
+
+pub(crate) fn parse_request(mut fields: Vec<Field<'_>>) -> Option<RequestHead<'_>> {
     let pseudo_count = (fields.iter().take_while(|it| it.name.starts_with(b":"))).count();
     let mut pseudo_values = [None; PSEUDO_HEADERS.len()];
     for field in &fields[..pseudo_count] {
@@ -35,9 +59,11 @@ pub(crate) fn parse_request(fields: &[Field<'_>]) -> Option<RequestHead> {
     }
     let [method, scheme, authority, path, protocol] = pseudo_values;
     let method = Method::from_bytes(method?).ok()?;
-    let mut headers = parse_fields(&fields[pseudo_count..])?;
-    let host = headers.remove(HOST);
-    let host = host.as_ref().map(HeaderValue::as_bytes);
+    let regular_fields = &fields[pseudo_count..];
+    if !regular_fields.iter().all(is_valid_field) {
+        return None;
+    }
+    let host = find_single_value(regular_fields, b"host")?;
     let authority = authority.or(host)?;
     if host.is_some_and(|host| !host.eq_ignore_ascii_case(authority))
         || protocol.is_some() && method != Method::CONNECT
@@ -56,19 +82,48 @@ pub(crate) fn parse_request(fields: &[Field<'_>]) -> Option<RequestHead> {
     } else if scheme.or(path).is_some() {
         return None;
     }
-    let content_length = match headers.get(CONTENT_LENGTH).map(HeaderValue::to_str) {
+    let content_length = match find_single_value(regular_fields, b"content-length")? {
         None => None,
-        Some(Ok(text)) if !text.starts_with('+') => Some(text.parse().ok()?),
-        Some(_) => return None,
+        Some([b'+', ..]) => return None,
+        Some(digits) => Some(str::from_utf8(digits).ok()?.parse().ok()?),
     };
-    let (mut parts, ()) = Request::new(()).into_parts();
-    (parts.method, parts.uri) = (method, Uri::from_parts(uri).ok()?);
-    (parts.version, parts.headers) = (Version::HTTP_3, headers);
+    let protocol = protocol.map(<[u8]>::to_vec);
+    fields.drain(..pseudo_count);
+    merge_fields(&mut fields);
     Some(RequestHead {
-        request: Request::from_parts(parts, ()),
-        protocol: protocol.map(<[u8]>::to_vec),
+        method,
+        uri: Uri::from_parts(uri).ok()?,
         content_length,
+        protocol,
+        fields,
     })
+}
+
+/// The value of the fields called `name`, if there are any. They must agree.
+fn find_single_value<'a>(fields: &'a [Field<'_>], name: &[u8]) -> Option<Option<&'a [u8]>> {
+    let mut values = (fields.iter().filter(|it| *it.name == *name)).map(|it| &*it.value);
+    let first = values.next();
+    values.all(|value| Some(value) == first).then_some(first)
+}
+
+/// Removes Host and a repeated Content-Length, and joins the cookies
+/// ([RFC 9114 §4.2.1](https://www.rfc-editor.org/rfc/rfc9114#section-4.2.1)).
+fn merge_fields(fields: &mut Vec<Field<'_>>) {
+    let (mut has_length, mut has_cookie, mut further_cookies) = (false, false, Vec::new());
+    fields.retain(|field| match &*field.name {
+        b"host" => false,
+        b"content-length" => !std::mem::replace(&mut has_length, true),
+        b"cookie" if std::mem::replace(&mut has_cookie, true) => {
+            further_cookies.extend(b"; ".iter().chain(&*field.value));
+            false
+        }
+        _ => true,
+    });
+    if !further_cookies.is_empty()
+        && let Some(field) = fields.iter_mut().find(|it| *it.name == *b"cookie")
+    {
+        field.value.to_mut().append(&mut further_cookies);
+    }
 }
 
 fn parse_authority(bytes: &[u8]) -> Option<Authority> {
@@ -85,35 +140,41 @@ fn parse_path(bytes: &[u8], method: &Method) -> Option<PathAndQuery> {
     (is_valid && !bytes.contains(&b'#')).then(|| PathAndQuery::try_from(bytes).ok())?
 }
 
-/// Parses the fields after the pseudo-headers, or trailers.
-pub(crate) fn parse_fields(fields: &[Field<'_>]) -> Option<HeaderMap> {
-    let mut headers = HeaderMap::with_capacity(fields.len());
-    for Field { name, value } in fields {
-        let is_te_trailers = **name == *b"te" && value.eq_ignore_ascii_case(b"trailers");
-        if name.iter().any(u8::is_ascii_uppercase)
-            || is_connection_specific(name) && !is_te_trailers
-            || value.trim_ascii().len() != value.len()
-        {
-            return None;
-        }
-        let (name, value) = (
-            HeaderName::from_bytes(name).ok()?,
-            HeaderValue::from_bytes(value).ok()?,
-        );
-        match headers.entry(name) {
-            Entry::Vacant(entry) => _ = entry.insert(value),
-            // https://www.rfc-editor.org/rfc/rfc9114#section-4.2.1
-            Entry::Occupied(mut entry) if entry.key() == COOKIE => {
-                let cookies = [entry.get().as_bytes(), b"; ", value.as_bytes()].concat();
-                entry.insert(cookies.try_into().ok()?);
-            }
-            Entry::Occupied(entry) if entry.key() == HOST || entry.key() == CONTENT_LENGTH => {
-                if *entry.get() != value {
-                    return None;
-                }
-            }
-            Entry::Occupied(mut entry) => entry.append(value),
+/// Whether `field` may follow the pseudo-headers, or be a trailer
+/// ([RFC 9110 §5](https://www.rfc-editor.org/rfc/rfc9110#section-5)).
+pub(crate) fn is_valid_field(Field { name, value }: &Field<'_>) -> bool {
+    let is_name_byte = |byte: &u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'!' | b'#'..=b'\'' | b'*' | b'+' | b'-' | b'.' | b'^'..=b'`' | b'|' | b'~');
+    let is_value_byte = |byte: &u8| !byte.is_ascii_control() | (*byte == b'\t');
+    let is_te_trailers = **name == *b"te" && value.eq_ignore_ascii_case(b"trailers");
+    !name.is_empty()
+        && name.iter().all(is_name_byte)
+        // Without an early exit, the loop is vectorized.
+        && value.iter().fold(true, |is_valid, byte| is_valid & is_value_byte(byte))
+        && value.trim_ascii().len() == value.len()
+        && (!is_connection_specific(name) || is_te_trailers)
+}
+
+#[cfg(test)]
+mod tests {
+    use http::{HeaderName, HeaderValue};
+
+    use super::*;
+
+    #[test]
+    fn valid_bytes_are_those_of_the_http_crate() {
+        for byte in 0..=u8::MAX {
+            let (bytes, plain) = (&[b'a', byte, b'a'][..], &b"a"[..]);
+            let is_valid = |name: &[u8], value: &[u8]| {
+                let (name, value) = (name.into(), value.into());
+                is_valid_field(&Field { name, value })
+            };
+            let is_name = HeaderName::from_bytes(bytes).is_ok() && !byte.is_ascii_uppercase();
+            assert_eq!(is_valid(bytes, plain), is_name, "{byte:#x}");
+            assert_eq!(
+                is_valid(plain, bytes),
+                HeaderValue::from_bytes(bytes).is_ok(),
+                "{byte:#x}"
+            );
         }
     }
-    Some(headers)
 }

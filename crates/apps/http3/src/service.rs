@@ -1,12 +1,11 @@
 //! The interface between the layer and whatever answers a connection's requests.
 
-use http::Request;
 use quic_handoff_application::{
     Application, ConnectionKey, Connections, Event, Instant, Removal, RestoreError, StreamId,
     Unavailable, WorkerId,
 };
 
-use crate::Requests;
+use crate::{RequestHead, Requests};
 
 /// Answers the requests of each connection, with access to the wrapped application `A`.
 ///
@@ -28,7 +27,7 @@ pub trait Service<A: Application>: 'static {
         state: &mut Self::State,
         requests: &mut Requests<'_>,
         stream: StreamId,
-        request: Request<()>,
+        head: &RequestHead<'_>,
     );
 
     /// Handles an event of an open request's stream, or the timer of [`Requests::set_timer`].
@@ -114,7 +113,7 @@ impl<A: Application> Service<A> for NoRequests {
         _: &mut (),
         _: &mut Requests<'_>,
         _: StreamId,
-        _: Request<()>,
+        _: &RequestHead<'_>,
     ) {
     }
 

@@ -300,19 +300,18 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
             return false;
         };
         let endpoint = &mut http3.endpoint;
-        let status = match decode_fields(payload).map(|fields| parse_request(&fields)) {
-            Ok(Some(head)) if head.request.method() != Method::CONNECT => {
+        let status = match decode_fields(payload).map(parse_request) {
+            Ok(Some(head)) if head.method != Method::CONNECT => {
                 if http3.requests.is_some() || self.service.is_enabled(&self.application) {
-                    self.serve_request(state, connection, stream, head);
+                    self.serve_request(state, connection, stream, &head);
                     return false;
                 }
                 StatusCode::NOT_FOUND
             }
-            Ok(Some(RequestHead {
-                request,
-                protocol: Some(protocol),
-                ..
-            })) if E::SYNTAX.is_some_and(|syntax| syntax.protocol == protocol) => {
+            Ok(Some(head))
+                if E::SYNTAX.is_some_and(|it| head.protocol.as_deref() == Some(it.protocol)) =>
+            {
+                let request = head.to_request();
                 if http3.session.is_some() || request.uri().scheme_str() != Some("https") {
                     let code = match http3.session {
                         Some(_) => Code::H3_REQUEST_REJECTED,
@@ -354,7 +353,7 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
         state: &mut LayerState<A::State, S::State, E>,
         connection: &mut dyn Connection,
         stream: StreamId,
-        head: RequestHead,
+        head: &RequestHead<'_>,
     ) {
         if let Some(http3) = state.http3.as_mut().filter(|it| it.requests.is_none()) {
             http3.requests = Some(Default::default());
@@ -363,7 +362,7 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
         let _ = state.access_requests(connection, |state, requests| {
             if requests.add(stream, head.content_length) {
                 let application = &mut self.application;
-                (self.service).handle_request(application, state, requests, stream, head.request);
+                (self.service).handle_request(application, state, requests, stream, head);
             }
         });
     }

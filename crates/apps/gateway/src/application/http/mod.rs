@@ -13,8 +13,8 @@ use quic_handoff_application::{
     Application, CloseReason, Connection, ConnectionKey, Connections, Event, Instant, Removal,
     RestoreError, StreamId, Unavailable, WorkerId,
 };
-use quic_handoff_http3::http::{Method, Request};
-use quic_handoff_http3::{Requests, Service, ServiceConnections};
+use quic_handoff_http3::http::Method;
+use quic_handoff_http3::{RequestHead, Requests, Service, ServiceConnections};
 use rustc_hash::FxHashMap;
 use serde_bytes::ByteBuf;
 
@@ -200,13 +200,13 @@ impl<N: Network> Service<Gateway<N>> for HttpProxy {
         state: &mut HttpProxyState,
         requests: &mut Requests<'_>,
         stream: StreamId,
-        request: Request<()>,
+        request: &RequestHead<'_>,
     ) {
         let relay = gateway.relay.get_mut();
-        let route = match select_route(&relay.settings.http_routes, request.uri()) {
+        let route = match select_route(&relay.settings.http_routes, &request.uri) {
             Ok(route) => route,
             Err(status) => {
-                return send_error(requests, stream, status, request.method() == Method::HEAD);
+                return send_error(requests, stream, status, request.method == Method::HEAD);
             }
         };
         let address = (relay.settings.find_connector(&route.connector))
@@ -218,7 +218,7 @@ impl<N: Network> Service<Gateway<N>> for HttpProxy {
         let existing_key = existing.map(|session| session.key);
         let key = existing_key
             .unwrap_or_else(|| state.add_session(requests.connection().key(), &route.connector));
-        let proxied = ProxiedRequest::new(&request, route, key, requests, stream);
+        let proxied = ProxiedRequest::new(request, route, key, requests, stream);
         state.proxied.insert(stream.0, proxied);
         match existing_key {
             Some(_) => {

@@ -8,9 +8,8 @@ use std::io::Write;
 use std::net::IpAddr;
 
 use quic_handoff_application::{ConnectionKey, Incoming, StreamId};
-use quic_handoff_http3::http::header::{CONTENT_LENGTH, EXPECT};
-use quic_handoff_http3::http::{Method, Request, StatusCode};
-use quic_handoff_http3::{Body, Code, Requests};
+use quic_handoff_http3::http::{Method, StatusCode};
+use quic_handoff_http3::{Body, Code, RequestHead, Requests};
 use serde::{Deserialize, Serialize};
 
 use crate::HttpRoute;
@@ -48,21 +47,18 @@ enum Framing {
 
 impl ProxiedRequest {
     pub fn new(
-        request: &Request<()>,
+        request: &RequestHead<'_>,
         route: &HttpRoute,
         session_key: ConnectionKey,
         requests: &mut Requests<'_>,
         stream: StreamId,
     ) -> Self {
-        let (method, headers) = (request.method(), request.headers());
-        let length = headers.get(CONTENT_LENGTH);
+        let (method, length) = (&request.method, request.content_length);
         // Such a client sends its body only when the backend has the head.
-        let has_body = match length {
-            Some(length) => Some(length.as_bytes().iter().any(|digit| *digit != b'0')),
-            None => {
-                peek_has_body(requests, stream).or(headers.contains_key(EXPECT).then_some(true))
-            }
-        };
+        let expects_continue = || request.iter_fields().any(|(name, _)| name == b"expect");
+        let has_body = (length.map(|length| length > 0))
+            .or_else(|| peek_has_body(requests, stream))
+            .or_else(|| expects_continue().then_some(true));
         let options = RequestOptions {
             backend: route.backend,
             response_timeout: route.response_timeout,
@@ -226,12 +222,12 @@ fn peek_has_body(requests: &mut Requests<'_>, stream: StreamId) -> Option<bool> 
 }
 
 /// The request line and the fields, without those of the framing and the empty line.
-fn encode_head(request: &Request<()>, client_ip: IpAddr) -> Vec<u8> {
-    let (uri, mut head) = (request.uri(), Vec::with_capacity(512));
+fn encode_head(request: &RequestHead<'_>, client_ip: IpAddr) -> Vec<u8> {
+    let (uri, mut head) = (&request.uri, Vec::with_capacity(512));
     let target = uri.path_and_query().map_or("/", |path| path.as_str());
     let host = uri.authority().map_or("", |authority| authority.as_str());
     for part in [
-        request.method().as_str(),
+        request.method.as_str(),
         " ",
         target,
         " HTTP/1.1\r\nhost: ",
@@ -239,9 +235,9 @@ fn encode_head(request: &Request<()>, client_ip: IpAddr) -> Vec<u8> {
     ] {
         head.extend_from_slice(part.as_bytes());
     }
-    for (name, value) in request.headers() {
-        if !is_reserved_field(name.as_str()) {
-            for part in [b"\r\n", name.as_str().as_bytes(), b": ", value.as_bytes()] {
+    for (name, value) in request.iter_fields() {
+        if !is_reserved_field(name) {
+            for part in [b"\r\n", name, b": ", value] {
                 head.extend_from_slice(part);
             }
         }
@@ -257,11 +253,13 @@ fn encode_head(request: &Request<()>, client_ip: IpAddr) -> Vec<u8> {
 
 /// Whether a backend takes the field for a statement of its proxy. Many servers read `_` as `-`, and
 /// CGI makes `Proxy` the variable `HTTP_PROXY`.
-fn is_reserved_field(name: &str) -> bool {
-    if name.contains('_') {
-        let name = name.replace('_', "-");
-        return matches!(&*name, "content-length" | "transfer-encoding")
+fn is_reserved_field(name: &[u8]) -> bool {
+    if name.contains(&b'_') {
+        let replace = |byte: &u8| if *byte == b'_' { b'-' } else { *byte };
+        let name: Vec<u8> = name.iter().map(replace).collect();
+        return matches!(&*name, b"content-length" | b"transfer-encoding")
             || is_reserved_field(&name);
     }
-    name.starts_with("x-forwarded-") || matches!(name, "forwarded" | "x-real-ip" | "proxy" | "te")
+    name.starts_with(b"x-forwarded-")
+        || matches!(name, b"forwarded" | b"x-real-ip" | b"proxy" | b"te")
 }
