@@ -14,7 +14,7 @@ use quic_handoff_application::{
     RestoreError, StreamId, Unavailable, WorkerId,
 };
 use quic_handoff_http3::http::Method;
-use quic_handoff_http3::{RequestHead, Requests, Service, ServiceConnections};
+use quic_handoff_http3::{Code, RequestHead, Requests, Service, ServiceConnections};
 use rustc_hash::FxHashMap;
 use serde_bytes::ByteBuf;
 
@@ -24,6 +24,9 @@ use super::{Gateway, GatewayState, Network};
 use crate::config::select_route;
 
 const STATE_VERSION: u8 = 1;
+/// A cancelled request returns its stream credit to the client while it still waits for a channel. With
+/// this many of them, a connection's new requests are rejected.
+const MAX_CANCELLED_COUNT: usize = 128;
 
 /// Passes HTTP/3 requests to the backends of the gateway's `http_routes`.
 #[derive(Default)]
@@ -88,6 +91,12 @@ impl HttpProxyState {
         {
             self.proxied.remove(&stream.0);
         }
+    }
+
+    fn has_too_many_cancelled_requests(&self, requests: &Requests<'_>) -> bool {
+        let is_cancelled = |id: &&u64| !requests.is_response_open(StreamId(**id));
+        self.proxied.len() >= MAX_CANCELLED_COUNT
+            && self.proxied.keys().filter(is_cancelled).count() >= MAX_CANCELLED_COUNT
     }
 
     fn update_timer(&self, requests: &mut Requests<'_>) {
@@ -202,6 +211,9 @@ impl<N: Network> Service<Gateway<N>> for HttpProxy {
         stream: StreamId,
         request: &RequestHead<'_>,
     ) {
+        if state.has_too_many_cancelled_requests(requests) {
+            return requests.abort(stream, Code::H3_REQUEST_REJECTED);
+        }
         let relay = gateway.relay.get_mut();
         let route = match select_route(&relay.settings.http_routes, &request.uri) {
             Ok(route) => route,

@@ -352,3 +352,27 @@ fn connector_restart_fails_the_open_requests_and_not_the_connection() {
     assert_eq!(site.read_response(stream).body, b"ok");
     assert_eq!(site.list_sockets().len(), 3);
 }
+
+#[test]
+fn cancelled_requests_for_a_stopped_backend_do_not_accumulate() {
+    let mut site = Site::start();
+    site.stop_backend();
+    // The first batch is dropped before its session opens, and the next 256 requests get channels.
+    for _ in 0..1 + (256 + 128) / 32 {
+        let streams = [(); 32].map(|()| site.client.open_stream());
+        site.act(|client| {
+            for stream in streams {
+                client.write(stream, &Site::encode_request("GET", &[]));
+                client.finish(stream);
+            }
+        });
+        site.act(|client| streams.into_iter().for_each(|it| client.stop(it, 0x10c)));
+        site.act(|_| {});
+    }
+    let stream = site.start_request("GET", &[]);
+    assert_eq!(
+        site.read_response(stream).end,
+        Some(StreamEnd::Reset(0x10b))
+    );
+    assert_eq!(site.list_sockets().len(), 256);
+}

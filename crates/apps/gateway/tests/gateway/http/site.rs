@@ -1,6 +1,6 @@
 //! The harness's two nodes, a connector, and a backend that the test plays, in virtual time.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -42,8 +42,9 @@ pub struct Socket {
 
 pub type SharedSocket = Rc<RefCell<Socket>>;
 
+/// Every socket that was ever opened, and whether the new ones are full.
 #[derive(Clone, Default)]
-struct ScriptedBackend(Rc<RefCell<Vec<(SocketId, SharedSocket)>>>);
+struct ScriptedBackend(Rc<RefCell<Vec<(SocketId, SharedSocket)>>>, Rc<Cell<bool>>);
 
 struct Stream(SharedSocket);
 
@@ -53,6 +54,7 @@ impl Backend for ScriptedBackend {
 
     fn connect_stream(&mut self, id: SocketId, _: SocketAddr) -> io::Result<Stream> {
         let socket = SharedSocket::default();
+        socket.borrow_mut().is_full = self.1.get();
         self.0.borrow_mut().push((id, socket.clone()));
         Ok(Stream(socket))
     }
@@ -247,6 +249,11 @@ impl Site {
         }
     }
 
+    /// The backend reads nothing on its new connections.
+    pub fn stop_backend(&mut self) {
+        self.backend.1.set(true);
+    }
+
     /// Runs an action of the client, which takes a step.
     pub fn act(
         &mut self,
@@ -287,6 +294,12 @@ impl Site {
 
     /// Sends a request's HEADERS frame.
     pub fn start_request(&mut self, method: &str, fields: &[(&str, &str)]) -> StreamId {
+        let stream = self.client.open_stream();
+        self.act(|client| client.write(stream, &Self::encode_request(method, fields)));
+        stream
+    }
+
+    pub fn encode_request(method: &str, fields: &[(&str, &str)]) -> Vec<u8> {
         let pseudo_headers = [
             (":method", method),
             (":scheme", "https"),
@@ -296,9 +309,7 @@ impl Site {
         let fields = (pseudo_headers.iter().chain(fields)).map(|it| HeaderField::new(it.0, it.1));
         let mut payload = Vec::new();
         encode_stateless(&mut payload, fields).unwrap();
-        let stream = self.client.open_stream();
-        self.act(|client| client.write(stream, &encode_frame(0x01, &payload)));
-        stream
+        encode_frame(0x01, &payload)
     }
 
     pub fn send_body(&mut self, stream: StreamId, bytes: &[u8]) {
