@@ -37,6 +37,17 @@ use crate::workers::Workers;
 
 use crate::selection::select_targets;
 
+/// Which connections a node takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Acceptance {
+    Nothing,
+    /// The groups of a cordoned node still get their new members, and its workers stay balanced.
+    HandoffsOnly,
+    /// An interim node counts as serving, but passes handshakes to other nodes.
+    Standby,
+    All,
+}
+
 /// The decisions that concern a node as a whole.
 pub struct Controller {
     site: SiteView,
@@ -46,8 +57,8 @@ pub struct Controller {
     arrival_mover: UnconfirmedArrivalMover,
     handover: Option<handover::Handover>,
     interim_state: Option<handover::InterimState>,
-    is_accepting: bool,
-    accepts_handoffs: bool,
+    /// What the workers have last been told to accept.
+    acceptance: Acceptance,
     groups: Option<GroupSite>,
     /// The key of the link between this node's own workers, until they have it.
     local_key: Option<Zeroizing<[u8; 32]>>,
@@ -68,14 +79,14 @@ impl Controller {
             needs_local_link,
             local_key: needs_local_link.then(|| Zeroizing::new(random.random())),
             groups: GroupSite::new(&config),
-            accepts_handoffs: false,
+
             workers: Workers::new(config.membership.local.endpoint.worker_count.into()),
             site: SiteView::new(config, now, random),
             drain: None,
             arrival_mover: Default::default(),
             handover: None,
             interim_state: None,
-            is_accepting: false,
+            acceptance: Acceptance::Nothing,
         }
     }
 
@@ -235,7 +246,7 @@ impl Controller {
             ));
         }
         if let Some(drain) = &mut self.drain {
-            drain.force_shutdown(now + timeout, now + self.site.policy.balancer_timeout);
+            drain.convert_to_shutdown(now + timeout, now + self.site.policy.balancer_timeout);
         }
     }
 
@@ -398,20 +409,7 @@ impl Controller {
                 self.workers.broadcast(command);
             }
         }
-        let is_accepting = self.site.membership.join_status() == JoinStatus::Joined
-            && !self.site.membership.local().is_traffic_disabled
-            && self.site.state() == MemberState::Serving;
-        // The groups of a cordoned node still get their new members, and its workers stay balanced.
-        let handoffs = !self.is_in_standby()
-            && (is_accepting
-                || self.needs_local_link && self.site.state() == MemberState::Cordoned);
-        if (self.is_accepting, self.accepts_handoffs) != (is_accepting, handoffs) {
-            (self.is_accepting, self.accepts_handoffs) = (is_accepting, handoffs);
-            self.workers.broadcast(ConnectionCommand::SetAccepting {
-                new_connections: is_accepting && !self.is_in_standby(),
-                handoffs,
-            });
-        }
+        self.update_acceptance();
         let is_drained = self.site.state() == MemberState::Drained;
         (self.site.links).replace_used_keys(now, self.site.membership.table(), is_drained);
         for peer in self
@@ -483,7 +481,8 @@ impl Controller {
 
     /// Whether the node takes new connections, and can reply to them.
     pub fn is_accepting(&self) -> bool {
-        self.is_accepting && (self.site.reply_mode == ReplyMode::Direct || self.site.has_router())
+        matches!(self.acceptance, Acceptance::All | Acceptance::Standby)
+            && (self.site.reply_mode == ReplyMode::Direct || self.site.has_router())
     }
 
     /// Whether the node has finished starting. It then takes new connections, or passes them to the
@@ -510,6 +509,24 @@ impl Controller {
             .map(|drain| drain.get_progress(now, &self.workers))
     }
 
+    fn update_acceptance(&mut self) {
+        let membership = &self.site.membership;
+        let can_serve = membership.join_status() == JoinStatus::Joined
+            && !membership.local().is_traffic_disabled;
+        let acceptance = match (self.site.state(), self.is_in_standby()) {
+            (MemberState::Serving, false) if can_serve => Acceptance::All,
+            (MemberState::Serving, true) if can_serve => Acceptance::Standby,
+            (MemberState::Cordoned, false) if self.needs_local_link => Acceptance::HandoffsOnly,
+            _ => Acceptance::Nothing,
+        };
+        if std::mem::replace(&mut self.acceptance, acceptance) != acceptance {
+            self.workers.broadcast(ConnectionCommand::SetAccepting {
+                new_connections: acceptance == Acceptance::All,
+                handoffs: matches!(acceptance, Acceptance::All | Acceptance::HandoffsOnly),
+            });
+        }
+    }
+
     fn is_drain_active(&self) -> bool {
         self.drain_phase().is_some_and(|phase| !phase.is_finished())
     }
@@ -521,7 +538,7 @@ impl Controller {
     }
 
     fn change_state(&mut self, now: Instant, state: MemberState) -> Result<(), String> {
-        if self.drain.as_ref().is_some_and(Drain::is_forced) {
+        if self.drain.as_ref().is_some_and(Drain::is_shutdown) {
             return Err("the node is shutting down".into());
         }
         if let Some(handover) = self.handover.take() {

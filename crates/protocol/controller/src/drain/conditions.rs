@@ -1,0 +1,109 @@
+//! What keeps a node from being drained or safe to stop.
+
+use std::time::Duration;
+
+use quic_handoff_routing::MemberState;
+use quic_handoff_types::Instant;
+
+use super::Drain;
+use super::stage::Stage;
+use crate::site_view::SiteView;
+use crate::workers::Workers;
+
+/// How long after its last commit a drain waits for unconfirmed clients, if client packets may not
+/// reach some target. A client that has tried that target answers only at its next probe timeout.
+const UNCONFIRMED_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Drain {
+    /// Why the targets are not yet known to serve the moved connections without this node.
+    pub(super) fn poll_unmet_target_condition(
+        &mut self,
+        now: Instant,
+        site: &mut SiteView,
+        workers: &Workers,
+    ) -> Option<&'static str> {
+        let mut min_start_time = None;
+        if self.count_unmoved(workers) == 0 {
+            min_start_time =
+                (workers.get_last_commit()).max(self.stop_conditions.get_acknowledgement_time());
+        }
+        let are_reached = (self.health).poll_paths(now, min_start_time.unwrap_or_default(), site);
+        // The measurement overlaps the tunnel's quiet period.
+        let is_ending = match self.is_full() {
+            true => self.stop_conditions.get_acknowledgement_time().is_some(),
+            false => self.count_unmoved(workers) == 0,
+        };
+        let is_loss_unknown = is_ending && !self.health.poll_loss_checks(site);
+        let are_hash_targets_checked = !self.depends_on_hash_targets(site)
+            || (site.paths).poll_hash_targets(now, site.server_id, site.membership.table());
+        if self.health.has_absent_target() {
+            Some("a target has stopped answering")
+        } else if !are_hash_targets_checked {
+            Some("client packets may not reach every serving node")
+        } else {
+            (!are_reached || is_loss_unknown).then_some("client packets may not reach a target")
+        }
+    }
+
+    /// A shutdown cannot be refused, and an upgrade in place keeps the machine's service address.
+    pub(super) fn needs_balancer_check(&self, site: &SiteView) -> bool {
+        self.is_refusable() && !self.is_upgrade(site)
+    }
+
+    /// An unconfirmed client still uses this node's IDs. Once the node is drained, those are hashed to
+    /// every serving node, also to one that gets no client packets.
+    pub(super) fn has_unroutable_unconfirmed_client(
+        &self,
+        now: Instant,
+        site: &SiteView,
+        workers: &Workers,
+    ) -> bool {
+        let wait_end = workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT;
+        !self.is_closing()
+            && self.health.has_unconfirmed_client(workers)
+            && (now < wait_end && !site.paths.list_in_doubt().is_empty()
+                || site
+                    .paths
+                    .find_unreached_hash_target(&site.membership)
+                    .is_some())
+    }
+
+    /// Whether silent clients will return with this node's IDs after it has stopped.
+    fn depends_on_hash_targets(&self, site: &SiteView) -> bool {
+        self.is_full()
+            && !self.is_closing()
+            && !self.is_upgrade(site)
+            && self.health.has_silent_client()
+    }
+
+    pub(super) fn has_unreached_hash_target(&self, site: &SiteView) -> bool {
+        self.depends_on_hash_targets(site)
+            && (site.paths.find_unreached_hash_target(&site.membership)).is_some()
+    }
+
+    /// Whether a balancer still sends this empty node packets that it could send to another machine.
+    pub(super) fn is_needed_by_balancer(&self, site: &SiteView) -> bool {
+        matches!(self.stage, Stage::Emptied)
+            && self.stop_conditions.has_balancer_traffic
+            && site.has_peer_in_state(MemberState::Serving)
+            && (site.membership.table().get_upgrade_peer(site.server_id)).is_none()
+    }
+
+    /// Members pass no client packets through a drained node.
+    pub(super) fn is_needed_as_relay(&self, site: &SiteView) -> bool {
+        !self.is_closing() && site.membership.find_dependent_link().is_some()
+    }
+
+    pub(super) fn is_last_node(&self, site: &SiteView) -> bool {
+        !self.is_shutdown()
+            && site.policy.min_serving_nodes > 0
+            && (site.iter_peers()).all(|(_, node)| node.state == MemberState::Drained)
+    }
+
+    /// Why too few nodes would now remain, if the drain can still be refused for that.
+    pub(super) fn find_min_serving_nodes_error(&self, site: &SiteView) -> Option<String> {
+        site.check_serving_nodes()
+            .err()
+            .filter(|_| self.is_refusable())
+    }
+}
