@@ -22,6 +22,8 @@ pub struct MatchSettings {
     pub has_permanent_timer: bool,
     /// Whether a room's `can_freeze` is always false.
     pub refuses_freeze: bool,
+    /// If set, a room is busy until this long after `prepare_freeze`. It excludes the other timers.
+    pub call_duration: Option<Duration>,
 }
 
 /// Precedes each saved state. A restore fails unless it finds every byte.
@@ -78,7 +80,11 @@ impl Matches {
 
     pub(crate) fn create_match(&self, room: Room) -> Match {
         let padding = self.padding.clone();
-        Match { room, padding }
+        Match {
+            room,
+            is_busy: padding.settings.call_duration.is_some(),
+            padding,
+        }
     }
 
     pub(crate) fn restore_match(&self, bytes: &[u8]) -> Result<Match, RestoreError> {
@@ -103,12 +109,15 @@ impl DerefMut for Matches {
 pub(crate) struct Match {
     room: Room,
     padding: Padding,
+    is_busy: bool,
 }
 
 impl<State: AsMut<Client>> Group<State> for Match {
     fn join(&mut self, members: &mut dyn Members<State>, key: ConnectionKey) -> Result<(), String> {
         let has_timer = self.padding.settings.has_permanent_timer;
-        members.set_timer(has_timer.then(|| members.age() + Duration::from_secs(3_600)));
+        if !self.is_busy {
+            members.set_timer(has_timer.then(|| members.age() + Duration::from_secs(3_600)));
+        }
         self.room.join(members, key)
     }
 
@@ -130,11 +139,26 @@ impl<State: AsMut<Client>> Group<State> for Match {
     }
 
     fn handle_timer(&mut self, members: &mut dyn Members<State>) {
-        assert!(members.keys().is_empty(), "a cancelled timer has fired");
+        let is_expected = members.keys().is_empty() || members.is_preparing_freeze();
+        assert!(is_expected, "a cancelled timer has fired");
+        self.is_busy = false;
     }
 
     fn can_freeze(&self) -> bool {
-        !self.padding.settings.refuses_freeze
+        !self.padding.settings.refuses_freeze && !self.is_busy
+    }
+
+    fn prepare_freeze(&mut self, members: &mut dyn Members<State>) {
+        if let Some(duration) = self.padding.settings.call_duration {
+            members.set_timer(Some(members.age() + duration));
+        }
+    }
+
+    fn cancel_freeze(&mut self, members: &mut dyn Members<State>) {
+        if self.padding.settings.call_duration.is_some() {
+            self.is_busy = true;
+            members.set_timer(None);
+        }
     }
 
     fn save(&self, output: &mut Vec<u8>) {

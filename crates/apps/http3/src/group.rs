@@ -53,6 +53,14 @@ impl<State, R, E: Session> Group<LayerState<State, R, E>> for LayerGroup<State> 
         self.0.can_freeze()
     }
 
+    fn prepare_freeze(&mut self, members: &mut dyn Members<LayerState<State, R, E>>) {
+        self.0.prepare_freeze(&mut MemberSessions(members));
+    }
+
+    fn cancel_freeze(&mut self, members: &mut dyn Members<LayerState<State, R, E>>) {
+        self.0.cancel_freeze(&mut MemberSessions(members));
+    }
+
     fn estimate_state_size(&self) -> usize {
         self.0.estimate_state_size()
     }
@@ -83,6 +91,10 @@ impl<State, R, E: Session> Members<State> for MemberSessions<'_, State, R, E> {
 
     fn set_timer(&mut self, deadline: Option<Duration>) {
         self.0.set_timer(deadline);
+    }
+
+    fn is_preparing_freeze(&self) -> bool {
+        self.0.is_preparing_freeze()
     }
 
     fn keys(&self) -> &[ConnectionKey] {

@@ -35,14 +35,15 @@ pub trait Handler: 'static {
     ) -> Option<Self::State>;
 
     /// Continues a request: when more of its body has arrived, its response has more room, its timer has
-    /// expired, or its connection runs again after a freeze.
+    /// expired, its connection runs again after a freeze, or [`Connection::is_preparing_freeze`] has changed.
     fn resume(&mut self, _state: &mut Self::State, _exchange: &mut Exchange<'_, '_>) {}
 
     /// Takes back the state of a request that has ended before its response: the client has cancelled
     /// it, it is malformed, or its connection has closed.
     fn cancel(&mut self, _id: RequestId, _state: Self::State) {}
 
-    /// Returns `false` to delay the connection's handoff, as while a result is due on this worker.
+    /// Returns `false` to delay the connection's handoff, as while a result is due on this worker. Start
+    /// such work in [`resume`](Self::resume), unless [`Connection::is_preparing_freeze`] is true.
     fn can_freeze(&self, _state: &Self::State) -> bool {
         true
     }
@@ -228,6 +229,16 @@ impl<State> HandlerState<State> {
         requests.set_timer(self.0.values().filter_map(|(_, it)| it.deadline).min());
     }
 
+    fn resume_requests<H: Handler<State = State>>(
+        &mut self,
+        handler: &mut H,
+        requests: &mut Requests<'_>,
+    ) {
+        for id in self.0.keys().copied().collect::<Vec<_>>() {
+            self.resume_request(handler, requests, StreamId(id));
+        }
+    }
+
     fn resume_request<H: Handler<State = State>>(
         &mut self,
         handler: &mut H,
@@ -323,9 +334,15 @@ impl<A: Application, H: Handler> Service<A> for H {
     }
 
     fn activate(&mut self, _: &mut A, open: &mut Self::State, requests: &mut Requests<'_>) {
-        for id in open.0.keys().copied().collect::<Vec<_>>() {
-            open.resume_request(self, requests, StreamId(id));
-        }
+        open.resume_requests(self, requests);
+    }
+
+    fn prepare_freeze(&mut self, _: &mut A, open: &mut Self::State, requests: &mut Requests<'_>) {
+        open.resume_requests(self, requests);
+    }
+
+    fn cancel_freeze(&mut self, _: &mut A, open: &mut Self::State, requests: &mut Requests<'_>) {
+        open.resume_requests(self, requests);
     }
 
     fn can_freeze(&self, open: &Self::State) -> bool {

@@ -88,6 +88,22 @@ impl<A: Application, S: Service<A>, E: Session> Application for Http3<A, S, E> {
             && (state.get_service_state()).is_none_or(|state| self.service.can_freeze(state))
     }
 
+    fn prepare_freeze(&mut self, state: &mut Self::State, connection: &mut dyn Connection) {
+        let application = &mut self.application;
+        let _ = state.access(connection, |it, view| application.prepare_freeze(it, view));
+        let _ = state.access_requests(connection, |state, requests| {
+            self.service.prepare_freeze(application, state, requests);
+        });
+    }
+
+    fn cancel_freeze(&mut self, state: &mut Self::State, connection: &mut dyn Connection) {
+        let application = &mut self.application;
+        let _ = state.access(connection, |it, view| application.cancel_freeze(it, view));
+        let _ = state.access_requests(connection, |state, requests| {
+            self.service.cancel_freeze(application, state, requests);
+        });
+    }
+
     fn estimate_state_size(&self, state: &Self::State) -> usize {
         (state.http3.as_ref()).map_or(0, |http3| http3.estimate_size())
             + (state.inner.as_ref()).map_or(0, |it| self.application.estimate_state_size(it))

@@ -53,6 +53,12 @@ pub trait Service<A: Application>: 'static {
         true
     }
 
+    /// See [`Application::prepare_freeze`]. A connection whose first request arrives later skips it.
+    fn prepare_freeze(&mut self, _application: &mut A, _: &mut Self::State, _: &mut Requests<'_>) {}
+
+    /// See [`Application::cancel_freeze`].
+    fn cancel_freeze(&mut self, _application: &mut A, _: &mut Self::State, _: &mut Requests<'_>) {}
+
     /// See [`Application::estimate_state_size`].
     fn estimate_state_size(&self, _state: &Self::State) -> usize {
         0

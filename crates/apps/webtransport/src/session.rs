@@ -79,6 +79,10 @@ impl Connection for SessionHandle<'_, '_> {
         self.connection.hold_input();
     }
 
+    fn is_preparing_freeze(&self) -> bool {
+        self.connection.is_preparing_freeze()
+    }
+
     fn is_input_held(&self) -> bool {
         self.connection.is_input_held()
     }

@@ -7,4 +7,5 @@ mod large_groups;
 mod lifecycle;
 mod match_server;
 mod messages;
+mod preparation;
 mod probe;

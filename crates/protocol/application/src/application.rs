@@ -63,10 +63,25 @@ pub trait Application: 'static {
     /// Called when a frozen connection runs again, on the target or back on the source.
     fn activate(&mut self, _state: &mut Self::State, _connection: &mut dyn Connection) {}
 
-    /// Returns `false` to delay this connection's handoff. The drain asks again later.
+    /// Returns `false` while the connection has work that cannot move, such as a database call. If it
+    /// is about to move, [`prepare_freeze`](Self::prepare_freeze) follows. The worker then asks again
+    /// after each callback with this connection, and at least four times a second.
     fn can_freeze(&self, _state: &Self::State) -> bool {
         true
     }
+
+    /// Called when the connection is about to move, and `can_freeze` of it, of its group or of another
+    /// member is `false`. Finish the running work, and start no more while
+    /// [`Connection::is_preparing_freeze`] is true. All events continue.
+    ///
+    /// Either the connection leaves through [`remove`](Self::remove), or
+    /// [`cancel_freeze`](Self::cancel_freeze) follows. Start the deferred work there and in
+    /// [`activate`](Self::activate).
+    fn prepare_freeze(&mut self, _state: &mut Self::State, _connection: &mut dyn Connection) {}
+
+    /// Undoes [`prepare_freeze`](Self::prepare_freeze), because the move was cancelled, refused or
+    /// aborted, or has waited for 5 s.
+    fn cancel_freeze(&mut self, _state: &mut Self::State, _connection: &mut dyn Connection) {}
 
     /// Roughly how many bytes [`save`](Self::save) would write. Without it, a drain learns the
     /// size of a large state from one further call of `save`.

@@ -66,6 +66,12 @@ pub trait Connection {
     /// latter too.
     fn admit(&mut self) {}
 
+    /// Whether the connection is between [`prepare_freeze`](crate::Application::prepare_freeze) and
+    /// [`cancel_freeze`](crate::Application::cancel_freeze). It is `false` after a move.
+    fn is_preparing_freeze(&self) -> bool {
+        false
+    }
+
     /// The smoothed round-trip time.
     fn round_trip_time(&self) -> Duration;
 

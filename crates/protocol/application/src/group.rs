@@ -55,10 +55,18 @@ pub trait Group<State> {
     /// Called when a frozen group runs again, on the target or back on the source.
     fn activate(&mut self, _members: &mut dyn Members<State>) {}
 
-    /// Returns `false` to delay the group's handoff. The drain asks again later.
+    /// Like [`Application::can_freeze`](crate::Application::can_freeze), for the group's own work.
     fn can_freeze(&self) -> bool {
         true
     }
+
+    /// Like [`Application::prepare_freeze`](crate::Application::prepare_freeze), which each member
+    /// gets first. A member that joins meanwhile gets it too.
+    fn prepare_freeze(&mut self, _members: &mut dyn Members<State>) {}
+
+    /// Like [`Application::cancel_freeze`](crate::Application::cancel_freeze), which each member gets
+    /// first. A member that leaves earlier gets it then.
+    fn cancel_freeze(&mut self, _members: &mut dyn Members<State>) {}
 
     /// Roughly how many bytes [`save`](Self::save) would write, if that can exceed a few kilobytes.
     fn estimate_state_size(&self) -> usize {
@@ -85,6 +93,11 @@ pub trait Members<State> {
 
     /// Sets the group's one timer to fire when [`age`](Self::age) reaches `deadline`, or clears it.
     fn set_timer(&mut self, deadline: Option<Duration>);
+
+    /// Like [`Connection::is_preparing_freeze`].
+    fn is_preparing_freeze(&self) -> bool {
+        false
+    }
 
     /// The members, in the order in which they joined.
     fn keys(&self) -> &[ConnectionKey];

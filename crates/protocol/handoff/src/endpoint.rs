@@ -129,6 +129,12 @@ impl<F, R> HandoffEndpoint<F, R> {
         self.source.prioritize_group(key);
     }
 
+    /// Moves `key` next if the drain waits for its [preparation](SourceHost::prepare_freeze).
+    pub fn handle_prepared(&mut self, key: ConnectionKey) {
+        self.source.handle_prepared(key);
+        self.needs_poll = true;
+    }
+
     /// Like [`cancel_drain`](crate::ProtocolStack::cancel_drain), but the moved connections are still followed, and the
     /// next [`start_drain`](crate::ProtocolStack::start_drain) keeps their results.
     pub fn pause_drain(&mut self) {

@@ -86,6 +86,14 @@ impl Application for NodeApplication {
         dispatch!(self, application, state => application.can_freeze(state))
     }
 
+    fn prepare_freeze(&mut self, state: &mut State, connection: &mut dyn Connection) {
+        dispatch!(self, application, state => application.prepare_freeze(state, connection));
+    }
+
+    fn cancel_freeze(&mut self, state: &mut State, connection: &mut dyn Connection) {
+        dispatch!(self, application, state => application.cancel_freeze(state, connection));
+    }
+
     fn estimate_state_size(&self, state: &State) -> usize {
         dispatch!(self, application, state => application.estimate_state_size(state))
     }

@@ -27,6 +27,17 @@ fn random_scenarios_with_copies_timers_and_releases_keep_the_promises() {
 }
 
 #[test]
+fn random_scenarios_with_busy_rooms_keep_the_promises() {
+    for seed in (112..400).step_by(29) {
+        let mut scenario = generate_scenario(seed);
+        scenario.enable_matches();
+        scenario.matches.empty_lifetime = None;
+        scenario.matches.call_duration = Some(millis(150));
+        run_passing(&scenario);
+    }
+}
+
+#[test]
 fn copy_that_a_slow_link_cannot_finish_closes_no_member_of_a_busy_room() {
     let workload = create_room_workload(24, 100, "chat_rate_hz = 6, chat_bytes = 4000");
     let mut scenario = Scenario::new(1, workload, 24);

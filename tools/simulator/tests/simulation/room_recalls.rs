@@ -50,6 +50,15 @@ fn room_with_an_unreached_member_comes_back_beside_a_silent_node() {
 }
 
 #[test]
+fn busy_room_with_an_unreached_member_prepares_for_its_drain_and_its_recall() {
+    let mut scenario = create_drain_beside_silent_node(0);
+    scenario.max_unreached_count = 1;
+    scenario.matches.call_duration = Some(millis(150));
+    scenario.add_action(START, Action::DropReplies(2));
+    assert_rooms_come_back(&scenario);
+}
+
+#[test]
 fn confirmed_rooms_come_back_beside_a_silent_node_if_the_last_path_check_fails() {
     let mut scenario = create_drain_beside_silent_node(0);
     let block = Action::BlockTunnel {

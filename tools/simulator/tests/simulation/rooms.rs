@@ -195,6 +195,15 @@ fn router_that_cannot_send_a_packet_for_each_frame_keeps_the_stall_bounded() {
 
 #[test]
 fn rooms_leave_a_worker_that_cannot_carry_them() {
+    assert_rooms_are_balanced(None);
+}
+
+#[test]
+fn busy_rooms_prepare_and_leave_a_worker_that_cannot_carry_them() {
+    assert_rooms_are_balanced(Some(millis(150)));
+}
+
+fn assert_rooms_are_balanced(call_duration: Option<Duration>) {
     for seed in 0..8 {
         let mut workload = create_large_room_workload(6);
         let rooms = workload.rooms.as_mut().unwrap();
@@ -202,6 +211,7 @@ fn rooms_leave_a_worker_that_cannot_carry_them() {
         // Six rooms take more than a core, and some seeds create most of them on one worker.
         let mut scenario = Scenario::new(seed, workload, 36);
         (scenario.ingress, scenario.worker_count) = (Ingress::Direct, 2);
+        scenario.matches.call_duration = call_duration;
         let cost = Duration::from_micros(230);
         scenario
             .add_action(crate::START, Action::SlowDown { node: 1, cost })

@@ -18,6 +18,14 @@ pub trait SourceHost: HandoffHost + CopyHost {
     /// Whether the connection could be frozen now. It must be cheap.
     fn check_candidate(&mut self, key: ConnectionKey) -> Candidate;
 
+    /// Asks the application to finish its work for the [busy](Candidate::Busy) `key`, and then calls
+    /// [`handle_prepared`](crate::HandoffEndpoint::handle_prepared). The request expires unless it is
+    /// repeated. Balancing repeats no move, so the worker does that for `balancing_target`.
+    fn prepare_freeze(&mut self, _key: ConnectionKey, _balancing_target: Option<WorkerId>) {}
+
+    /// Withdraws any [`prepare_freeze`](Self::prepare_freeze) of the running `key`.
+    fn cancel_freeze(&mut self, _key: ConnectionKey) {}
+
     /// What the running connection `key` has recently used.
     fn get_usage(&mut self, _key: ConnectionKey) -> Usage {
         Usage::default()
@@ -94,10 +102,25 @@ pub enum Candidate {
         /// The estimated size of its snapshot in bytes.
         snapshot_size: usize,
     },
+    /// Its application has work to finish first.
+    Busy {
+        /// The estimated size of its snapshot in bytes.
+        snapshot_size: usize,
+    },
     /// It cannot be frozen yet. If that lasts, it is refused for this reason.
     Delayed(Refusal),
     /// It is not running on this worker, or need not move.
     Gone,
+}
+
+impl Candidate {
+    /// A connection that is movable if its application `can_freeze`, and otherwise busy.
+    pub fn new(can_freeze: bool, snapshot_size: usize) -> Self {
+        match can_freeze {
+            true => Self::Movable { snapshot_size },
+            false => Self::Busy { snapshot_size },
+        }
+    }
 }
 
 /// The encoded state of a frozen connection.

@@ -71,6 +71,10 @@ impl<F> Source<F> {
         self.scheduler.queue.prioritize(key);
     }
 
+    pub fn handle_prepared(&mut self, key: ConnectionKey) {
+        self.scheduler.queue.handle_prepared(key);
+    }
+
     pub fn cancel_drain(&mut self) {
         self.scheduler.cancel();
     }

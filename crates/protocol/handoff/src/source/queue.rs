@@ -40,6 +40,20 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A blocked transmit queue stays empty only briefly before new packets block it again.
 const MAX_TRANSMIT_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The least time between the preparations of two connections. Calls of 150 ms then pause at most 1,000
+/// of a worker's connections at once, and 15,000 take 2.3 s (`journal/prepare-freeze.md`).
+const MIN_PREPARATION_INTERVAL: Duration = Duration::from_micros(150);
+/// For that interval, this many snapshot bytes count as a connection.
+const PREPARATION_BYTES: usize = 16 << 10;
+
+/// The preparations that have started since the scheduler last charged them to its pace.
+#[derive(Default)]
+pub(super) struct PreparationCost {
+    /// A group counts as one.
+    pub unit_count: usize,
+    /// The least time until the next preparation.
+    pub interval: Duration,
+}
 
 /// The connections that a limited drain may move, in any of its rounds. Its node still takes new
 /// clients, which would otherwise prolong a drain that cannot reach its limit.
@@ -83,8 +97,14 @@ pub(super) struct DrainQueue {
     /// The CPU cost of each hot connection, and those of them that are ready.
     hot_costs: FxHashMap<ConnectionKey, u64>,
     hot: BTreeSet<(u64, ConnectionKey)>,
-    /// Connections that travel alone, by snapshot size.
-    pub large: BTreeSet<(usize, ConnectionKey)>,
+    /// Connections that travel alone: the prepared ones (`false`) first, and then by snapshot size.
+    pub large: BTreeSet<(bool, usize, ConnectionKey)>,
+    /// Connections whose application has been asked to prepare their freeze, each with the time of
+    /// its latest entry in `delayed`. They have had their turn, so they move first and at once.
+    preparing: FxHashMap<ConnectionKey, Instant>,
+    /// Like `ready`, for those of them that are not hot.
+    prepared: BTreeSet<(u32, ConnectionKey)>,
+    pub preparation_cost: PreparationCost,
     /// Connections by the time of their next attempt.
     delayed: BTreeSet<(Instant, ConnectionKey)>,
     /// Connections that get no further attempt in this round, unless they would be closed.
@@ -126,7 +146,16 @@ impl DrainQueue {
     }
 
     pub fn count_ready(&self) -> usize {
-        self.ready.len() + self.prompt.len()
+        self.ready.len() + self.prompt.len() + self.prepared.len()
+    }
+
+    pub fn is_preparing(&self, key: ConnectionKey) -> bool {
+        self.preparing.contains_key(&key)
+    }
+
+    /// Whether the next batch has connections whose preparation has started.
+    pub fn has_prepared(&self) -> bool {
+        !self.prepared.is_empty() || self.hot.last().is_some_and(|it| self.is_preparing(it.1))
     }
 
     /// The time between two handoffs at which those that remain take `duration`.
@@ -283,9 +312,9 @@ impl DrainQueue {
         Some(canary?.0)
     }
 
-    /// The CPU cost of the hottest connection that is ready.
+    /// The CPU cost of the hottest connection that is ready, unless prepared ones come first.
     pub fn get_hottest_cost(&self) -> Option<u64> {
-        Some(self.hot.last()?.0)
+        Some(self.hot.last().filter(|_| self.prepared.is_empty())?.0)
     }
 
     pub fn is_hot(&self, key: ConnectionKey) -> bool {
@@ -329,7 +358,8 @@ impl DrainQueue {
     /// Takes movable connections that all belong on one of `worker_count` workers: the first at
     /// or after `position` that has any. Returns them with their total size, and advances
     /// `position` to the next worker. Unless `needs_confirmations`, prompt clients stay for the end.
-    /// A group counts as its members, so the last one can exceed `max_count`.
+    /// A group counts as its members, so the last one can exceed `max_count`. While any connection is
+    /// prepared, it takes no others.
     pub fn take_batch<H: SourceHost>(
         &mut self,
         context: &mut Context<'_, H>,
@@ -338,25 +368,28 @@ impl DrainQueue {
         (max_count, max_bytes): (usize, usize),
         needs_confirmations: bool,
     ) -> (Vec<ConnectionKey>, usize) {
-        if self.ready.is_empty() {
+        let is_prepared = !self.prepared.is_empty();
+        if self.ready.is_empty() && !is_prepared {
             (self.ready, self.prompt_quota) = (self.prompt.drain(..).collect(), 0);
         }
         let (mut keys, mut byte_count) = (Vec::new(), 0);
         let start = (*position, ConnectionKey::from_bits(0));
-        let Some(&first) = self.ready.range(start..).next().or(self.ready.first()) else {
+        let entries = self.get_entries(is_prepared);
+        let Some(&first) = entries.range(start..).next().or(entries.first()) else {
             return (keys, byte_count);
         };
         let worker_index = select_worker(first.1, worker_count);
         *position = get_first_position(worker_index + 1, worker_count) as u32;
         let mut connection_count = 0;
-        while connection_count < max_count
+        while connection_count + self.preparation_cost.unit_count < max_count
             && byte_count < max_bytes
-            && let Some(&entry @ (_, key)) = self.ready.range(first..).next()
+            && let Some(&entry @ (_, key)) = self.get_entries(is_prepared).range(first..).next()
             && select_worker(key, worker_count) == worker_index
         {
-            self.ready.remove(&entry);
+            self.get_entries(is_prepared).remove(&entry);
             let max_size = context.shared.config.max_batch_bytes;
-            if self.prompt_quota > 0 && !needs_confirmations && is_prompt(context.host, key) {
+            let can_wait = self.prompt_quota > 0 && !needs_confirmations && !is_prepared;
+            if can_wait && is_prompt(context.host, key) {
                 self.prompt_quota -= 1;
                 self.prompt.push(entry);
             } else if let Some(size) = self.check_candidate(context, key, max_size) {
@@ -368,6 +401,13 @@ impl DrainQueue {
         (keys, byte_count)
     }
 
+    fn get_entries(&mut self, is_prepared: bool) -> &mut BTreeSet<(u32, ConnectionKey)> {
+        match is_prepared {
+            true => &mut self.prepared,
+            false => &mut self.ready,
+        }
+    }
+
     /// The snapshot size of a connection that can be frozen now and is within `max_size`. Any
     /// other connection returns to the queue that suits it.
     pub fn check_candidate<H: SourceHost>(
@@ -377,7 +417,7 @@ impl DrainQueue {
         max_size: usize,
     ) -> Option<usize> {
         match context.host.check_candidate(key) {
-            Candidate::Movable { .. }
+            Candidate::Movable { .. } | Candidate::Busy { .. }
                 if is_any_member_held(context, key, HealthMonitor::is_probing) =>
             {
                 self.delay(context, key, Refusal::Cooldown);
@@ -389,21 +429,65 @@ impl DrainQueue {
             Candidate::Movable { snapshot_size } if snapshot_size <= max_size => {
                 return Some(snapshot_size.max(1));
             }
-            Candidate::Movable { .. } if !self.admitted.contains_key(&key) => {}
-            Candidate::Movable { snapshot_size } => _ = self.large.insert((snapshot_size, key)),
+            Candidate::Movable { .. } | Candidate::Busy { .. }
+                if !self.admitted.contains_key(&key) => {}
+            Candidate::Busy { snapshot_size }
+                if snapshot_size <= max_size || self.is_preparing(key) =>
+            {
+                self.prepare(context, key, snapshot_size);
+            }
+            Candidate::Movable { snapshot_size } | Candidate::Busy { snapshot_size } => {
+                (self.large).insert((!self.is_preparing(key), snapshot_size, key));
+            }
             Candidate::Delayed(reason) => self.delay(context, key, reason),
             Candidate::Gone => _ = self.remove(key),
         }
         None
     }
 
-    /// Queues a connection that was taken and not frozen, and returns whether it is in the drain.
+    /// Starts or renews the preparation of the busy `key`, and delays it until [`Self::handle_prepared`]
+    /// or its next attempt.
+    pub fn prepare<H: SourceHost>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        key: ConnectionKey,
+        snapshot_size: usize,
+    ) {
+        if let Some(retry_at) = self.preparing.remove(&key) {
+            self.delayed.remove(&(retry_at, key));
+        } else {
+            let weight = count_connections(context.host, key).max(1);
+            let weight = weight.max(snapshot_size / PREPARATION_BYTES);
+            self.preparation_cost.unit_count += 1;
+            self.preparation_cost.interval += MIN_PREPARATION_INTERVAL * weight as u32;
+        }
+        match self.delay_until(context, key, Refusal::ApplicationDelayed, context.now) {
+            Some(retry_at) => {
+                self.preparing.insert(key, retry_at);
+                context.host.prepare_freeze(key, None);
+            }
+            None => context.host.cancel_freeze(key),
+        }
+    }
+
+    /// Ends the delay of a connection whose application has finished its work.
+    pub fn handle_prepared(&mut self, key: ConnectionKey) {
+        if let Some(&retry_at) = self.preparing.get(&key)
+            && self.delayed.remove(&(retry_at, key))
+        {
+            self.requeue(key);
+        }
+    }
+
+    /// Queues a connection that was taken and not frozen, and returns whether it needs another turn.
     pub fn requeue(&mut self, key: ConnectionKey) -> bool {
+        let is_prepared = self.is_preparing(key);
         self.admitted.contains_key(&key)
             && match self.hot_costs.get(&key) {
                 Some(&cpu) => self.hot.insert((cpu, key)),
-                None => self.ready.insert((get_position(key), key)),
+                None => (self.get_entries(is_prepared)).insert((get_position(key), key)),
             }
+            && !is_prepared
     }
 
     /// Retries a connection later, or refuses it for `reason` if it has been delayed too long.
@@ -411,31 +495,32 @@ impl DrainQueue {
         self.delay_until(context, key, reason, context.now);
     }
 
-    /// Like [`Self::delay`], with the retry at `earliest_retry_at` or later.
+    /// Like [`Self::delay`], with the retry at `earliest_retry_at` or later. Returns the time of any retry.
     pub fn delay_until<H>(
         &mut self,
         context: &Context<'_, H>,
         key: ConnectionKey,
         reason: Refusal,
         earliest_retry_at: Instant,
-    ) {
+    ) -> Option<Instant> {
         let now = context.now;
-        let Some(first_delayed_at) = self.admitted.get_mut(&key) else {
-            return;
-        };
+        self.preparing.remove(&key);
+        let first_delayed_at = self.admitted.get_mut(&key)?;
         *first_delayed_at = now.min(*first_delayed_at);
         let delayed_for = now - *first_delayed_at;
         if delayed_for >= context.shared.config.refusal_timeout {
             *self.status.refused_counts.entry(reason).or_default() += 1;
             self.refused.push(key);
+            None
         } else {
             let max_delay = match reason {
                 Refusal::TransmitQueue => MAX_TRANSMIT_QUEUE_RETRY_DELAY,
                 _ => MAX_RETRY_DELAY,
             };
             let delay = (delayed_for / 4).clamp(MIN_RETRY_DELAY, max_delay);
-            self.delayed
-                .insert((earliest_retry_at.max(now + delay), key));
+            let retry_at = earliest_retry_at.max(now + delay);
+            self.delayed.insert((retry_at, key));
+            Some(retry_at)
         }
     }
 
@@ -445,7 +530,12 @@ impl DrainQueue {
         let small = (std::mem::take(&mut self.ready).into_iter()).chain(self.prompt.drain(..));
         self.refused.extend(small.map(|it| it.1));
         (self.refused).extend(std::mem::take(&mut self.hot).into_iter().map(|it| it.1));
-        (self.refused).extend(std::mem::take(&mut self.large).into_iter().map(|it| it.1));
+        (self.refused).extend(std::mem::take(&mut self.large).into_iter().map(|it| it.2));
+        (self.refused).extend(
+            std::mem::take(&mut self.prepared)
+                .into_iter()
+                .map(|it| it.1),
+        );
         let count = self.refused.len() - previous_count;
         if count > 0 {
             *self.status.refused_counts.entry(reason).or_default() += count as u64;
@@ -454,6 +544,9 @@ impl DrainQueue {
 
     /// Forgets a connection that has left the worker, and returns whether it was in the drain.
     pub fn remove(&mut self, key: ConnectionKey) -> bool {
+        if let Some(retry_at) = self.preparing.remove(&key) {
+            self.delayed.remove(&(retry_at, key));
+        }
         self.admitted.remove(&key).is_some()
     }
 }

@@ -124,6 +124,8 @@ pub(super) struct Scheduler {
     /// When the pace allows the next batch, and the time that it gives each connection.
     next_batch_at: Instant,
     pacing_interval: Duration,
+    /// Until then only prepared connections are planned, so that few are paused at once.
+    next_preparation_at: Instant,
     /// When the slowest pace requires it, even on a congested link.
     latest_batch_at: Instant,
     /// The last time that credit was granted, or that no connection needed any.
@@ -216,9 +218,14 @@ impl Scheduler {
         let (max_count, max_bytes) = (config.max_batch_count, config.max_batch_bytes);
         let mut batches: Vec<(Vec<ConnectionKey>, usize)> = Vec::new();
         for &key in keys {
-            if self.plans.iter().all(|plan| !plan.keys.contains(&key))
-                && let Candidate::Movable { snapshot_size } = context.host.check_candidate(key)
-            {
+            if self.plans.iter().any(|plan| plan.keys.contains(&key)) {
+                continue;
+            }
+            let candidate = context.host.check_candidate(key);
+            if let Candidate::Busy { .. } = candidate {
+                let balancing_target = (reason == MoveReason::Balance).then_some(worker);
+                context.host.prepare_freeze(key, balancing_target);
+            } else if let Candidate::Movable { snapshot_size } = candidate {
                 match batches.last_mut() {
                     Some((keys, size))
                         if keys.len() < max_count && *size + snapshot_size <= max_bytes =>
@@ -332,16 +339,30 @@ impl Scheduler {
             let retry_at = self.latest_batch_at.min(now + CONGESTION_PAUSE);
             self.next_batch_at = self.next_batch_at.max(retry_at);
         }
-        while self.next_batch_at <= now && self.queue.has_ready() {
+        self.charge_preparations(now);
+        while self.queue.has_prepared()
+            || self.next_batch_at.max(self.next_preparation_at) <= now && self.queue.has_ready()
+        {
             if self.plan_small_batch(context, &mut loads).is_none() {
                 break;
             }
+            self.charge_preparations(now);
         }
-        while self.plan_large_batch(context, &mut loads).is_some() {}
+        while self.plan_large_batch(context, &mut loads).is_some() {
+            self.charge_preparations(now);
+        }
         self.check_at = (self.paths.values().map(|path| path.pace.next_batch_at))
-            .chain([self.next_batch_at])
+            .chain([self.next_batch_at, self.next_preparation_at])
             .filter(|&time| time > now)
             .fold(now + CHECK_INTERVAL, Instant::min);
+    }
+
+    /// A connection uses its turn of the pace when its preparation starts, and not when it moves.
+    fn charge_preparations(&mut self, now: Instant) {
+        let cost = std::mem::take(&mut self.queue.preparation_cost);
+        self.next_batch_at += self.pacing_interval * cost.unit_count as u32;
+        self.next_preparation_at =
+            self.next_preparation_at.max(now - MAX_PACING_DEBT) + cost.interval;
     }
 
     fn poll_plans<H: SourceHost>(&mut self, context: &mut Context<'_, H>) {
@@ -505,7 +526,9 @@ impl Scheduler {
         if let Some(index) = drawn_index {
             *position = get_first_position(index, choice.worker_count) as u32;
         }
-        let needs_canary = choice.is_unproven && self.queue.count_ready() > limits.0;
+        let is_prepared = self.queue.has_prepared();
+        let needs_canary =
+            choice.is_unproven && self.queue.count_ready() > limits.0 && !is_prepared;
         if needs_canary {
             *position = self.queue.find_canary(context.host, *position)?;
             limits.0 = 1;
@@ -513,7 +536,10 @@ impl Scheduler {
         let mut pacing_interval = self.pacing_interval;
         let (mut keys, byte_count) = if hottest_cost.is_some() && !needs_canary {
             self.queue.take_hottest(context).unwrap_or_default()
-        } else if !needs_canary && let Some(batch) = self.queue.take_awaited(context) {
+        } else if !needs_canary
+            && !is_prepared
+            && let Some(batch) = self.queue.take_awaited(context)
+        {
             // Only capacity paces these groups, because joins can outnumber the configured pace.
             pacing_interval = (context.shared.capacity).compute_handoff_interval(context.now);
             batch
@@ -536,8 +562,16 @@ impl Scheduler {
                 _ => true,
             },
         );
+        if self.queue.preparation_cost.unit_count > 0
+            && self.paths.get(&choice.server_id)?.refusal.is_none()
+        {
+            // The drain waits for its connections, and not for this target.
+            self.progress_at = context.now;
+        }
         if let Some(&key) = keys.first() {
-            self.next_batch_at += pacing_interval * keys.len() as u32;
+            if !is_prepared {
+                self.next_batch_at += pacing_interval * keys.len() as u32;
+            }
             self.latest_batch_at =
                 context.now + context.shared.capacity.max_source_interval * keys.len() as u32;
             let spares = &self.paths.get(&choice.server_id)?.spares;
@@ -600,7 +634,10 @@ impl Scheduler {
         context: &mut Context<'_, H>,
         loads: &mut Loads,
     ) -> Option<()> {
-        let &(size, key) = self.queue.large.first()?;
+        let &(needs_turn, size, key) = self.queue.large.first()?;
+        if needs_turn && context.now < self.next_preparation_at {
+            return None;
+        }
         let min_cpu = compute_batch_cost(context, &[key], size).cpu;
         let retry_target = (context.health).poll_retry_target(context.now, key);
         let choice = self.choose_target(context, loads, (Purpose::Large, min_cpu), retry_target)?;
@@ -625,6 +662,10 @@ impl Scheduler {
         let can_fit = size < config.max_offer_bytes;
         if can_fit && stall <= config.stall_budget * 2 / 3 {
             self.queue.large.pop_first();
+            if let Candidate::Busy { snapshot_size } = context.host.check_candidate(key) {
+                self.queue.prepare(context, key, snapshot_size);
+                return Some(());
+            }
             self.add_plan(
                 context,
                 loads,

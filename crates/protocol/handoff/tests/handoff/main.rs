@@ -10,5 +10,6 @@ mod lookup;
 mod messages;
 mod model;
 mod network;
+mod preparation;
 mod recalls;
 mod worker;

@@ -69,6 +69,9 @@ pub struct Worker {
     /// How far the clock advances in a freeze, and the number of freezes.
     pub save_time: Duration,
     pub freeze_count: usize,
+    /// If set, each connection is busy until this long after its entry in `preparation_times`.
+    pub call_duration: Option<Duration>,
+    pub preparation_times: BTreeMap<ConnectionKey, Instant>,
 }
 
 /// Snapshot bytes that depend on the key and their offset, so a misplaced fragment shows.
@@ -214,10 +217,17 @@ impl SourceHost for Worker {
         {
             None => Candidate::Gone,
             Some(entry) if self.now < entry.movable_at => Candidate::Delayed(Refusal::Cooldown),
-            Some(entry) => Candidate::Movable {
-                snapshot_size: entry.snapshot_size,
-            },
+            Some(entry) => {
+                let can_freeze = self.call_duration.is_none_or(|duration| {
+                    (self.preparation_times.get(&key)).is_some_and(|it| self.now >= *it + duration)
+                });
+                Candidate::new(can_freeze, entry.snapshot_size)
+            }
         }
+    }
+
+    fn prepare_freeze(&mut self, key: ConnectionKey, _: Option<WorkerId>) {
+        self.preparation_times.entry(key).or_insert(self.now);
     }
 
     fn get_usage(&mut self, key: ConnectionKey) -> Usage {
@@ -234,6 +244,7 @@ impl SourceHost for Worker {
     fn freeze(&mut self, key: ConnectionKey, _target: ServerId) -> Result<((), Snapshot), Refusal> {
         self.now += self.save_time;
         self.freeze_count += 1;
+        self.preparation_times.remove(&key);
         self.transitions.push((key, Transition::Stopped));
         let entry = self.change_role(key, Role::Running, Role::Frozen);
         Ok((

@@ -30,6 +30,33 @@ pub(crate) struct Access<'a, State> {
 }
 
 impl<A: Application> Core<A> {
+    /// Calls `prepare_freeze` or `cancel_freeze` for the running connection `key`, if `is_preparing`
+    /// differs from its previous value.
+    pub(crate) fn set_preparing_freeze(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        is_preparing: bool,
+    ) {
+        let Some(slot) = self.table.find_by_key(key) else {
+            return;
+        };
+        if (self.table.get(slot)).is_some_and(|it| it.metadata.is_preparing_freeze != is_preparing)
+        {
+            self.isolate_panic(now, slot, |core| {
+                core.call_application(now, slot, |application, state, handle| {
+                    handle.metadata.is_preparing_freeze = is_preparing;
+                    match is_preparing {
+                        true => application.prepare_freeze(state, handle),
+                        false => application.cancel_freeze(state, handle),
+                    }
+                });
+            });
+            self.event_count += 1;
+            self.schedule(slot);
+        }
+    }
+
     /// Calls [`Application::poll`], and returns its deadline.
     pub(crate) fn poll_application(
         &mut self,

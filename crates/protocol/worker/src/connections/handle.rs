@@ -63,6 +63,10 @@ impl application::Connection for ConnectionHandle<'_> {
         self.transport.set_input_held(false);
     }
 
+    fn is_preparing_freeze(&self) -> bool {
+        self.metadata.is_preparing_freeze
+    }
+
     fn round_trip_time(&self) -> Duration {
         self.transport.round_trip_time()
     }

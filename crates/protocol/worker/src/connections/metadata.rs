@@ -23,6 +23,8 @@ pub(crate) struct Metadata {
     pub(crate) saved_state_size: u32,
     /// Whether the slot is in the queue of connections that may have output.
     pub(crate) is_scheduled: bool,
+    /// The application has had `prepare_freeze`, and no `cancel_freeze` since.
+    pub(crate) is_preparing_freeze: bool,
     /// The application has closed the connection, and so gives up its unread input.
     pub(super) is_input_discarded: bool,
     pub(super) close_state: Option<Box<CloseState>>,
@@ -73,6 +75,7 @@ impl Metadata {
             sent_at: Instant::default(),
             saved_state_size: 0,
             is_scheduled: false,
+            is_preparing_freeze: false,
             is_input_discarded: false,
             close_state: None,
             account: Account::default(),

@@ -74,6 +74,8 @@ pub(crate) struct Core<A: Application> {
     pub(crate) scratch: Box<[u8]>,
     /// How many events the application has been given.
     pub(crate) event_count: u64,
+    /// The connections and groups that prepare a freeze, and may have had a callback.
+    pub(crate) changed_preparations: Vec<ConnectionKey>,
     pub(crate) counters: Counters,
     pub(crate) query_panics: QueryPanics,
     /// See [`ConnectionStatus::last_input_progress`](quic_handoff_worker_messages::ConnectionStatus::last_input_progress).
@@ -119,6 +121,7 @@ impl<A: Application> Core<A> {
             meter: Meter::new(now),
             scratch: vec![0; MAX_DATAGRAM_SIZE].into(),
             event_count: 0,
+            changed_preparations: Vec::new(),
             counters: Counters::default(),
             last_input_progress: None,
             query_panics: Default::default(),

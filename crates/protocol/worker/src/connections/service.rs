@@ -180,8 +180,13 @@ impl<A: Application> Core<A> {
         self.isolate_panic(now, slot, |core| {
             let event_count = core.event_count;
             core.dispatch_events(now, slot);
-            if (core.table.get(slot)).is_some_and(|entry| entry.metadata.close_state.is_some()) {
-                core.advance_close(now, slot);
+            if let Some(Entry { metadata, .. }) = core.table.get(slot) {
+                if metadata.is_preparing_freeze {
+                    core.changed_preparations.push(metadata.key);
+                }
+                if metadata.close_state.is_some() {
+                    core.advance_close(now, slot);
+                }
             }
             if core.event_count != event_count {
                 core.flush_before_replies();

@@ -268,10 +268,15 @@ impl<A: Application> Groups<A> {
         self.keys_by_member.insert(key, group_key);
         let result = self.call_group(core, now, group_key, |group, members| {
             members.add_member(key);
-            (group.join(members, key)).inspect_err(|_| members.remove_member(key))
+            (group.join(members, key))
+                .map(|()| members.get_metadata().is_preparing_freeze)
+                .inspect_err(|_| members.remove_member(key))
         });
         match result {
-            Some(Ok(())) => core.send_notice(now, key, Notice::Joined),
+            Some(Ok(is_preparing_freeze)) => {
+                core.set_preparing_freeze(now, key, is_preparing_freeze);
+                core.send_notice(now, key, Notice::Joined);
+            }
             Some(Err(reason)) => {
                 self.keys_by_member.remove(&key);
                 self.fail_join(core, now, key, JoinError::Refused(&reason));

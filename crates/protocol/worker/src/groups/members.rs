@@ -49,6 +49,9 @@ impl<A: Application> Groups<A> {
         let result = catch_unwind(AssertUnwindSafe(|| action(&mut *group, &mut handle))).ok();
         let (entry, panicked_slots) = (handle.entry, handle.connections.panicked_slots);
         entry.group = Some(group);
+        if entry.metadata.is_preparing_freeze {
+            core.changed_preparations.push(key);
+        }
         let timer = entry.metadata.application_timer;
         if timer != previous_timer {
             self.timers.remove(&(previous_timer, key));
@@ -111,6 +114,10 @@ impl<State> Members<State> for GroupHandle<'_, State> {
 
     fn set_timer(&mut self, deadline: Option<Duration>) {
         (self.entry.metadata).set_application_timer(self.connections.now(), deadline);
+    }
+
+    fn is_preparing_freeze(&self) -> bool {
+        self.entry.metadata.is_preparing_freeze
     }
 
     fn keys(&self) -> &[ConnectionKey] {

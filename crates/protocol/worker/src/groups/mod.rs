@@ -334,6 +334,7 @@ impl<A: Application> Groups<A> {
             });
             self.keys_by_member.remove(&member);
             core.send_notice(now, member, Notice::Left);
+            core.set_preparing_freeze(now, member, false);
         }
     }
 

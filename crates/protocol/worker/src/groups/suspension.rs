@@ -49,6 +49,42 @@ impl<A: Application> Groups<A> {
         size.max(entry.metadata.saved_state_size as usize)
     }
 
+    /// Whether [`Group::can_freeze`] of the running group `key` is `false`.
+    pub(crate) fn is_busy(&self, key: ConnectionKey) -> bool {
+        let group = self.entries.get(&key).and_then(|it| it.group.as_ref());
+        // The check before the freeze repeats the call, and ends the group if it panics.
+        group.is_some_and(|it| catch_unwind(AssertUnwindSafe(|| !it.can_freeze())).unwrap_or(false))
+    }
+
+    /// Like [`Core::set_preparing_freeze`], for a lone connection, or for a group and its members.
+    pub(crate) fn set_preparing_freeze(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+        is_preparing: bool,
+    ) {
+        let Some(entry) = self.entries.get_mut(&key) else {
+            // A connection that has become a member follows its group.
+            if self.find_group(key).is_none() {
+                core.set_preparing_freeze(now, key, is_preparing);
+            }
+            return;
+        };
+        if entry.group.is_none() || entry.metadata.is_preparing_freeze == is_preparing {
+            return;
+        }
+        entry.metadata.is_preparing_freeze = is_preparing;
+        for &member in &entry.members {
+            core.set_preparing_freeze(now, member, is_preparing);
+        }
+        core.event_count += 1;
+        self.call_group(core, now, key, |group, members| match is_preparing {
+            true => group.prepare_freeze(members),
+            false => group.cancel_freeze(members),
+        });
+    }
+
     /// Whether the worker has a group called `name`, in any state.
     pub(crate) fn has_name(&self, name: &str) -> bool {
         self.keys_by_name.contains_key(&NameHash::new(name))

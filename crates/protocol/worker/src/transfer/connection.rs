@@ -61,15 +61,15 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             }
             _ if time < metadata.cooldown_end => Candidate::Delayed(Refusal::Cooldown),
             ApplicationSession::Established(state) if connection.can_freeze() => {
-                let estimate_size = || {
-                    (application.can_freeze(state)).then(|| application.estimate_state_size(state))
+                let query = || {
+                    let can_freeze = application.can_freeze(state);
+                    (can_freeze, application.estimate_state_size(state))
                 };
-                match catch_unwind(AssertUnwindSafe(estimate_size)) {
-                    Ok(Some(state_size)) => Candidate::Movable {
-                        snapshot_size: connection.estimate_snapshot_size()
-                            + state_size.max(metadata.saved_state_size as usize),
-                    },
-                    Ok(None) => Candidate::Delayed(Refusal::ApplicationDelayed),
+                match catch_unwind(AssertUnwindSafe(query)) {
+                    Ok((can_freeze, state_size)) => {
+                        let state_size = state_size.max(metadata.saved_state_size as usize);
+                        Candidate::new(can_freeze, connection.estimate_snapshot_size() + state_size)
+                    }
                     Err(_) => {
                         self.core.close_after_panic(self.now, slot);
                         Candidate::Gone

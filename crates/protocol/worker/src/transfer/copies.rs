@@ -37,6 +37,8 @@ pub(crate) struct Copies {
 }
 
 pub(crate) struct OutgoingCopy {
+    /// The connection or group whose freeze follows the copy.
+    pub(super) unit: ConnectionKey,
     pub(super) is_group: bool,
     /// The members whose keys have not been read.
     pub(super) pending_members: Vec<ConnectionKey>,

@@ -36,16 +36,15 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         }
         let members = self.groups.get_members(key).to_vec();
         let saved_size = metadata.saved_state_size as usize;
-        let size = self
-            .groups
-            .call_group(self.core, self.now, key, |group, _| {
-                (group.can_freeze()).then(|| group.estimate_state_size())
-            });
-        let mut total_size = match size {
-            Some(Some(size)) => size.max(saved_size),
-            Some(None) => return Candidate::Delayed(Refusal::ApplicationDelayed),
+        let result = (self.groups).call_group(self.core, self.now, key, |group, _| {
+            (
+                group.can_freeze(),
+                group.estimate_state_size().max(saved_size),
+            )
+        });
+        let Some((mut can_freeze, mut total_size)) = result else {
             // Its panic has ended it.
-            None => return Candidate::Gone,
+            return Candidate::Gone;
         };
         for (index, &member) in members.iter().enumerate() {
             self.core.table.prefetch_members(&members, index);
@@ -57,14 +56,16 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
                 Candidate::Movable { snapshot_size } => {
                     total_size += snapshot_size + MEMBER_OVERHEAD
                 }
+                Candidate::Busy { snapshot_size } => {
+                    total_size += snapshot_size + MEMBER_OVERHEAD;
+                    can_freeze = false;
+                }
                 Candidate::Delayed(reason) => return Candidate::Delayed(reason),
                 // It has just closed, and leaves before the freeze.
                 Candidate::Gone => {}
             }
         }
-        Candidate::Movable {
-            snapshot_size: total_size + MAX_GROUP_NAME_LENGTH,
-        }
+        Candidate::new(can_freeze, total_size + MAX_GROUP_NAME_LENGTH)
     }
 
     /// Like [`SourceHost::freeze`], for a group or for a connection that may be joining one.

@@ -9,6 +9,7 @@ mod owner_history;
 mod parts;
 mod peer_host;
 mod precopy;
+mod preparation;
 mod saved_state;
 mod snapshot;
 mod source_host;
@@ -24,6 +25,7 @@ use rustc_hash::FxHashMap;
 use self::copies::Copies;
 pub(crate) use self::owner_history::OwnerHistory;
 use self::parts::SnapshotParts;
+use self::preparation::Preparations;
 pub(crate) use self::snapshot::build_snapshot;
 use self::unit::{FrozenUnit, PreparedUnit};
 use crate::admission::Admission;
@@ -36,6 +38,7 @@ pub(crate) struct Transfers<A: Application> {
     pub(crate) descriptor: Descriptor,
     copies: Copies,
     parts: SnapshotParts<A::State>,
+    pub(crate) preparations: Preparations,
     pub(crate) owner_history: OwnerHistory,
     pub(crate) last_commit: Option<Instant>,
     /// The connections that have arrived while they may have had an ID of a key that is not active.
@@ -50,6 +53,7 @@ impl<A: Application> Transfers<A> {
             descriptor,
             copies: Copies::default(),
             parts: SnapshotParts::default(),
+            preparations: Preparations::default(),
             owner_history,
             last_commit: None,
             old_key_activation_count: 0,

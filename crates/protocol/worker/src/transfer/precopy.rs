@@ -51,6 +51,7 @@ impl<A: Application> Transfers<A> {
             count_connection_bytes(groups, core, key) > 0 || core.table.has_many_streams(key)
         });
         let copy = OutgoingCopy {
+            unit,
             is_group: groups.is_group(unit),
             pending_members,
             connections: keys

@@ -28,6 +28,15 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
         }
     }
 
+    fn prepare_freeze(&mut self, key: ConnectionKey, balancing_target: Option<WorkerId>) {
+        (self.transfers.preparations).renew(self.now, key, balancing_target);
+        (self.groups).set_preparing_freeze(self.core, self.now, key, true);
+    }
+
+    fn cancel_freeze(&mut self, key: ConnectionKey) {
+        (self.transfers).cancel_preparation(self.core, self.groups, self.now, key);
+    }
+
     fn get_usage(&mut self, key: ConnectionKey) -> Usage {
         self.groups.compute_usage(self.core, self.now, key)
     }
@@ -65,12 +74,14 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
     }
 
     fn resume(&mut self, key: ConnectionKey, frozen: Self::Frozen, frozen_for: Duration) {
-        let frozen = match frozen {
-            Unit::Connection(connection) => connection,
-            Unit::Group(group) => return self.resume_group(key, group, frozen_for),
-        };
-        tracing::debug!(connection = %key, ?frozen_for, "handoff aborted");
-        self.resume_connection(frozen, compute_cooldown(frozen_for));
+        match frozen {
+            Unit::Connection(connection) => {
+                tracing::debug!(connection = %key, ?frozen_for, "handoff aborted");
+                self.resume_connection(connection, compute_cooldown(frozen_for));
+            }
+            Unit::Group(group) => self.resume_group(key, group, frozen_for),
+        }
+        self.cancel_freeze(key);
     }
 
     fn mark_output(&mut self) -> u64 {
@@ -89,6 +100,7 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
     }
 
     fn commit(&mut self, key: ConnectionKey, frozen: Self::Frozen, target: WorkerId) -> Duration {
+        self.transfers.preparations.remove(key);
         let frozen = match frozen {
             Unit::Connection(connection) => connection,
             Unit::Group(group) => return self.commit_group(key, group, target),

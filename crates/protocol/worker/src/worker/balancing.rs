@@ -137,7 +137,7 @@ impl<A: Application> Worker<A> {
             };
             let (protocols, host) = &mut self.borrow_protocols(now, output);
             selected.retain(|&(key, _)| {
-                matches!(host.check_candidate(key), Candidate::Movable { snapshot_size } if snapshot_size <= MAX_SNAPSHOT_SIZE)
+                matches!(host.check_candidate(key), Candidate::Movable { snapshot_size } | Candidate::Busy { snapshot_size } if snapshot_size <= MAX_SNAPSHOT_SIZE)
             });
             let (keys, loads): (Vec<_>, Vec<_>) = selected.into_iter().unzip();
             (balancer.shares).record_move(

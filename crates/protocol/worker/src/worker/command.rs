@@ -152,6 +152,7 @@ impl<A: Application> Worker<A> {
                 let entries = self.core.table.iter();
                 self.drain_close_count +=
                     entries.filter(|(_, it)| is_open(&it.phase)).count() as u64;
+                (self.transfers).cancel_preparations(&mut self.core, &mut self.groups, now);
                 self.groups.end_groups(&mut self.core);
                 self.update_connections(|entry| {
                     if let Phase::Running(connection, session) = &mut entry.phase {
@@ -192,6 +193,7 @@ impl<A: Application> Worker<A> {
             DrainCommand::SetTargets(targets) => self.protocols.handoff.set_targets(&targets),
             DrainCommand::Cancel => {
                 self.protocols.cancel_drain();
+                (self.transfers).cancel_preparations(&mut self.core, &mut self.groups, now);
                 let ended = self
                     .core
                     .table
@@ -203,7 +205,10 @@ impl<A: Application> Worker<A> {
                     }
                 }
             }
-            DrainCommand::Pause => self.protocols.handoff.pause_drain(),
+            DrainCommand::Pause => {
+                self.protocols.handoff.pause_drain();
+                (self.transfers).cancel_preparations(&mut self.core, &mut self.groups, now);
+            }
         }
     }
 

@@ -210,6 +210,13 @@ impl<A: Application> Worker<A> {
         self.poll_groups(now, output);
         let core = &mut self.core;
         core.serve_scheduled(now, core.get_max_turn_count(), output);
+        if !core.changed_preparations.is_empty()
+            || self.transfers.preparations.next_timeout() <= now
+        {
+            let (protocols, host) = &mut self.borrow_protocols(now, output);
+            host.poll_preparations(protocols);
+        }
+        let core = &mut self.core;
         core.flush_application();
         (core.egress).flush_due(now, self.receiver.congestion_mut(), output);
         // An event that came after the application's poll may have given it more work.
@@ -230,6 +237,7 @@ impl<A: Application> Worker<A> {
             .min(self.groups.next_group_timeout(core))
             .min(core.forwarder.next_timeout())
             .min(self.registrations.next_timeout())
+            .min(self.transfers.preparations.next_timeout())
             .min(self.protocols.next_timeout())
     }
 

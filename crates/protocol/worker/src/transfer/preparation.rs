@@ -1,0 +1,165 @@
+//! Lets the application finish its work for a connection or group that is about to move.
+//!
+//! A preparation is a lease, which each attempt to move the unit renews. So it ends however its move is
+//! dropped (`journal/prepare-freeze.md`).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use quic_handoff_application::Application;
+use quic_handoff_handoff::{Candidate, MoveReason};
+use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
+use rustc_hash::FxHashMap;
+
+use super::{Protocols, Transfers, WorkerHost};
+use crate::connections::{Core, Phase};
+use crate::groups::Groups;
+use crate::output::Output;
+
+/// It exceeds the retry interval of a drain, a join, a recall and the move of an unreached client.
+const LEASE_DURATION: Duration = Duration::from_millis(500);
+/// Balancing does not retry its moves.
+const BALANCING_LEASE_DURATION: Duration = Duration::from_secs(2);
+/// After this time the application starts its deferred work, even if the attempts go on.
+const MAX_DURATION: Duration = Duration::from_secs(5);
+/// The extension of an expired lease whose unit is frozen, or is being copied.
+const TRANSFER_EXTENSION: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct Preparations {
+    entries: FxHashMap<ConnectionKey, Preparation>,
+    expirations: BTreeSet<(Instant, ConnectionKey)>,
+}
+
+struct Preparation {
+    expires_at: Instant,
+    /// The upper bound of renewals.
+    deadline: Instant,
+    /// The index of the first member that was busy at the latest check, or `None` once the unit is
+    /// ready. A check continues there, so that a callback costs no pass over the group.
+    busy_index: Option<usize>,
+    balancing_target: Option<WorkerId>,
+}
+
+impl Preparations {
+    pub(crate) fn next_timeout(&self) -> Instant {
+        (self.expirations.first()).map_or(Instant::NEVER, |first| first.0)
+    }
+
+    /// Starts or extends the lease of the busy unit `key`.
+    pub(super) fn renew(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        balancing_target: Option<WorkerId>,
+    ) {
+        let deadline = self.remove(key).unwrap_or(now + MAX_DURATION);
+        let duration = balancing_target.map_or(LEASE_DURATION, |_| BALANCING_LEASE_DURATION);
+        let preparation = Preparation {
+            expires_at: deadline.min(now + duration),
+            deadline,
+            busy_index: Some(0),
+            balancing_target,
+        };
+        self.expirations.insert((preparation.expires_at, key));
+        self.entries.insert(key, preparation);
+    }
+
+    fn set_expiration(&mut self, key: ConnectionKey, expires_at: Instant) {
+        if let Some(preparation) = self.entries.get_mut(&key) {
+            self.expirations.remove(&(preparation.expires_at, key));
+            preparation.expires_at = expires_at;
+            self.expirations.insert((expires_at, key));
+        }
+    }
+
+    /// Returns the deadline of the preparation of `key`, if it had one.
+    pub(super) fn remove(&mut self, key: ConnectionKey) -> Option<Instant> {
+        let preparation = self.entries.remove(&key)?;
+        self.expirations.remove(&(preparation.expires_at, key));
+        Some(preparation.deadline)
+    }
+}
+
+impl<A: Application> Transfers<A> {
+    /// Ends the preparations of all running units. A move that is still needed starts its own again.
+    pub(crate) fn cancel_preparations(
+        &mut self,
+        core: &mut Core<A>,
+        groups: &mut Groups<A>,
+        now: Instant,
+    ) {
+        for (_, key) in self.preparations.expirations.clone() {
+            if !is_frozen(core, groups, key) {
+                self.cancel_preparation(core, groups, now, key);
+            }
+        }
+    }
+
+    pub(super) fn cancel_preparation(
+        &mut self,
+        core: &mut Core<A>,
+        groups: &mut Groups<A>,
+        now: Instant,
+        key: ConnectionKey,
+    ) {
+        if self.preparations.remove(key).is_some() {
+            groups.set_preparing_freeze(core, now, key, false);
+        }
+    }
+}
+
+impl<A: Application, O: Output> WorkerHost<'_, A, O> {
+    /// Continues the moves of the units that have become ready, and ends the expired preparations.
+    pub(crate) fn poll_preparations(&mut self, protocols: &mut Protocols<A::State>) {
+        let now = self.now;
+        let mut balancing_moves = Vec::new();
+        for changed_key in std::mem::take(&mut self.core.changed_preparations) {
+            let key = self.groups.find_group(changed_key).unwrap_or(changed_key);
+            if let Some(preparation) = self.poll_readiness(key) {
+                balancing_moves.extend(preparation.balancing_target.map(|it| (it, key)));
+                (self.transfers.preparations).set_expiration(key, now + LEASE_DURATION);
+                protocols.handoff.handle_prepared(key);
+                self.groups.wake_join(key);
+            }
+        }
+        for (target, key) in balancing_moves {
+            protocols.move_connections(now, MoveReason::Balance, target, &[key], self);
+        }
+        while let Some(&(expires_at, key)) = self.transfers.preparations.expirations.first()
+            && expires_at <= now
+        {
+            let mut copies = self.transfers.copies.outgoing.values();
+            if is_frozen(self.core, self.groups, key) || copies.any(|copy| copy.unit == key) {
+                (self.transfers.preparations).set_expiration(key, now + TRANSFER_EXTENSION);
+            } else {
+                (self.transfers).cancel_preparation(self.core, self.groups, now, key);
+            }
+        }
+    }
+
+    /// Returns the preparation of `key` if that unit has stopped being busy since the previous call.
+    fn poll_readiness(&mut self, key: ConnectionKey) -> Option<&Preparation> {
+        let mut index = self.transfers.preparations.entries.get(&key)?.busy_index?;
+        let mut is_busy = self.groups.is_busy(key) || self.is_connection_busy(key);
+        while !is_busy && let Some(&member) = self.groups.get_members(key).get(index) {
+            is_busy = self.is_connection_busy(member);
+            index += usize::from(!is_busy);
+        }
+        let preparation = self.transfers.preparations.entries.get_mut(&key)?;
+        preparation.busy_index = is_busy.then_some(index);
+        (!is_busy).then_some(preparation)
+    }
+
+    fn is_connection_busy(&mut self, key: ConnectionKey) -> bool {
+        let candidate = self.check_connection(key, Instant::NEVER);
+        matches!(candidate, Candidate::Busy { .. })
+    }
+}
+
+fn is_frozen<A: Application>(core: &mut Core<A>, groups: &Groups<A>, key: ConnectionKey) -> bool {
+    match core.table.get_by_key(key) {
+        Some(entry) => matches!(entry.phase, Phase::Suspended(_)),
+        None => groups.is_group(key) && groups.get_running_metadata(key).is_none(),
+    }
+}
