@@ -1,6 +1,6 @@
 //! Congestion control on emulated paths, with a quinn client in virtual time.
 //!
-//! `cargo bench -p quic-handoff-transport --bench paths`
+//! `cargo bench -p quic-handoff-transport --bench paths [-- FILTER]`
 
 #![expect(
     dead_code,
@@ -18,7 +18,7 @@ mod traffic;
 
 use std::time::Duration;
 
-use quic_handoff_transport::RecoveryConfig;
+use quic_handoff_transport::CongestionController::{Bbr, Cubic};
 
 use crate::bottleneck::{Network, Path, Report};
 
@@ -27,7 +27,6 @@ const PATH: Path = Path::new(30.0, 40);
 const DURATION: Duration = Duration::from_secs(15);
 
 fn main() {
-    let config = RecoveryConfig::default();
     println!(
         "Percent of the rate for each seed, percent dropped by the queue, datagram RTT (p50, p99)"
     );
@@ -49,14 +48,71 @@ fn main() {
         ("100 Mbit/s, 150 ms", Path::new(100.0, 150)),
         ("100 ms pause each 1 s", PATH.with_pauses(100, 1000)),
         ("aggregation of 20 ms", PATH.with_pauses(19, 20)),
+        (
+            "aggregation, 1% loss",
+            PATH.with_pauses(19, 20).with_loss(1.0),
+        ),
+        ("300 Mbit/s, 1 ms", Path::new(300.0, 1).with_queue(5)),
     ] {
-        print_row(name, |seed| {
-            Network::start_downloads(path, &[config], seed).run_for(DURATION)
-        });
+        for controller in [Bbr, Cubic] {
+            print_row(&format!("{name}: {controller:?}"), |seed| {
+                Network::start_downloads(path, &[controller], seed).run_for(DURATION)
+            });
+        }
+    }
+    for controller in [Bbr, Cubic] {
+        for (name, previous_path) in [
+            ("5 s after 20% loss", PATH.with_loss(20.0)),
+            ("5 s after a tenth of the rate", Path::new(3.0, 40)),
+            ("5 s after 3 times the rate", Path::new(90.0, 40)),
+        ] {
+            print_row(&format!("{name}: {controller:?}"), |seed| {
+                let mut network = Network::start_downloads(PATH, &[controller], seed);
+                network.run_for(Duration::from_secs(2));
+                network.set_path(previous_path);
+                network.run_for(Duration::from_secs(6));
+                network.set_path(PATH.with_queue(200));
+                network.run_for(Duration::from_secs(5))
+            });
+        }
+    }
+    for controller in [Bbr, Cubic] {
+        print_row(
+            &format!("5 s after 4 times the RTT: {controller:?}"),
+            |seed| {
+                let mut network = Network::start_downloads(PATH, &[controller], seed);
+                network.run_for(Duration::from_secs(2));
+                network.flows[0].pair.link.delay *= 4;
+                network.run_for(Duration::from_secs(5))
+            },
+        );
+    }
+    for (name, path) in [
+        ("6 packets", PATH.with_packet_queue(6)),
+        ("10 ms", PATH.with_queue(10)),
+        ("40 ms", PATH),
+        ("160 ms", PATH.with_queue(160)),
+        ("1 s", PATH.with_queue(1000)),
+        ("marks", PATH.with_marking(5)),
+    ] {
+        for controllers in [&[Bbr, Cubic][..], &[Bbr; 2], &[Cubic; 2], &[Bbr; 4]] {
+            print_row(&format!("shared, {name}: {controllers:?}"), |seed| {
+                let mut network = Network::connect(path, controllers, seed);
+                for flow_index in (0..controllers.len()).rev() {
+                    network.flows[flow_index].start_download();
+                    network.run_for(Duration::from_secs(2));
+                }
+                network.run_for(4 * DURATION)
+            });
+        }
     }
 }
 
 fn print_row(name: &str, run: impl Fn(u64) -> Report + Sync) {
+    let filter = std::env::args().nth(1).filter(|it| it != "--bench");
+    if !name.contains(&filter.unwrap_or_default()) {
+        return;
+    }
     let run = &run;
     let reports = std::thread::scope(|scope| {
         (SEEDS.map(|seed| scope.spawn(move || run(seed)))).map(|thread| thread.join().unwrap())

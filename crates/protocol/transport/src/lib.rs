@@ -42,6 +42,6 @@ pub use error::{ErrorCode, TransportError};
 pub use packet::{DatagramHeader, PacketKind};
 pub use prefetch::prefetch_value;
 pub use quic_handoff_types::{DatagramError, Incoming, StreamError};
-pub use recovery::RecoveryConfig;
+pub use recovery::{CongestionController, RecoveryConfig};
 pub use streams::{CopyProgress, RetainedStreams, StreamConfig, StreamCopy};
 pub use tls::{ClientAuthentication, Identity, TlsSettings};

@@ -48,5 +48,5 @@ pub use site_credentials::{SiteCredentialFiles, SiteCredentials};
 pub use site_files::SiteFiles;
 pub use staged_file::{StagedFile, write_public_file, write_secret_file};
 pub use state_directory::find_state_directory;
-pub use tuning::{HandoffConfig, TransportConfig};
+pub use tuning::{CongestionController, HandoffConfig, TransportConfig};
 pub use xdp::{FastPathConfig, XdpConfig};

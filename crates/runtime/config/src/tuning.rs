@@ -83,6 +83,8 @@ pub struct TransportConfig {
     pub key_update_interval: Option<u64>,
     /// `max_udp_payload_size`.
     pub max_udp_payload_size: Option<u16>,
+    /// The congestion control algorithm.
+    pub congestion_controller: Option<CongestionController>,
     /// Whether packets are marked as ECN-capable.
     pub ecn: Option<bool>,
     /// Whether clients that support the ACK frequency extension are asked for fewer ACKs.
@@ -98,6 +100,16 @@ pub struct TransportConfig {
     pub stream_receive_window: Option<u64>,
     /// The flow control window of one connection, in bytes.
     pub connection_receive_window: Option<u64>,
+}
+
+/// A value of `transport.congestion_controller`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CongestionController {
+    /// BBR version 3.
+    Bbr,
+    /// CUBIC with HyStart++.
+    Cubic,
 }
 
 impl TransportConfig {

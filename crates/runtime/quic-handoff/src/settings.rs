@@ -12,7 +12,9 @@ use quic_handoff_controller::{Capabilities, ControllerConfig, DrainPolicy, Envir
 use quic_handoff_io::read_clock;
 use quic_handoff_membership::{MemberInfo, MembershipConfig};
 use quic_handoff_routing::{Endpoint, IdKeyring, Incarnation, Role, SiteKeyring};
-use quic_handoff_transport::{ClientAuthentication, Identity, ServerConfig, TlsSettings};
+use quic_handoff_transport::{
+    ClientAuthentication, CongestionController, Identity, ServerConfig, TlsSettings,
+};
 use quic_handoff_types::{KeyringFingerprints, WorkerId};
 use quic_handoff_worker::WorkerConfig;
 use quic_handoff_worker_messages::{Command, WorkerLimits};
@@ -338,6 +340,13 @@ fn create_transport_config(
     apply_override(
         &mut transport.key_update_interval,
         overrides.key_update_interval,
+    );
+    apply_override(
+        &mut transport.recovery.congestion_controller,
+        (overrides.congestion_controller).map(|controller| match controller {
+            quic_handoff_config::CongestionController::Bbr => CongestionController::Bbr,
+            quic_handoff_config::CongestionController::Cubic => CongestionController::Cubic,
+        }),
     );
     apply_override(&mut transport.recovery.is_ecn_enabled, overrides.ecn);
     apply_override(

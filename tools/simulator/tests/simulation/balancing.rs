@@ -125,7 +125,10 @@ fn connections_with_large_buffers_stay_on_their_workers() {
     let mut scenario = create_large_node(1, Ingress::Relay);
     (scenario.workload, scenario.client_count) = (Workload::parse(text).unwrap(), 8);
     set_cost_at(&mut scenario, 2_500, COST);
-    assert_eq!(count_freezes(&run_lossless(&scenario)), 0);
+    // The downloads then complete without their rate limit, which empties the buffers.
+    let log = run_lossless(&scenario).log;
+    let (download_log, _) = log.split_once("clients finish").unwrap();
+    assert!(!download_log.contains("reaches frozen"), "{log}");
 }
 
 #[test]

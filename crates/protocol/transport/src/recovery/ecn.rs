@@ -102,6 +102,10 @@ impl EcnValidator {
         counts.ce > previous.ce
     }
 
+    pub fn congested_round_count(&self) -> u8 {
+        self.congested_round_count
+    }
+
     /// Counts a round trip that has reported congestion. Returns whether that ends the marking, because
     /// the path marks every packet ([RFC 9000 §A.4](https://www.rfc-editor.org/rfc/rfc9000#appendix-A.4)).
     pub fn count_congested_round(&mut self) -> bool {

@@ -8,9 +8,9 @@ use quic_handoff_types::mutation::Mutation;
 
 use super::loss_detection::{LONG_PTO_MICROS, MAX_PTO_COUNT, PERSISTENT_CONGESTION_THRESHOLD};
 use super::{
-    CONTROL_RESERVE, Cubic, EcnValidator, LossHistory, MAX_ACK_DELAY_EXPONENT,
-    MAX_ACK_DELAY_MICROS, MTU_PROBE, MtuDiscovery, Pacer, PacketSpace, ReceivedPackets, Recovery,
-    RecoveryConfig, RttEstimator, SentPackets, Space,
+    Bbr, CONTROL_RESERVE, CongestionController, Cubic, EcnValidator, LossHistory,
+    MAX_ACK_DELAY_EXPONENT, MAX_ACK_DELAY_MICROS, MTU_PROBE, MtuDiscovery, Pacer, PacketSpace,
+    ReceivedPackets, Recovery, RecoveryConfig, RttEstimator, SentPackets, Space,
 };
 
 impl Recovery {
@@ -26,7 +26,9 @@ impl Recovery {
             application: PacketSpace { sent, received },
             handshake,
             rtt,
+            controller: _,
             congestion,
+            model,
             loss_history,
             pacer,
             ecn,
@@ -58,6 +60,7 @@ impl Recovery {
             congestion: Some(congestion.to_snapshot(frozen_at)),
             loss_history: (loss_history.as_ref())
                 .map(|history| history.to_snapshot(sent.next_number, frozen_at)),
+            bbr: model.as_ref().map(|model| model.to_snapshot(frozen_at)),
             ecn: Some(ecn.to_snapshot()),
             mtu: Some(mtu.to_snapshot()),
             pacer_tokens: pacer.count_tokens(frozen_at, self.get_pacing_rate()),
@@ -84,6 +87,7 @@ impl Recovery {
             ref received,
             ref rtt,
             ref congestion,
+            ref bbr,
             ref loss_history,
             ref ecn,
             ref mtu,
@@ -158,6 +162,11 @@ impl Recovery {
                     LossHistory::from_snapshot(saved, sent.next_number, base).map(Box::new)
                 })
                 .transpose()?,
+            controller: config.congestion_controller,
+            model: (bbr.as_ref())
+                .filter(|_| config.congestion_controller == CongestionController::Bbr)
+                .map(|saved| Bbr::from_snapshot(saved, base).map(Box::new))
+                .transpose()?,
             pacer: Pacer::new(base, pacer_tokens),
             ecn: EcnValidator::from_snapshot(
                 require_present(ecn, "recovery.ecn")?,
@@ -207,10 +216,7 @@ impl Recovery {
             space.sent.shift_times(shift, frozen_for);
             space.received.resume(shift, frozen_for);
         }
-        self.congestion.shift_times(shift);
-        if let Some(history) = &mut self.loss_history {
-            history.shift_times(shift);
-        }
+        self.resume_congestion_control(shift);
         self.rtt_sample_floor = self.application.sent.next_number;
         self.pacer = Pacer::new(now, self.pacer.count_tokens(base, self.get_pacing_rate()));
         // The first packet has the new connection IDs. Neither a held ACK that reports a loss, nor a

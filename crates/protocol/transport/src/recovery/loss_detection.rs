@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use quic_handoff_types::Instant;
 
+use super::congestion::AckEvent;
 use super::loss_history::Reordering;
 use super::mtu::BASE_MTU;
 use super::sent_packets::{ACK_ELICITING, ECT0, IN_FLIGHT, MTU_PROBE, SentPacket};
 use super::{
     BLACK_HOLE_PTO_COUNT, Outcome, PacketSpace, REQUESTED_ACK_DELAY, Recovery, SentFrame, Space,
-    measure_age, select_space, subtract_age,
+    measure_age, select_space,
 };
 use crate::error::TransportError;
 use crate::frame::Ack;
@@ -30,13 +31,10 @@ const SPURIOUS_LOSS_PTO_COUNT: u32 = 2;
 /// What one ACK frame newly acknowledged.
 #[derive(Default)]
 struct AckSummary {
-    /// The send time of the latest packet.
-    latest_sent_at: Option<Instant>,
+    has_packet: bool,
     includes_largest: bool,
     includes_ack_eliciting: bool,
     marked_count: u64,
-    /// Bytes that were sent after the latest recovery period began.
-    growth_bytes: u64,
     ack_end: u64,
 }
 
@@ -59,17 +57,24 @@ impl Recovery {
             return Ok(());
         };
         let is_largest_new = state.sent.largest_acked < Some(ack.largest);
-        let mut summary = AckSummary::default();
+        let (mut summary, mut event) = (AckSummary::default(), AckEvent::default());
         let on_packet = |packet: &SentPacket| {
-            summary.latest_sent_at = summary.latest_sent_at.max(Some(packet.sent_at));
+            summary.has_packet = true;
+            event.number = event.number.max(packet.number);
+            event.sent_at = event.sent_at.max(packet.sent_at);
             summary.includes_largest |= packet.number == ack.largest;
             summary.includes_ack_eliciting |= packet.has_any(ACK_ELICITING);
             summary.marked_count += u64::from(packet.has_any(ECT0));
             summary.ack_end = summary.ack_end.max(packet.ack_end);
             if packet.has_any(IN_FLIGHT) {
-                self.bytes_in_flight -= u64::from(packet.size);
+                let size = u64::from(packet.size);
+                self.bytes_in_flight -= size;
+                event.acked_bytes += size;
                 if !self.congestion.is_in_recovery(packet.sent_at) {
-                    summary.growth_bytes += u64::from(packet.size);
+                    event.growth_bytes += size;
+                }
+                if packet.number >= self.rtt_sample_floor {
+                    event.sampled_bytes += size;
                 }
             }
             self.mtu
@@ -85,69 +90,50 @@ impl Recovery {
         state.received.confirm_report(summary.ack_end);
         let has_loss_candidate = state.sent.get_loss_deadline(Duration::default).is_some();
         if space == Space::Application && self.loss_history.is_some() {
-            self.detect_spurious_losses(ack, received_at);
+            self.detect_spurious_losses(ack, received_at, now);
         }
-        let mut has_rtt_sample = false;
-        if let Some(sent_at) = summary.latest_sent_at {
-            has_rtt_sample = summary.includes_largest
-                && summary.includes_ack_eliciting
-                && self.sample_rtt(space, ack, now, measure_age(sent_at, received_at));
+        if summary.has_packet {
+            if summary.includes_largest && summary.includes_ack_eliciting {
+                let micros = measure_age(event.sent_at, received_at);
+                event.rtt_micros = self.sample_rtt(space, ack, now, micros);
+            }
             self.pto_count = 0;
             if space == Space::Application
                 && is_largest_new
                 && self.ecn.validate_counts(ack.ecn, summary.marked_count)
             {
-                self.handle_congestion_mark(now, sent_at);
+                self.report_congestion_mark(now, event.sent_at);
             }
         }
         if has_loss_candidate {
             self.detect_losses(space, now, sink);
         }
-        // An underused window does not grow: https://www.rfc-editor.org/rfc/rfc9002#section-7.8
-        if 2 * self.bytes_in_flight_after_send >= self.congestion.window().into()
-            && let Some(sent_at) = summary.latest_sent_at
-            && !self.congestion.is_in_recovery(sent_at)
-        {
-            if has_rtt_sample {
-                (self.congestion).add_rtt_sample(now, sent_at, self.rtt.latest_micros());
-            }
-            self.congestion.grow_window(
+        if summary.has_packet {
+            let bytes_in_flight_after_send = self.bytes_in_flight_after_send;
+            self.report_ack(&AckEvent {
                 now,
-                summary.growth_bytes,
-                self.rtt.smoothed_micros(),
-                self.mtu.current(),
-            );
+                received_at,
+                bytes_in_flight: self.bytes_in_flight,
+                bytes_in_flight_after_send,
+                is_window_used: 2 * bytes_in_flight_after_send >= self.congestion.window().into(),
+                mtu: self.mtu.current(),
+                ..event
+            });
         }
         Ok(())
     }
 
     #[cold]
-    fn detect_spurious_losses(&mut self, ack: &Ack, received_at: Instant) {
+    fn detect_spurious_losses(&mut self, ack: &Ack, received_at: Instant, now: Instant) {
         let max_age = self.pto() * SPURIOUS_LOSS_PTO_COUNT;
         let Some(history) = &mut self.loss_history else {
             return;
         };
-        if let Some(prior_state) = history.apply_ack(ack, received_at, &self.rtt) {
-            self.congestion.undo_reduction(prior_state);
-        }
-        history.forget_packets_before(subtract_age(received_at, max_age.as_micros() as u64));
+        let prior_state = history.apply_ack(ack, received_at, &self.rtt);
+        history.forget_packets_before(received_at - max_age);
         self.loss_history.take_if(|history| history.is_empty());
-    }
-
-    /// Reacts to ECN-CE in an ACK whose latest packet was sent at `sent_at`.
-    #[cold]
-    fn handle_congestion_mark(&mut self, now: Instant, sent_at: Instant) {
-        self.cancel_undo();
-        if !self.congestion.is_in_recovery(sent_at) && self.ecn.count_congested_round() {
-            self.congestion.restart_slow_start();
-        } else {
-            (self.congestion).reduce_window(now, sent_at, self.mtu.current());
-        }
-    }
-
-    pub(super) fn cancel_undo(&mut self) {
-        if let Some(history) = &mut self.loss_history {
-            history.cancel_undo();
+        if let Some(prior_state) = prior_state {
+            self.undo_recovery(now, prior_state);
         }
     }
 
@@ -161,21 +147,27 @@ impl Recovery {
         (self.rtt).compute_loss_delay(self.get_reordering().delay_micros)
     }
 
-    /// Returns whether the sample is used.
+    /// Returns the sample without its ACK delay, if it is used.
     #[inline]
-    fn sample_rtt(&mut self, space: Space, ack: &Ack, now: Instant, sample_micros: u64) -> bool {
+    fn sample_rtt(
+        &mut self,
+        space: Space,
+        ack: &Ack,
+        now: Instant,
+        sample_micros: u64,
+    ) -> Option<u32> {
         // A delay on the path would have caused more probe timeouts. A handshake needs no sample.
         if sample_micros > MAX_PLAUSIBLE_RTT_MICROS
             && (space != Space::Application
                 || sample_micros > self.get_pto_micros(space) << (self.pto_count + 2))
         {
-            return false;
+            return None;
         }
         // https://www.rfc-editor.org/rfc/rfc9002#section-5.3
         let max_ack_delay = match space {
             Space::Initial => 0,
             Space::Handshake => u32::MAX,
-            Space::Application if ack.largest < self.rtt_sample_floor => return false,
+            Space::Application if ack.largest < self.rtt_sample_floor => return None,
             Space::Application if self.is_ack_delay_requested => {
                 REQUESTED_ACK_DELAY.as_micros() as u32
             }
@@ -183,8 +175,7 @@ impl Recovery {
         };
         let ack_delay = ack.delay.saturating_mul(1 << self.peer_ack_delay_exponent);
         let ack_delay = ack_delay.min(max_ack_delay.into()) as u32;
-        self.rtt.add_sample(now, sample_micros, ack_delay);
-        true
+        Some(self.rtt.add_sample(now, sample_micros, ack_delay))
     }
 
     /// Removes the lost packets of `space` and reduces the window. Persistent congestion needs an
@@ -200,14 +191,12 @@ impl Recovery {
             self.get_reordering().packet_count,
         );
         let persistent_duration = self.pto() * PERSISTENT_CONGESTION_THRESHOLD;
-        let Some(state) = select_space(&mut self.application, &mut self.handshake, space) else {
-            return;
-        };
         let mut run_start = None;
         let mut is_persistent = false;
         let mut largest_lost_size = 0;
-        while let Some((packet, is_next_acked)) =
-            state.sent.pop_lost(now, loss_delay, reordering_count, sink)
+        while let Some(state) = self.find_space_mut(space)
+            && let Some((packet, is_next_acked)) =
+                state.sent.pop_lost(now, loss_delay, reordering_count, sink)
         {
             if packet.has_any(ECT0) {
                 self.ecn.on_marked_packet_lost();
@@ -227,7 +216,7 @@ impl Recovery {
                     }
                     history.record_loss(&packet);
                 }
-                (self.congestion).reduce_window(now, packet.sent_at, self.mtu.current());
+                self.report_loss(now, packet.sent_at, packet.size);
                 largest_lost_size = packet.size.max(largest_lost_size);
                 if space == Space::Application && packet.number >= self.rtt_sample_floor {
                     self.mtu.on_own_packet_lost(packet.size);
@@ -245,8 +234,7 @@ impl Recovery {
             self.mtu.on_large_packet_lost(largest_lost_size);
         }
         if is_persistent {
-            self.cancel_undo();
-            self.congestion.collapse_window(self.mtu.current());
+            self.collapse_window();
             self.rtt.restart_minimum();
         }
     }
@@ -330,11 +318,9 @@ impl Recovery {
     #[cold]
     fn declare_all_lost(&mut self, now: Instant, sink: &mut impl FnMut(SentFrame, Outcome)) {
         while let Some(packet) = self.application.sent.pop_oldest(sink) {
-            self.congestion
-                .reduce_window(now, packet.sent_at, self.mtu.current());
+            self.report_loss(now, packet.sent_at, packet.size);
         }
-        self.congestion.collapse_window(self.mtu.current());
-        self.cancel_undo();
+        self.collapse_window();
         self.mtu.cancel_probe();
         self.bytes_in_flight = 0;
         self.application.sent.probe_count = 1;

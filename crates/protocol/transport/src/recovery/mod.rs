@@ -26,13 +26,13 @@ use quic_handoff_types::{Ecn, Instant, Random};
 use rand::RngExt;
 
 use self::confirmation::Restart;
-use self::congestion::Cubic;
-pub use self::congestion::INITIAL_WINDOW;
+use self::congestion::{Bbr, Cubic};
+pub use self::congestion::{CongestionController, INITIAL_WINDOW};
 use self::ecn::EcnValidator;
 use self::loss_detection::LONG_PTO_MICROS;
 use self::loss_history::LossHistory;
 use self::mtu::{BASE_MTU, MtuDiscovery};
-use self::pacer::{Pacer, Rate};
+use self::pacer::Pacer;
 use self::received_packets::ReceivedPackets;
 use self::rtt::RttEstimator;
 pub use self::sent_frame::{FrameLog, Outcome, SentFrame};
@@ -72,6 +72,8 @@ pub struct RecoveryConfig {
     pub max_udp_payload_size: u16,
     /// Whether packets are marked with ECT(0) on paths that pass validation.
     pub is_ecn_enabled: bool,
+    /// The algorithm for new and for restored connections.
+    pub congestion_controller: CongestionController,
 }
 
 impl Default for RecoveryConfig {
@@ -80,6 +82,7 @@ impl Default for RecoveryConfig {
             max_ack_delay: Duration::from_millis(25),
             max_udp_payload_size: 1452,
             is_ecn_enabled: true,
+            congestion_controller: CongestionController::Bbr,
         }
     }
 }
@@ -127,7 +130,9 @@ pub struct Recovery {
     /// The Initial and Handshake spaces. Absent once the handshake is confirmed.
     handshake: Option<Box<[Option<PacketSpace>; 2]>>,
     rtt: RttEstimator,
+    controller: CongestionController,
     congestion: Cubic,
+    model: Option<Box<Bbr>>,
     loss_history: Option<Box<LossHistory>>,
     pacer: Pacer,
     ecn: EcnValidator,
@@ -166,7 +171,9 @@ impl Recovery {
                     .map(|number| Some(PacketSpace::new_for_handshake(number))),
             )),
             rtt: RttEstimator::new(),
+            controller: config.congestion_controller,
             congestion: Cubic::new(),
+            model: None,
             loss_history: None,
             pacer: Pacer::new(now, INITIAL_WINDOW),
             ecn: EcnValidator::new(config.is_ecn_enabled),
@@ -209,7 +216,7 @@ impl Recovery {
         self.detach_sent_packets();
         self.rtt = RttEstimator::new();
         self.congestion = Cubic::new_for_path(now);
-        self.loss_history = None;
+        (self.model, self.loss_history) = (None, None);
         self.pacer = Pacer::new(now, INITIAL_WINDOW);
         self.ecn.restart(self.is_ecn_enabled);
         self.mtu.restart(now);
@@ -245,10 +252,14 @@ impl Recovery {
             Space::Application => usize::from(mtu).min(self.congestion_window() / 8),
             _ => mtu.into(),
         };
-        self.has_probe(space)
+        let is_allowed = self.has_probe(space)
             || (self.get_window_space() >= min_size
                 && !self.application.sent.is_full()
-                && self.pacer.check_send(now, mtu, self.get_pacing_rate()))
+                && self.pacer.check_send(now, mtu, self.get_pacing_rate()));
+        if !is_allowed && let Some(model) = &mut self.model {
+            model.on_send_refused();
+        }
+        is_allowed
     }
 
     /// The bytes that the congestion window has left for data.
@@ -348,6 +359,7 @@ impl Recovery {
             flags |= IN_FLIGHT;
             self.bytes_in_flight += u64::from(size);
             self.bytes_in_flight_after_send = self.bytes_in_flight;
+            self.report_sent_packet(now, size);
             self.pacer.spend_tokens(size);
         }
         if info.is_on_standby_path {
@@ -442,10 +454,12 @@ impl Recovery {
         self.congestion.window() as usize
     }
 
-    /// How many buffered bytes keep the path busy: one window in flight, and one to follow it.
+    /// How many buffered bytes keep the path busy: one window in flight, and one to follow it. A loss
+    /// keeps bytes in the buffer for longer, so BBR's reaction to it does not lower this.
     #[inline]
     pub fn send_budget(&self) -> usize {
-        2 * self.congestion_window()
+        let model_window = (self.model.as_deref()).map_or(0, Bbr::compute_unbounded_window);
+        2 * self.congestion_window().max(model_window as usize)
     }
 
     #[inline]
@@ -456,20 +470,6 @@ impl Recovery {
             0
         };
         self.rtt.base_pto_micros() + u64::from(max_ack_delay)
-    }
-
-    /// Faster than one window for each round trip, so that pacing does not limit the window's use.
-    #[inline]
-    fn get_pacing_rate(&self) -> Rate {
-        let window = u64::from(self.congestion.window());
-        Rate {
-            bytes: if self.congestion.is_in_slow_start() {
-                2 * window
-            } else {
-                window + window / 4
-            },
-            micros: self.rtt.smoothed_micros().into(),
-        }
     }
 
     #[inline]

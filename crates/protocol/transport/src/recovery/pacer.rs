@@ -9,14 +9,23 @@ use super::congestion::INITIAL_WINDOW;
 use super::measure_age;
 
 /// The bucket holds this much sending time, so that a coarse timer does not reduce the rate.
-const BURST_MICROS: u64 = 2000;
+pub(super) const BURST_MICROS: u64 = 2000;
 const MAX_BURST_BYTES: u64 = 256 << 10;
 
 /// The pacing rate: `bytes` in each `micros`. Both are positive.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Rate {
+pub struct Rate {
     pub bytes: u64,
     pub micros: u64,
+    /// The bucket holds at least this many bytes, which is one packet or more.
+    pub min_burst_size: u32,
+}
+
+impl Rate {
+    #[inline]
+    fn compute_burst_size(self) -> u64 {
+        (BURST_MICROS * self.bytes / self.micros).clamp(self.min_burst_size.into(), MAX_BURST_BYTES)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +51,7 @@ impl Pacer {
     #[inline]
     pub fn check_send(&mut self, now: Instant, size: u16, rate: Rate) -> bool {
         let tokens = self.count_tokens(now, rate);
-        if tokens != self.tokens || tokens >= INITIAL_WINDOW {
+        if tokens != self.tokens || tokens >= rate.min_burst_size {
             self.tokens = tokens;
             self.refilled_at = now;
         }
@@ -63,9 +72,11 @@ impl Pacer {
         } = *self;
         let earned = measure_age(refilled_at, now).saturating_mul(rate.bytes) / rate.micros;
         let total = earned.saturating_add(tokens.into());
-        let capacity =
-            (BURST_MICROS * rate.bytes / rate.micros).clamp(INITIAL_WINDOW.into(), MAX_BURST_BYTES);
-        total.min(capacity) as u32
+        total.min(rate.compute_burst_size()) as u32
+    }
+
+    pub fn is_full(&self, now: Instant, rate: Rate) -> bool {
+        u64::from(self.count_tokens(now, rate)) == rate.compute_burst_size()
     }
 
     /// Charges a sent packet, unless it overtook a refused one. Probes and connection ID rotations

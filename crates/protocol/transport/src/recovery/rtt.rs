@@ -40,16 +40,17 @@ impl RttEstimator {
         }
     }
 
-    /// [RFC 9002 §5.3](https://www.rfc-editor.org/rfc/rfc9002#section-5.3).
+    /// [RFC 9002 §5.3](https://www.rfc-editor.org/rfc/rfc9002#section-5.3). Returns the sample without
+    /// its ACK delay.
     #[inline]
-    pub fn add_sample(&mut self, now: Instant, sample_micros: u64, ack_delay_micros: u32) {
+    pub fn add_sample(&mut self, now: Instant, sample_micros: u64, ack_delay_micros: u32) -> u32 {
         self.latest = sample_micros.clamp(1, MAX_RTT_MICROS.into()) as u32;
         self.minimum = self.minimum.min(self.latest);
         if self.first_sample_at == Instant::NEVER {
             self.first_sample_at = now;
             self.smoothed = self.latest;
             self.variation = self.latest / 2;
-            return;
+            return self.latest;
         }
         let is_delay_plausible = self.latest - self.minimum >= ack_delay_micros;
         let adjusted = self.latest
@@ -60,6 +61,7 @@ impl RttEstimator {
             };
         self.variation = (3 * self.variation + self.smoothed.abs_diff(adjusted)) / 4;
         self.smoothed = (7 * self.smoothed + adjusted) / 8;
+        adjusted
     }
 
     /// Follows persistent congestion
@@ -72,11 +74,6 @@ impl RttEstimator {
     #[inline]
     pub fn had_sample_at(&self, time: Instant) -> bool {
         self.first_sample_at <= time
-    }
-
-    #[inline]
-    pub fn latest_micros(&self) -> u32 {
-        self.latest
     }
 
     #[inline]

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_transport::{Event, RecoveryConfig};
+use quic_handoff_transport::{CongestionController, Event};
 use quic_handoff_types::{Ecn, Random};
 use quinn_proto::{Dir, StreamId, TransportConfig};
 use rand::{RngExt, SeedableRng};
@@ -158,8 +158,8 @@ pub struct Network {
 }
 
 impl Network {
-    /// Connects one flow for each of `configs`.
-    pub fn connect(path: Path, configs: &[RecoveryConfig], seed: u64) -> Self {
+    /// Connects one flow for each of `controllers`.
+    pub fn connect(path: Path, controllers: &[CongestionController], seed: u64) -> Self {
         let bottleneck = Rc::new(RefCell::new(Bottleneck {
             path,
             random: Random::seed_from_u64(seed),
@@ -168,10 +168,10 @@ impl Network {
             overflow_count: 0,
         }));
         let elapsed = path.rtt * 10;
-        let connect_flow = |(&recovery, seed)| {
+        let connect_flow = |(&controller, seed)| {
             let (mut server_config, mut transport) =
                 (create_server_config(), TransportConfig::default());
-            server_config.recovery = recovery;
+            server_config.recovery.congestion_controller = controller;
             transport.stream_receive_window((16u32 << 20).into());
             let mut client_config = create_client_config(create_default_client_tls());
             client_config.transport_config(Arc::new(transport));
@@ -190,15 +190,15 @@ impl Network {
             }
         };
         Self {
-            flows: configs.iter().zip(seed..).map(connect_flow).collect(),
+            flows: controllers.iter().zip(seed..).map(connect_flow).collect(),
             bottleneck,
             elapsed,
         }
     }
 
-    /// Connects one flow for each of `configs`, and starts their downloads.
-    pub fn start_downloads(path: Path, configs: &[RecoveryConfig], seed: u64) -> Self {
-        let mut network = Self::connect(path, configs, seed);
+    /// Connects one flow for each of `controllers`, and starts their downloads.
+    pub fn start_downloads(path: Path, controllers: &[CongestionController], seed: u64) -> Self {
+        let mut network = Self::connect(path, controllers, seed);
         network.flows.iter_mut().for_each(Flow::start_download);
         network
     }

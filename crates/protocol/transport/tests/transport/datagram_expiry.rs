@@ -22,7 +22,8 @@ struct Sender {
 
 impl Sender {
     fn connect(path: Path) -> Self {
-        let mut network = Network::connect(path, &[RecoveryConfig::default()], 1);
+        let mut network =
+            Network::connect(path, &[RecoveryConfig::default().congestion_controller], 1);
         Self {
             pair: network.flows.remove(0).pair,
             sent_count: 0,

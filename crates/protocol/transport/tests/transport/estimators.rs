@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_snapshot::{self as snapshot, EcnState, Snapshot};
+use quic_handoff_transport::CongestionController;
 use quic_handoff_transport::frame::Frame;
 
 use crate::scripted::*;
@@ -92,6 +93,9 @@ fn ecn_validation_of_a_new_path_starts_from_the_latest_counts() {
 fn window_is_restored_once_every_lost_packet_is_acknowledged() {
     for (late_count, expected_window) in [(1, INITIAL_WINDOW * 7 / 10), (2, INITIAL_WINDOW)] {
         let mut client = connect_quietly();
+        client
+            .server
+            .switch_controller(client.elapsed, CongestionController::Cubic);
         let packets: Vec<_> = (0..5)
             .flat_map(|_| client.send(&[Frame::Datagram { data: b"x" }]))
             .collect();

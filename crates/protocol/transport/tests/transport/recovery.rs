@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quic_handoff_snapshot::{self as snapshot, Snapshot};
-use quic_handoff_transport::ErrorCode;
 use quic_handoff_transport::frame::Frame;
+use quic_handoff_transport::{CongestionController, ErrorCode};
 use quic_handoff_types::{Ecn, StreamId};
 use quinn_proto::Dir;
 
@@ -248,7 +248,13 @@ fn send_buffer_follows_the_congestion_window() {
 
 #[test]
 fn outage_collapses_the_window() {
+    check_collapse(CongestionController::Cubic, 2);
+    check_collapse(CongestionController::Bbr, 4);
+}
+
+fn check_collapse(controller: CongestionController, min_packet_count: u32) {
     let mut pair = start_download();
+    pair.server.switch_controller(pair.elapsed, controller);
     pair.link.loss_probability = 1.0;
     pair.run_for(Duration::from_secs(1));
     pair.link.loss_probability = 0.0;
@@ -260,7 +266,10 @@ fn outage_collapses_the_window() {
         pair.server
             .activate(pair.elapsed, &snapshot, Duration::ZERO);
     }
-    assert!(min_window <= 2 * 1452, "smallest window {min_window}");
+    assert!(
+        min_window <= min_packet_count * 1452,
+        "smallest window {min_window}"
+    );
 }
 
 #[test]

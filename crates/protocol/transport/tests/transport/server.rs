@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use quic_handoff_snapshot::{Application, FORMAT_VERSION, Snapshot};
 use quic_handoff_transport::{
-    Acceptance, Admission, BufferPool, Connection, ConnectionIdIssuer, Context, Event, Identity,
-    Prepared, ServerConfig, TlsSettings, Transmit, accept_datagram,
+    Acceptance, Admission, BufferPool, CongestionController, Connection, ConnectionIdIssuer,
+    Context, Event, Identity, Prepared, ServerConfig, TlsSettings, Transmit, accept_datagram,
 };
 use quic_handoff_types::{ConnectionId, ConnectionKey, Ecn, Instant, Random, ResetToken};
 use rand::SeedableRng;
@@ -303,6 +303,12 @@ impl Server {
     pub fn hand_off(&mut self, elapsed: Duration) {
         let snapshot = self.freeze(elapsed);
         self.activate(elapsed, &snapshot, Duration::ZERO);
+    }
+
+    /// Moves the connection to a node that has `controller`.
+    pub fn switch_controller(&mut self, elapsed: Duration, controller: CongestionController) {
+        self.node.config.recovery.congestion_controller = controller;
+        self.hand_off(elapsed);
     }
 
     pub fn find_close_reason(&self) -> Option<&quic_handoff_transport::CloseReason> {

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use quic_handoff_transport::CongestionController;
 use quic_handoff_transport::frame::Frame;
 use quic_handoff_types::StreamId;
 
@@ -59,6 +60,8 @@ fn new_ids_fit_into_a_window_that_data_has_filled() {
 #[test]
 fn new_ids_are_the_one_packet_that_precedes_a_reduction_of_the_window() {
     let (mut client, packets) = fill_window();
+    // BBR lowers its window gradually.
+    client.server.node.config.recovery.congestion_controller = CongestionController::Cubic;
     let marked_count = packets[0].number;
     let ack_with_congestion_mark =
         encode_varints(&[3, packets[0].number, 0, 0, 0, marked_count, 0, 1]);

@@ -169,8 +169,25 @@ impl Cubic {
         self.max_window = (window * convergence) as u32;
         self.window = ((window * BETA) as u32).max(2 * u32::from(mtu));
         self.slow_start_threshold = self.window;
-        self.recovery_end = now + Duration::from_micros(1);
+        self.mark_recovery(now, sent_at);
         self.stage = Stage::BetweenEpochs;
+    }
+
+    /// Begins a recovery period, unless the packet sent at `sent_at` belongs to the latest one.
+    pub fn mark_recovery(&mut self, now: Instant, sent_at: Instant) {
+        if !self.is_in_recovery(sent_at) {
+            self.recovery_end = now + Duration::from_micros(1);
+        }
+    }
+
+    /// Takes the window of another algorithm. After a handoff, CUBIC can continue from this state.
+    #[inline]
+    pub fn set_window(&mut self, window: u32, is_in_slow_start: bool) {
+        self.window = window;
+        self.restart_slow_start();
+        if !is_in_slow_start {
+            (self.slow_start_threshold, self.stage) = (window, Stage::BetweenEpochs);
+        }
     }
 
     /// Returns to `prior_state`, because the losses that have reduced the window since then were spurious
