@@ -180,6 +180,9 @@ impl Requests<'_> {
             && request.body.as_ref().is_none_or(BodyReader::is_finished)
         {
             self.streams.0.remove(&stream.0);
+            if self.streams.0.is_empty() {
+                self.streams.0.shrink_to(1);
+            }
         }
     }
 }

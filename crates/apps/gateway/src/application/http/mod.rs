@@ -90,6 +90,9 @@ impl HttpProxyState {
             && (self.proxied.get(&stream.0)).is_some_and(ProxiedRequest::is_input_closed)
         {
             self.proxied.remove(&stream.0);
+            if self.proxied.is_empty() {
+                self.proxied.shrink_to(1);
+            }
         }
     }
 

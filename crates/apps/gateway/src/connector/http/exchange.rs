@@ -143,7 +143,8 @@ impl Exchange {
             return Ok(());
         }
         self.write_request(connection);
-        self.read_response(connection, options, resources.buffer, resources.frames)?;
+        let buffers = (&mut *resources.buffer, &mut *resources.frames);
+        self.read_response(connection, options, resources.window_size, buffers)?;
         if self.parser.is_complete() {
             self.pipe.finish();
             self.release_connection(pool, number, options);
@@ -238,15 +239,17 @@ impl Exchange {
         &mut self,
         connection: &mut BackendConnection<S>,
         options: RequestOptions,
-        buffer: &mut [u8],
-        frames: &mut Vec<u8>,
+        window_size: usize,
+        (buffer, frames): (&mut [u8], &mut Vec<u8>),
     ) -> Result<(), Failure> {
         while let Some(stream) = &mut connection.stream
             && connection.readiness.is_readable
             && !self.parser.is_complete()
-            && self.pipe.get_free_capacity() > 0
+            && self.pipe.count_unconfirmed_bytes() < window_size
         {
-            let capacity = buffer.len().min(self.pipe.get_free_capacity());
+            let capacity = buffer
+                .len()
+                .min(window_size - self.pipe.count_unconfirmed_bytes());
             match stream.read(&mut buffer[..capacity]) {
                 Ok(0) if !self.is_reset && self.parser.handle_end() => {}
                 // A FIN that acknowledges none of the request was sent before the request arrived.

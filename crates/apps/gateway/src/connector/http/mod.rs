@@ -19,8 +19,13 @@ pub(super) use self::pool::get_connection_number;
 use self::response::Cause;
 use super::{Backend, BackendStream, Connector, Readiness, SWEEP_INTERVAL, SocketId, get_attached};
 use crate::BackendRange;
-use crate::protocol::{Frame, Pipe};
+use crate::protocol::{Frame, Pipe, WINDOW_SIZE};
 
+/// Above this many unconfirmed bytes in a session, each response's window is [`RESERVED_WINDOW_SIZE`]. It
+/// bounds what a client that reads nothing holds here and on its node.
+const SESSION_WINDOW_SIZE: usize = 4 * WINDOW_SIZE;
+/// It exceeds the node's confirmation threshold, so a response at this limit gets a frame.
+const RESERVED_WINDOW_SIZE: usize = 16 << 10;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Its serialized form has no sockets.
@@ -63,6 +68,8 @@ struct Resources<'a, B: Backend> {
     pool: &'a mut Pool<B::Stream>,
     frames: &'a mut Vec<u8>,
     failures: &'a mut Failures,
+    /// The response is read until this many of its bytes are unconfirmed.
+    window_size: usize,
 }
 
 impl Failures {
@@ -196,6 +203,9 @@ impl<B: Backend> Connector<B> {
                 if let Some(exchange) = session.exchanges.remove(&number) {
                     exchange.cancel(pool);
                 }
+                if session.exchanges.is_empty() {
+                    session.exchanges.shrink_to(1);
+                }
             }
             Frame::Attach(_, numbers) => {
                 let (numbers, _) = numbers.as_chunks();
@@ -230,7 +240,7 @@ impl<B: Backend> Connector<B> {
 
     /// Moves what is possible between the backend and the link. Returns `false` if `id` names no exchange.
     pub(super) fn serve_exchange(&mut self, id: SocketId, was_scheduled: bool) -> bool {
-        let Some(exchange) = find_exchange(&mut self.http.sessions, id) else {
+        let Some(mut exchange) = find_exchange(&mut self.http.sessions, id) else {
             return false;
         };
         exchange.is_scheduled &= !was_scheduled;
@@ -241,8 +251,18 @@ impl<B: Backend> Connector<B> {
             pool: &mut self.http.pool,
             frames: &mut self.http.frames,
             failures: &mut self.http.failures,
+            window_size: RESERVED_WINDOW_SIZE,
         };
         exchange.transfer(id, &mut resources);
+        let own_size = exchange.pipe.count_unconfirmed_bytes();
+        if own_size >= RESERVED_WINDOW_SIZE {
+            let exchanges = self.http.sessions[&id.key].exchanges.values();
+            let total_size = exchanges.map(|it| it.pipe.count_unconfirmed_bytes()).sum();
+            resources.window_size =
+                WINDOW_SIZE.min(own_size + SESSION_WINDOW_SIZE.saturating_sub(total_size));
+            exchange = find_exchange(&mut self.http.sessions, id).expect("it was just found");
+            exchange.transfer(id, &mut resources);
+        }
         if let Some(session) = self.sessions.get(&id.key)
             && let Some((_, output)) = get_attached(&mut self.outputs, &session.fence)
         {

@@ -376,3 +376,31 @@ fn cancelled_requests_for_a_stopped_backend_do_not_accumulate() {
     );
     assert_eq!(site.list_sockets().len(), 256);
 }
+
+#[test]
+fn stalled_responses_share_one_window_and_all_complete() {
+    let mut site = Site::start();
+    let streams = [(); 40].map(|()| site.start_request("GET", &[]));
+    site.act(|client| streams.into_iter().for_each(|it| client.finish(it)));
+    site.settle();
+    let (sockets, length) = (site.list_sockets(), 200_000);
+    for socket in &sockets {
+        let unread = &mut socket.borrow_mut().unread;
+        unread.extend(format!("HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\n").bytes());
+        unread.extend(vec![7; length]);
+    }
+    site.act(|_| {});
+    let read_size: usize = sockets
+        .iter()
+        .map(|it| length - it.borrow().unread.len())
+        .sum();
+    assert!(
+        read_size <= (512 << 10) + streams.len() * (16 << 10),
+        "{read_size}"
+    );
+    site.run_for(Duration::from_secs(20));
+    for stream in streams {
+        let response = site.read_response(stream);
+        assert_eq!((response.body.len(), response.end), (length, FINISHED));
+    }
+}
