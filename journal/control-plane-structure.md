@@ -16,6 +16,8 @@ Two crates, `node` and `ownership`, held the whole control plane. Each had one t
 The simulator is deterministic, so each step was compared with its parent on 600 seeds of each of four applications. The splits and the drain's types gave identical output.
 The one difference came from deleting code for releases before 0.1.1, and vanished when the parent got the same deletion.
 
+The new crate boundaries cost no measurable time. In `bench --parts steady --servers direct --connections 3000`, a message took a median of 6.7 µs of user CPU time both before (6.2–7.3) and after (5.7–7.6), in five runs each.
+
 One figure depends on the exact size of a heartbeat. Without one always-true field of two bytes, `large_sites::restart_costs_fewer_datagrams…` measured 296 instead of 79, against a bound of 240. The field stayed.
 
 Replacing two flags with `MoveReason` exposed [KB380](bugs/kb380-first-request-of-a-join.md).
