@@ -46,6 +46,8 @@ pub struct Scenario {
     pub reply_drop_rate: Option<f64>,
     /// With this many handshakes in progress, a worker answers with a Retry packet.
     pub retry_threshold: usize,
+    /// The CPU time of a handshake's cryptography.
+    pub handshake_cost: Duration,
     /// Whether the nodes run the gateway. [`Self::enable_gateway`] sets it.
     pub has_gateway: bool,
     /// What the nodes add to the rooms application.
@@ -97,6 +99,7 @@ impl Scenario {
             min_dropped_length: 0,
             reply_drop_rate: None,
             retry_threshold: 1024,
+            handshake_cost: Duration::ZERO,
             has_gateway: false,
             matches: Default::default(),
             keeps_generations: false,

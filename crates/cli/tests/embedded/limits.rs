@@ -14,6 +14,13 @@ fn address_limit_holds_for_the_node_whatever_its_worker_count() {
 }
 
 #[test]
+fn default_address_limit_locks_no_nat_out_of_a_node_with_room() {
+    let site = Site::start(1, 2, |config| config.limits = Default::default());
+    let clients = site.connect_clients(0, 1_050);
+    assert_eq!(clients.get_progress().established_count, 1_050);
+}
+
+#[test]
 fn connection_limit_holds_for_the_node_and_its_refusals_are_counted() {
     let site = Site::start(2, 8, |config| config.limits.max_connections = 40);
     let admitted = site.connect_clients(0, 40);

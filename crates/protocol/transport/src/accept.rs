@@ -107,6 +107,7 @@ fn try_accept(
         header.token,
         arrival.address,
         header.destination_id,
+        context.now - arrival.received_at,
     );
     let refusal = match (&status, admission) {
         // https://www.rfc-editor.org/rfc/rfc9000#section-8.1.2
@@ -196,6 +197,30 @@ fn try_accept(
 }
 
 impl DatagramHeader<'_> {
+    /// Whether the header has a token, valid or not.
+    pub fn has_token(&self) -> bool {
+        !self.token.is_empty()
+    }
+
+    /// Whether [`Admission::RequireRetry`] would start a handshake for this header's token.
+    pub fn has_valid_token(
+        &self,
+        context: &Context,
+        client_address: SocketAddr,
+        held_for: Duration,
+    ) -> bool {
+        matches!(
+            check_token(
+                context,
+                self.token,
+                client_address,
+                self.destination_id,
+                held_for
+            ),
+            TokenStatus::Validated | TokenStatus::Retried(_)
+        )
+    }
+
     /// Whether the Initial packet at the start of `datagram` has the keys of its own destination ID.
     /// One that its client sent after the server's answer does not, and cannot start a connection.
     pub fn is_first_flight(&self, datagram: &[u8]) -> bool {

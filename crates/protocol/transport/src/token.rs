@@ -6,6 +6,7 @@
 //! and the original destination ID.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use quic_handoff_types::ConnectionId;
 use rand::RngExt;
@@ -53,16 +54,19 @@ pub(crate) fn create_new_token(context: &mut Context, address: SocketAddr) -> Ve
     seal_token(context, NEW_TOKEN_PREFIX, &[], address, &[])
 }
 
-/// Checks the token of an Initial packet from `address` to `destination_id`.
+/// Checks the token of an Initial packet from `address` to `destination_id`. The time `held_for`,
+/// which the packet has waited inside the site, does not count towards the token's age.
 pub(crate) fn check_token(
     context: &Context,
     token: &[u8],
     address: SocketAddr,
     destination_id: &[u8],
+    held_for: Duration,
 ) -> TokenStatus {
+    let arrival_seconds = get_unix_seconds(context).saturating_sub(held_for.as_secs());
     let open = |bound_id, sealed| context.config.token_cipher.open(bound_id, sealed);
     let check_origin = |reader: &mut Reader, lifetime| {
-        let age = u64::from_be_bytes(reader.read_array()?).abs_diff(get_unix_seconds(context));
+        let age = u64::from_be_bytes(reader.read_array()?).abs_diff(arrival_seconds);
         (age <= lifetime && reader.read_array()? == encode_ip(address)).then_some(())
     };
     let status = match token.split_first() {

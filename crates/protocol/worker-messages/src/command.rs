@@ -197,8 +197,9 @@ impl From<GroupCommand> for Command {
 pub struct WorkerLimits {
     /// The most connections on the node, in any state.
     pub max_connections: usize,
-    /// The most connections that one IPv4 address or IPv6 /64 prefix may have on the node.
-    pub max_connections_per_address: usize,
+    /// The most connections that one IPv4 address or IPv6 /64 prefix may have on the node. With
+    /// `None` it is [`Self::ADDRESS_SHARE`], and applies only while the node is nearly full.
+    pub max_connections_per_address: Option<usize>,
     /// The sustained rate of new handshakes, and the largest burst of them.
     pub max_handshakes_per_second: usize,
     /// The most handshakes in progress, including failed ones that are closing.
@@ -207,11 +208,16 @@ pub struct WorkerLimits {
     pub retry_threshold: usize,
 }
 
+impl WorkerLimits {
+    /// An address with this many connections yields to the others when a resource is scarce.
+    pub const ADDRESS_SHARE: usize = 1_000;
+}
+
 impl Default for WorkerLimits {
     fn default() -> Self {
         Self {
             max_connections: 100_000,
-            max_connections_per_address: 100_000,
+            max_connections_per_address: None,
             max_handshakes_per_second: 100_000,
             max_handshakes: 4_096,
             retry_threshold: 1_024,

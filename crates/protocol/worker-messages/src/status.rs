@@ -159,7 +159,7 @@ pub struct Counters {
     pub stateless_resets: u64,
     /// Retry, Version Negotiation and refusal packets sent.
     pub stateless_responses: u64,
-    /// Connection attempts that `max_connections` or `max_connections_per_address` refused.
+    /// Connection attempts that a limit or the lack of CPU time refused.
     pub refused_connections: u64,
     /// Handshakes completed.
     pub accepted_connections: u64,

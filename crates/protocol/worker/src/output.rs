@@ -27,6 +27,9 @@ pub trait Output {
         Instant::default()
     }
 
+    /// Follows the cryptography of a new handshake, for which a simulation charges CPU time.
+    fn record_handshake(&mut self) {}
+
     /// Queues a datagram of connection `key`, from the service address of the destination's
     /// address family.
     fn send_to_client(

@@ -147,7 +147,8 @@ pub struct LimitsConfig {
     pub max_connections: usize,
     /// With this many handshakes in progress on a worker, a client must first answer a Retry packet.
     pub retry_threshold: Option<usize>,
-    /// The most connections that one client IP address may open on the node.
+    /// The most connections that one client IP address may open on the node. The default applies
+    /// only while the node is nearly full: see [`Self::get_fixed_address_limit`].
     pub max_connections_per_address: usize,
     /// The most handshakes that the node starts in a second.
     pub max_handshakes_per_second: u32,
@@ -165,6 +166,13 @@ impl Default for LimitsConfig {
 }
 
 impl LimitsConfig {
+    /// `max_connections_per_address`, if the operator has chosen it. `init` writes the default
+    /// into every file, so that value counts as not chosen.
+    pub fn get_fixed_address_limit(&self) -> Option<usize> {
+        let limit = self.max_connections_per_address;
+        (limit != Self::default().max_connections_per_address).then_some(limit)
+    }
+
     fn validate(&self) -> Validation {
         let largest = 100_000_000;
         require_range("limits.retry_threshold", self.retry_threshold, 0, 2048)?;

@@ -250,7 +250,7 @@ impl Settings {
         let get_share = |limit: usize| limit.div_ceil(self.config.workers);
         let mut limits = WorkerLimits {
             max_connections: configured.max_connections,
-            max_connections_per_address: configured.max_connections_per_address,
+            max_connections_per_address: configured.get_fixed_address_limit(),
             max_handshakes_per_second: get_share(configured.max_handshakes_per_second as usize),
             ..WorkerLimits::default()
         };

@@ -365,6 +365,10 @@ impl Output for ThreadOutput<'_, '_> {
         self.get_local_time()
     }
 
+    fn record_handshake(&mut self) {
+        self.spend_cpu_time(self.simulation.scenario.handshake_cost);
+    }
+
     fn send_to_client(
         &mut self,
         key: ConnectionKey,

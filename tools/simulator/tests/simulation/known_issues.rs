@@ -4,8 +4,8 @@ use quic_handoff_load::Outcome::{Completed, Lost};
 use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
 
 use super::overload::{
-    DRAIN_TIME, count_handshake_timeouts_after_crash, count_timeouts_on_target_without_replies,
-    create_site, run_rooms_with_slow_node, run_starved_source, slow_down_node, starve_node,
+    DRAIN_TIME, count_timeouts_on_target_without_replies, create_site, run_rooms_with_slow_node,
+    run_starved_source, slow_down_node, starve_node,
 };
 use super::*;
 
@@ -75,30 +75,6 @@ fn known_issue_sigterm_moves_connections_back_from_a_peer_that_they_fit() {
         assert!(
             returned_count == 0,
             "seed {seed}: {returned_count} connections moved back and forth during SIGTERM"
-        );
-    }
-}
-
-/// The two survivors have CPU time for about two thirds of the clients.
-#[test]
-#[should_panic(expected = "handshakes were neither completed nor refused")]
-fn known_issue_handshakes_time_out_after_a_crash_at_peak() {
-    let timeout_count = count_handshake_timeouts_after_crash(0, 210);
-    assert!(
-        timeout_count == 0,
-        "{timeout_count} handshakes were neither completed nor refused"
-    );
-}
-
-/// The new clients themselves overload the survivors, which then neither start nor refuse the rest.
-#[test]
-#[should_panic(expected = "handshakes timed out while the overload began")]
-fn known_issue_handshakes_time_out_while_an_overload_begins() {
-    for seed in 0..8 {
-        let timeout_count = count_handshake_timeouts_after_crash(seed, 150);
-        assert!(
-            timeout_count == 0,
-            "seed {seed}: {timeout_count} handshakes timed out while the overload began"
         );
     }
 }

@@ -10,6 +10,7 @@ mod connection_ids;
 mod crashes;
 mod fleet;
 mod gateway;
+mod handshake_storms;
 mod handshakes;
 mod known_issues;
 mod lagging_packets;

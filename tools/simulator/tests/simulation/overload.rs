@@ -147,22 +147,7 @@ fn starved_source_takes_its_connections_back_from_a_target_without_replies() {
     }
 }
 
-/// One of three nodes with `client_count` clients crashes, and 140 further clients connect.
-pub(crate) fn count_handshake_timeouts_after_crash(seed: u64, client_count: usize) -> usize {
-    let mut scenario = create_site(seed, 3, client_count);
-    scenario.is_concentrated = false;
-    let crash = Action::Kill {
-        member: Member::Node(1),
-        restart_after: Some(millis(8_000)),
-    };
-    scenario.add_action(DRAIN_TIME, crash);
-    for delay in [millis(1_000), millis(3_000)] {
-        scenario.add_action(DRAIN_TIME, Action::Connect(70).delay_by(delay));
-    }
-    count_handshake_timeouts(&run_scenario(&scenario))
-}
-
-fn count_handshake_timeouts(outcome: &Outcome) -> usize {
+pub(crate) fn count_handshake_timeouts(outcome: &Outcome) -> usize {
     let timeout = quic_handoff_load::Outcome::ConnectFailed("timed out".into());
     let clients = outcome.clients.iter();
     clients.filter(|client| client.outcome == timeout).count()

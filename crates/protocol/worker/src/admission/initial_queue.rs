@@ -1,4 +1,4 @@
-//! Initial packets that wait for CPU time.
+//! Initial packets that have arrived, and that the worker has not examined yet.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -9,14 +9,14 @@ use crate::packet::{HeldPacket, Packet};
 
 const MAX_PACKET_COUNT: usize = 4_096;
 /// Bounds the work of one turn. A ClientHello and its retransmissions need fewer.
-const MAX_PACKETS_PER_HANDSHAKE: usize = 32;
+pub(super) const MAX_PACKETS_PER_HANDSHAKE: usize = 32;
 /// Larger Initial packets are dropped, which bounds the queue's memory. No path that carries one
 /// has been probed yet.
-const MAX_PACKET_SIZE: usize = 9_000;
-/// Without this limit, an overloaded worker spends its time on clients that have timed out.
+pub(super) const MAX_PACKET_SIZE: usize = 9_000;
+/// Only a flood keeps a packet this long. Its client has then sent it again.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// A packet that follows the first of its handshake by more than this is a retransmission.
-const MAX_FLIGHT_TIME: Duration = Duration::from_millis(100);
+pub(super) const MAX_FLIGHT_TIME: Duration = Duration::from_millis(100);
 /// From this length on, retransmissions are dropped, so that they cannot displace other handshakes.
 const MAX_PACKET_COUNT_FOR_RETRANSMISSIONS: usize = MAX_PACKET_COUNT / 4;
 
@@ -76,35 +76,17 @@ impl InitialQueue {
         Some(packets)
     }
 
-    /// The same, if it has waited for longer than `timeout`.
-    pub(super) fn pop_overdue(
-        &mut self,
-        now: Instant,
-        timeout: Duration,
-    ) -> Option<Vec<HeldPacket>> {
-        (now - self.packets[self.order.front()?].0 > timeout).then(|| self.pop())?
-    }
-
-    /// The same, unless another node has passed it here. It can then go nowhere else.
-    pub(super) fn pop_forwardable(
-        &mut self,
-        now: Instant,
-        timeout: Duration,
-    ) -> Option<Vec<HeldPacket>> {
-        (self.is_oldest_forwardable(now)).then(|| self.pop_overdue(now, timeout))?
-    }
-
-    /// Whether there is a handshake, and no other node has passed the oldest one here.
-    pub(super) fn is_oldest_forwardable(&mut self, now: Instant) -> bool {
-        (self.order.front())
-            .and_then(|id| self.packets.get_mut(id)?.1.first_mut())
-            .is_some_and(|packet| packet.as_packet(now).arrival.origin.rehash().is_some())
+    /// How long the oldest handshake has waited.
+    pub(super) fn get_oldest_wait(&self, now: Instant) -> Option<Duration> {
+        Some(now - self.packets[self.order.front()?].0)
     }
 
     /// Drops the handshakes that have waited too long, and returns the number of their packets.
     pub(super) fn drop_expired(&mut self, now: Instant) -> usize {
         let previous_count = self.packet_count;
-        while self.pop_overdue(now, MAX_QUEUE_TIME).is_some() {}
+        while self.get_oldest_wait(now) > Some(MAX_QUEUE_TIME) {
+            self.pop();
+        }
         previous_count - self.packet_count
     }
 }

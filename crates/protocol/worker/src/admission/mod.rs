@@ -1,11 +1,16 @@
 //! Starts handshakes, within limits and without delaying established connections.
 //!
-//! A handshake costs a hundred times as much CPU time as a packet. Initial packets therefore wait
-//! in a queue, which gets a slice of each iteration of the worker's loop.
+//! A handshake costs a hundred times as much CPU time as a packet, so it starts in idle time.
+//! One that cannot start at once proves its address with a Retry, and waits in the backlog.
+//! One that would not start before its client gives up goes to another node, or is refused.
+//! `journal/handshake-storms.md` has the measurements.
 
+mod backlog;
+mod decision;
 mod initial_queue;
+mod start_rate;
+mod time_share;
 
-use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -15,33 +20,26 @@ use quic_handoff_locator::{OwnerLocator, generate_connection_key};
 use quic_handoff_peer::Route;
 use quic_handoff_routing::MemberState;
 use quic_handoff_transport::{Acceptance, Admission as Decision, DatagramHeader, accept_datagram};
-use quic_handoff_types::{ConnectionKey, Ecn, Instant, Purpose, WorkerId};
+use quic_handoff_types::{ConnectionId, ConnectionKey, Ecn, Instant, Purpose, WorkerId};
 
+use self::backlog::Backlog;
+use self::decision::{Action, Intent};
 use self::initial_queue::InitialQueue;
+use self::time_share::{MAX_IDLE_INPUT_DELAY, TimeShare};
 use crate::connections::{
-    ApplicationSession, ConnectionTable, Core, Entry, HandshakeBudget, Metadata, Phase,
+    ApplicationSession, Core, Entry, HandshakeBudget, Metadata, Phase, Quotas, RecentIds,
 };
 use crate::egress::ReplyRoute;
 use crate::load::Deferrable;
 use crate::output::Output;
 use crate::packet::{HeldPacket, Packet, PacketOrigin};
 
-const TIME_SLICE: Duration = Duration::from_micros(500);
-/// A worker that is further behind its client packets has no time to spare for handshakes.
-const MAX_SPARE_INPUT_DELAY: Duration = Duration::from_millis(2);
-/// Such a worker still gives them one slice in this time, so that a busy node admits clients.
-const BUSY_SLICE_INTERVAL: Duration = TIME_SLICE.saturating_mul(20);
-/// A handshake that has waited this long on such a worker goes to a node with more spare capacity.
-const MAX_BUSY_QUEUE_TIME: Duration = Duration::from_millis(100);
-/// If there is none, it goes to any other node after this time, before its client retransmits it.
-/// Weights follow the load of connections, and do not show that a worker is behind.
-const MAX_STARVED_QUEUE_TIME: Duration = MAX_BUSY_QUEUE_TIME.saturating_mul(4);
-/// A handshake that can go to no other node starts after this time on a worker that is behind but
-/// not overloaded. Its client would otherwise repeat it until it times out.
-const MAX_UNANSWERED_TIME: Duration = Duration::from_secs(1);
-/// From half of the Retry threshold on, a client without a token gets a Retry within this time of
-/// the latest handshake. Otherwise a flood's handshakes expire together and restart in one burst.
-const PACED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(4);
+/// A handshake that has not started within this time of its arrival is deferred.
+const MAX_ARRIVAL_WAIT: Duration = Duration::from_millis(100);
+/// How often a backlog that waits for a limit checks it.
+const LIMIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The forwarded handshakes that a worker remembers, which is most of a full backlog.
+const FORWARDED_ID_COUNT: usize = 7_168;
 
 /// Which handshakes a worker starts, and the Initial packets that wait for that decision.
 pub(crate) struct Admission {
@@ -49,8 +47,13 @@ pub(crate) struct Admission {
     /// Whether the worker starts handshakes. If not, it passes them to a serving node.
     pub(crate) is_accepting: bool,
     budget: HandshakeBudget,
-    queue: InitialQueue,
-    last_slice_at: Instant,
+    time_share: TimeShare,
+    arrivals: InitialQueue,
+    backlog: Backlog,
+    /// Whether the latest slice has ended because nothing more could be done.
+    is_blocked: bool,
+    /// A retransmission follows its handshake. Otherwise it would start a second one.
+    forwarded_ids: RecentIds<WorkerId, ConnectionId, FORWARDED_ID_COUNT>,
 }
 
 impl Admission {
@@ -59,66 +62,33 @@ impl Admission {
             worker_count,
             is_accepting: false,
             budget: HandshakeBudget::default(),
-            queue: InitialQueue::default(),
-            last_slice_at: Instant::default(),
+            time_share: TimeShare::default(),
+            arrivals: InitialQueue::default(),
+            backlog: Backlog::default(),
+            is_blocked: false,
+            forwarded_ids: RecentIds::new(),
         }
     }
 
     /// Whether no Initial packet is queued.
     pub(crate) fn is_idle(&self) -> bool {
-        self.queue.is_empty()
+        self.arrivals.is_empty() && self.backlog.is_empty()
     }
 
-    /// Returns whether the queue had room for `packet`, whose destination connection ID is `id`.
+    /// The latest time for the next call of [`Self::serve_initials`].
+    pub(crate) fn next_timeout(&self, now: Instant) -> Instant {
+        match self.is_idle() {
+            true => Instant::NEVER,
+            false => now + LIMIT_POLL_INTERVAL * u32::from(self.is_blocked),
+        }
+    }
+
+    /// Returns whether there was room for `packet`, whose destination connection ID is `id`.
     pub(crate) fn queue_initial(&mut self, now: Instant, id: &[u8], packet: &Packet<'_>) -> bool {
-        self.queue.push(now, id, packet)
+        (self.backlog.append(now, id, packet))
+            .unwrap_or_else(|| self.arrivals.push(now, id, packet))
     }
 
-    /// Whether handshakes may have a time slice while client packets wait for `input_delay`.
-    fn take_slice(&mut self, now: Instant, input_delay: Duration) -> bool {
-        let is_due =
-            input_delay <= MAX_SPARE_INPUT_DELAY || now >= self.last_slice_at + BUSY_SLICE_INTERVAL;
-        if is_due {
-            self.last_slice_at = now;
-        }
-        is_due
-    }
-
-    /// Returns `None` if the worker is overloaded. Retry starts at half of each limit, so that
-    /// spoofed addresses cannot take the other half from real clients.
-    fn choose_decision<State>(
-        &self,
-        now: Instant,
-        client_address: SocketAddr,
-        table: &ConnectionTable<State>,
-    ) -> Option<Decision> {
-        let (limits, quotas) = (&table.quotas.limits, &table.quotas);
-        let half_open_count = quotas.half_open_count();
-        let free_count = quotas.count_free();
-        let utilization = self.budget.get_utilization(now);
-        if quotas.is_full()
-            || quotas.count_connections(client_address) >= limits.max_connections_per_address
-        {
-            Some(Decision::Refuse)
-        } else if half_open_count >= limits.max_handshakes || utilization >= 1.0
-            // A connection that moves, or has just moved, counts twice, so this is no reason for a refusal.
-            || free_count <= quotas.count_reserved()
-        {
-            None
-        } else if half_open_count + self.queue.len() >= limits.retry_threshold
-            || half_open_count >= free_count
-            || half_open_count >= limits.retry_threshold / 2
-                && now < self.budget.latest_start + PACED_HANDSHAKE_INTERVAL
-            || utilization >= 0.5
-        {
-            Some(Decision::RequireRetry)
-        } else {
-            Some(Decision::Accept)
-        }
-    }
-}
-
-impl Admission {
     /// Handles queued Initial packets for one time slice.
     pub(crate) fn serve_initials(
         &mut self,
@@ -128,74 +98,102 @@ impl Admission {
         locator: &OwnerLocator<HeldPacket>,
         output: &mut impl Output,
     ) {
+        let has_idle_time = capacity.get_input_delay(now) <= MAX_IDLE_INPUT_DELAY;
+        // Uploads slow down for other traffic, so they leave room for more connections.
+        let can_start =
+            has_idle_time || !capacity.is_overloaded() || capacity.has_room_without_uploads();
+        if self.backlog.update_rates(now, can_start) {
+            let other_node = (core.egress.members()).route_past_node(&[], core.id.server_id, now);
+            (self.backlog).evict_late_handshakes(now, other_node.is_some());
+        }
         if self.is_idle() {
             return;
         }
-        let slice_end = output.read_clock() + TIME_SLICE;
-        core.counters.dropped_packets += self.queue.drop_expired(now) as u64;
-        let is_busy = self.is_accepting
-            && (capacity.must_defer_handshakes(now)
-                || !self.take_slice(now, capacity.get_input_delay(now)));
-        let members = core.egress.members();
-        let max_queue_time = match members.has_emptier_node(core.id.server_id) {
-            true => MAX_BUSY_QUEUE_TIME,
-            false => MAX_STARVED_QUEUE_TIME,
+        self.is_blocked = false;
+        let Some(slice) = (self.time_share).take_slice(now, has_idle_time || !self.is_accepting)
+        else {
+            return;
         };
-        let has_other_node = (members.route_past_node(&[], core.id.server_id, now)).is_some();
-        let is_slice_due = now >= self.last_slice_at + BUSY_SLICE_INTERVAL;
-        let may_start_overdue = is_slice_due && !capacity.is_overloaded();
-        let may_start_beside_uploads = is_slice_due && capacity.has_room_without_uploads();
-        let start = output.read_meter_clock();
-        loop {
-            let queue = &mut self.queue;
-            let (packets, should_forward) = if !is_busy && let Some(packets) = queue.pop() {
-                (packets, false)
-            } else if has_other_node
-                && let Some(packets) = queue.pop_forwardable(now, max_queue_time)
-            {
-                (packets, true)
-            } else if may_start_beside_uploads
-                // Its client would share the uploads' delay, so another node is the first choice.
-                && !(has_other_node && queue.is_oldest_forwardable(now))
-                && let Some(packets) = queue.pop()
-            {
-                self.last_slice_at = now;
-                (packets, false)
-            } else if may_start_overdue
-                && let Some(packets) = queue.pop_overdue(now, MAX_UNANSWERED_TIME)
-            {
-                self.last_slice_at = now;
-                (packets, false)
-            } else {
-                break;
+        core.counters.dropped_packets += self.arrivals.drop_expired(now) as u64;
+        core.table.quotas.set_node_load(capacity.sum_node_load());
+        let (start, meter_start) = (output.read_clock(), output.read_meter_clock());
+        let can_start_arrival = can_start && !capacity.must_defer_handshakes(now);
+        let mut elapsed = Duration::ZERO;
+        while elapsed < slice && !self.is_blocked {
+            // A flood of arrivals leaves the backlog half of the time, and the reverse.
+            let quotas = &core.table.quotas;
+            let next = match elapsed < slice / 2 {
+                true => (self.pop_undecided(now, can_start_arrival))
+                    .or_else(|| self.pop_backlog(now, can_start, quotas)),
+                false => (self.pop_backlog(now, can_start, quotas))
+                    .or_else(|| self.pop_undecided(now, can_start_arrival)),
             };
-            for mut packet in packets {
-                let find_owner = |key| locator.get_owner(now, key);
-                self.handle_initial(
-                    core,
-                    now,
-                    packet.as_packet(now),
-                    should_forward,
-                    find_owner,
-                    output,
-                );
-            }
-            if output.read_clock() >= slice_end {
-                break;
+            self.is_blocked = next.is_none();
+            if let Some((packets, intent)) = next {
+                self.handle_handshake(core, now, packets, intent, locator, output);
+                elapsed = output.read_clock() - start;
             }
         }
-        (core.meter).record_deferrable(Deferrable::Handshakes, output.read_meter_clock() - start);
+        self.time_share.record_use(elapsed);
+        let cpu_time = output.read_meter_clock() - meter_start;
+        (core.meter).record_deferrable(Deferrable::Handshakes, cpu_time);
     }
 
-    /// `find_owner` gives the worker to which a connection has moved. With `is_busy`, a new handshake
-    /// goes to another node.
+    /// The next handshake that has no position in the backlog.
+    fn pop_undecided(
+        &mut self,
+        now: Instant,
+        can_start: bool,
+    ) -> Option<(Vec<HeldPacket>, Intent)> {
+        if let Some(packets) = self.backlog.pop_evicted() {
+            return Some((packets, Intent::Defer));
+        }
+        let is_overdue = self.arrivals.get_oldest_wait(now)? > MAX_ARRIVAL_WAIT;
+        let intent = match can_start && !is_overdue && self.backlog.is_empty() {
+            true => Intent::Start,
+            false => Intent::Defer,
+        };
+        Some((self.arrivals.pop()?, intent))
+    }
+
+    fn pop_backlog(
+        &mut self,
+        now: Instant,
+        can_start: bool,
+        quotas: &Quotas,
+    ) -> Option<(Vec<HeldPacket>, Intent)> {
+        let priority = self.backlog.get_next_priority()?;
+        let is_due = !self.is_accepting
+            || quotas.is_full()
+            || can_start && self.is_within_limits(now, priority, quotas);
+        is_due.then(|| Some((self.backlog.pop()?, Intent::Resume)))?
+    }
+
+    /// Handles the packets of one handshake. It gets at most one stateless response.
+    fn handle_handshake(
+        &mut self,
+        core: &mut Core<impl Application>,
+        now: Instant,
+        packets: Vec<HeldPacket>,
+        intent: Intent,
+        locator: &OwnerLocator<HeldPacket>,
+        output: &mut impl Output,
+    ) {
+        let response_count = core.counters.stateless_responses;
+        for mut packet in packets {
+            if core.counters.stateless_responses == response_count {
+                self.handle_initial(core, now, packet.as_packet(now), intent, locator, output);
+            }
+        }
+    }
+
     fn handle_initial(
         &mut self,
         core: &mut Core<impl Application>,
         now: Instant,
         mut packet: Packet<'_>,
-        is_busy: bool,
-        find_owner: impl Fn(ConnectionKey) -> Option<WorkerId>,
+        intent: Intent,
+        locator: &OwnerLocator<HeldPacket>,
         output: &mut impl Output,
     ) {
         let Some(header) = DatagramHeader::parse(packet.bytes, &core.transport.issuer) else {
@@ -210,7 +208,7 @@ impl Admission {
             let slot = core.table.find_by_key(key);
             if let Some(slot) = slot.filter(|&slot| !core.has_target_left(slot)) {
                 return core.deliver_packet(now, slot, packet);
-            } else if let Some(owner) = find_owner(key)
+            } else if let Some(owner) = locator.get_owner(now, key)
                 // That owner has passed it back, because it no longer has the handshake.
                 && !matches!(packet.arrival.origin, PacketOrigin::Rehashed { hop_count: 2.. })
             {
@@ -227,43 +225,29 @@ impl Admission {
             core.counters.discarded_packets += 1;
             return;
         }
-        let members = core.egress.members();
-        let decision = if self.is_accepting && !is_busy {
-            self.choose_decision(now, packet.arrival.client_address, &core.table)
-        } else if let Some(origin) = packet.arrival.origin.rehash() {
-            let worker = match is_busy {
-                true => members.route_past_node(header.destination_id, core.id.server_id, now),
-                // An interim node in standby serves, and so may be the choice itself.
-                false => (members.route_foreign_id(header.destination_id))
-                    .filter(|worker| worker.server_id != core.id.server_id)
-                    .or_else(|| {
-                        members.route_past_node(header.destination_id, core.id.server_id, now)
-                    }),
-            };
-            if let Some(worker) = worker.filter(|worker| worker.server_id != core.id.server_id) {
-                packet.arrival.origin = origin;
-                return core.forward_packet(now, worker, Route::Direct, packet);
-            }
-            // A serving node that does not accept yet is starting, or is an interim node in standby.
-            let local = members.get_node(core.id.server_id);
-            let is_starting =
-                !self.is_accepting && local.is_some_and(|node| node.state == MemberState::Serving);
-            (!is_starting).then_some(Decision::Refuse)
-        } else {
-            let mut states = members.nodes().iter().map(|node| node.state);
-            (!states.any(|state| state == MemberState::Serving)).then_some(Decision::Refuse)
-        };
-        if self.is_accepting && decision == Some(Decision::Refuse) {
-            core.table.quotas.record_refusal(
-                now,
-                packet.arrival.client_address,
-                &mut core.counters,
-            );
+        if let Some(is_taken) = self.backlog.append(now, header.destination_id, &packet) {
+            core.counters.dropped_packets += u64::from(!is_taken);
+            return;
         }
-        match decision {
-            Some(decision) => self.accept_connection(core, now, packet, decision, output),
-            // The cause is brief, so a retransmission serves the client better than a refusal.
-            None => core.counters.dropped_packets += 1,
+        let id = ConnectionId::new(header.destination_id);
+        match self.choose_action(core, now, &header, &packet, intent) {
+            Action::Answer(decision) => {
+                if self.is_accepting && decision == Decision::Refuse {
+                    let client_address = packet.arrival.client_address;
+                    (core.table.quotas).record_refusal(now, client_address, &mut core.counters);
+                }
+                self.accept_connection(core, now, packet, decision, output);
+            }
+            Action::Queue(id, class) => self.backlog.push(now, id, class, &packet),
+            Action::Forward(worker, origin) => {
+                // Only a handshake with a token can wait there until its client retransmits.
+                if let Some(id) = id.filter(|_| header.has_token()) {
+                    self.forwarded_ids.insert(id, worker);
+                }
+                packet.arrival.origin = origin;
+                core.forward_packet(now, worker, Route::Direct, packet);
+            }
+            Action::Drop => core.counters.dropped_packets += 1,
         }
     }
 
@@ -317,8 +301,10 @@ impl Admission {
                 let limits = core.table.quotas.limits;
                 self.budget
                     .record_handshake(now, limits.max_handshakes_per_second);
+                self.backlog.record_start();
+                output.record_handshake();
                 if decision == Decision::RequireRetry {
-                    let limit = limits.max_connections_per_address;
+                    let limit = core.table.quotas.get_address_limit();
                     (core.table.quotas).charge_address_within(slot, client_address, limit);
                 }
                 core.schedule(slot);
@@ -347,22 +333,6 @@ impl Admission {
             if core.table.find_by_key(key).is_none() {
                 return key;
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn handshakes_get_a_twentieth_of_the_time_while_client_packets_wait() {
-        for (input_delay_ms, expected_count) in [(1, 2_000), (5, 100)] {
-            let mut admission = Admission::new(1);
-            let input_delay = Duration::from_millis(input_delay_ms);
-            let times = (1..=2_000).map(|index| Instant::default() + TIME_SLICE * index);
-            let slices = times.filter(|&now| admission.take_slice(now, input_delay));
-            assert_eq!(slices.count(), expected_count);
         }
     }
 }

@@ -8,12 +8,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, NodeLoad};
 use quic_handoff_worker_messages::{Counters, WorkerLimits};
 
 use super::Slot;
 
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(60);
+/// One address may be a carrier's NAT or a proxy, so it may fill this part of a limit. The rest is
+/// reserved for the addresses that have less than [`WorkerLimits::ADDRESS_SHARE`].
+const UNRESERVED_FRACTION: f64 = 0.8;
 
 /// The connections of each client address, over all workers of a node. It is in independently
 /// locked shards, so that a descheduled worker blocks few others. Clients choose their addresses,
@@ -51,6 +54,7 @@ pub(crate) struct Quotas {
     charges: Vec<Charge>,
     pub(crate) addresses: Arc<AddressCounts>,
     half_open_count: usize,
+    is_memory_low: bool,
     next_log_time: Instant,
 }
 
@@ -67,6 +71,7 @@ impl Quotas {
             charges: Vec::new(),
             addresses: Arc::default(),
             half_open_count: 0,
+            is_memory_low: false,
             next_log_time: Instant::default(),
         }
     }
@@ -81,6 +86,30 @@ impl Quotas {
         let prefix = get_prefix(address);
         let counts = self.addresses.lock_shard(prefix);
         counts.get(&prefix).copied().unwrap_or(0)
+    }
+
+    /// The most connections that one address may have at present.
+    pub(crate) fn get_address_limit(&self) -> usize {
+        let running_count = self.addresses.running_count.load(Ordering::Relaxed);
+        let is_nearly_full =
+            self.is_memory_low || is_in_reserve(running_count, self.limits.max_connections);
+        match self.limits.max_connections_per_address {
+            Some(limit) => limit,
+            None if is_nearly_full => WorkerLimits::ADDRESS_SHARE,
+            None => usize::MAX,
+        }
+    }
+
+    /// Notes whether the node's memory is nearly used up.
+    pub(crate) fn set_node_load(&mut self, load: NodeLoad) {
+        self.is_memory_low =
+            load.used.memory as f64 > UNRESERVED_FRACTION * load.total.memory as f64;
+    }
+
+    /// Whether another handshake may be in progress. An address that `is_over_share` cannot use the reserve.
+    pub(crate) fn has_handshake_slot(&self, is_over_share: bool) -> bool {
+        let (count, limit) = (self.half_open_count, self.limits.max_handshakes);
+        count < limit && !(is_over_share && is_in_reserve(count, limit))
     }
 
     pub(super) fn set_half_open(&mut self, slot: Slot, is_half_open: bool) {
@@ -160,6 +189,7 @@ impl Quotas {
         &mut self.charges[slot as usize]
     }
 
+    /// Counts a refusal, and logs its cause once in [`REFUSAL_LOG_INTERVAL`].
     pub(crate) fn record_refusal(
         &mut self,
         now: Instant,
@@ -169,21 +199,37 @@ impl Quotas {
         counters.refused_connections += 1;
         if now >= self.next_log_time {
             self.next_log_time = now + REFUSAL_LOG_INTERVAL;
-            let limits = self.limits;
-            let (key, limit) = match self.is_full() {
-                true => ("max_connections", limits.max_connections),
-                false => (
-                    "max_connections_per_address",
-                    limits.max_connections_per_address,
-                ),
-            };
-            tracing::warn!(%client, "refusing connections, because limits.{key} is {limit}");
+            let cause = self.describe_refusal(client);
+            tracing::warn!(%client, "refusing connections, because {cause}");
+        }
+    }
+
+    fn describe_refusal(&self, client: SocketAddr) -> String {
+        let address_limit = self.get_address_limit();
+        if self.is_full() {
+            format!("limits.max_connections is {}", self.limits.max_connections)
+        } else if self.count_connections(client) < address_limit {
+            "more handshakes are waiting than the spare CPU time and \
+             limits.max_handshakes_per_second allow"
+                .into()
+        } else if self.limits.max_connections_per_address.is_some() {
+            format!("limits.max_connections_per_address is {address_limit}")
+        } else {
+            format!(
+                "{}% of limits.max_connections or of the memory is used, and \
+                 limits.max_connections_per_address is {address_limit}",
+                UNRESERVED_FRACTION * 100.0
+            )
         }
     }
 }
 
+fn is_in_reserve(count: usize, limit: usize) -> bool {
+    count as f64 >= UNRESERVED_FRACTION * limit as f64
+}
+
 /// An IPv6 host can choose any address of its /64 prefix.
-fn get_prefix(address: SocketAddr) -> IpAddr {
+pub(crate) fn get_prefix(address: SocketAddr) -> IpAddr {
     match address.ip().to_canonical() {
         IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
         ip => ip,

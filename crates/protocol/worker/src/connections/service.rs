@@ -374,7 +374,7 @@ impl<A: Application> Core<A> {
     /// have reached the limit meanwhile.
     fn establish_connection(&mut self, now: Instant, slot: Slot, client_address: SocketAddr) {
         let quotas = &mut self.table.quotas;
-        let limit = quotas.limits.max_connections_per_address;
+        let limit = quotas.get_address_limit();
         let is_refused = !quotas.charge_address_within(slot, client_address, limit);
         quotas.set_half_open(slot, is_refused);
         if is_refused {

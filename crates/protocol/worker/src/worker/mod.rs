@@ -220,7 +220,7 @@ impl<A: Application> Worker<A> {
         core.flush_application();
         (core.egress).flush_due(now, self.receiver.congestion_mut(), output);
         // An event that came after the application's poll may have given it more work.
-        if !self.admission.is_idle() || core.event_count != event_count {
+        if core.event_count != event_count {
             return now;
         }
         let next_turn = if core.run_queue.is_empty() {
@@ -232,6 +232,7 @@ impl<A: Application> Worker<A> {
         };
         (core.timers.next_deadline())
             .min(next_turn)
+            .min(self.admission.next_timeout(now))
             .min(core.egress.next_timeout(now))
             .min(application_deadline)
             .min(self.groups.next_group_timeout(core))

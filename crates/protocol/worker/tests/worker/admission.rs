@@ -4,12 +4,60 @@ use std::time::Duration;
 
 use quic_handoff_routing::{Endpoint, Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Ecn, ServerId};
-use quic_handoff_worker_messages::{Command, ConnectionCommand, DrainCommand, SiteCommand};
+use quic_handoff_worker_messages::{
+    Command, ConnectionCommand, DrainCommand, SiteCommand, WorkerLimits,
+};
 use quinn_proto::TransportErrorCode;
 
 use crate::support::Fixture;
 
 const ADDRESS: &str = "192.0.2.1";
+const OTHER_ADDRESS: &str = "192.0.2.2";
+
+/// The clients that are connected, and those that were refused.
+fn count_outcomes(fixture: &Fixture) -> (usize, usize) {
+    let refusal = Some(TransportErrorCode::CONNECTION_REFUSED);
+    let clients = fixture.clients.iter();
+    (
+        clients.clone().filter(|it| it.is_connected).count(),
+        clients.filter(|it| it.close_code == refusal).count(),
+    )
+}
+
+/// Nodes 1 and 2, whose weights for handshakes are 1 and `peer_weight`.
+fn create_pair(peer_weight: u64, edit_limits: fn(&mut WorkerLimits)) -> [Fixture; 2] {
+    let nodes = [1, 2].map(|id| NodeEntry {
+        server_id: ServerId(id),
+        endpoint: Endpoint {
+            site_address: ([192, 0, 2, 9], 100 * id).into(),
+            incarnation: Incarnation(id.into()),
+            worker_count: 1,
+        },
+        state: MemberState::Serving,
+        capacity: 1,
+        is_reachable: true,
+    });
+    let table = MemberTable::new(nodes.into(), Vec::new())
+        .with_handshake_weights(|id| if id.0 == 2 { peer_weight } else { 1 });
+    let mut first = Fixture::with_server_id(1, edit_limits);
+    (first.worker).handle_command(first.network.now, SiteCommand::SetMembers(table.into()));
+    [first, Fixture::with_server_id(2, |_| {})]
+}
+
+/// The handshakes that `peer` starts for what `source` has sent to it.
+fn count_forwarded_handshakes(source: Fixture, mut peer: Fixture) -> usize {
+    peer.network.now = source.network.now;
+    for (channel, _, mut bytes) in source.network.site_datagrams {
+        (peer.worker).handle_site_datagram(
+            peer.network.now,
+            channel,
+            &mut bytes,
+            &mut peer.network,
+        );
+    }
+    peer.worker.poll(peer.network.now, false, &mut peer.network);
+    peer.worker.get_status().connections.handshake_count
+}
 
 fn count_entries(fixture: &Fixture) -> usize {
     let status = fixture.worker.get_status();
@@ -59,7 +107,7 @@ fn initial_repeated_after_the_handshake_starts_no_second_one() {
 fn spoofed_handshakes_exhaust_no_limit() {
     for mut fixture in [
         Fixture::new(|limits| limits.max_connections = 10),
-        Fixture::new(|limits| limits.max_connections_per_address = 4),
+        Fixture::new(|limits| limits.max_connections_per_address = Some(4)),
         Fixture::new(|limits| limits.max_handshakes_per_second = 10),
     ] {
         fixture.send_spoofed_initials(ADDRESS, 30);
@@ -68,11 +116,93 @@ fn spoofed_handshakes_exhaust_no_limit() {
 }
 
 #[test]
-fn handshakes_beyond_the_limit_are_dropped_and_succeed_on_retransmission() {
+fn handshakes_beyond_the_limit_start_as_earlier_ones_end() {
     let mut fixture = Fixture::new(|limits| limits.max_handshakes = 4);
-    assert_eq!(fixture.connect(ADDRESS, 7), 4);
-    fixture.run_for(Duration::from_millis(1500));
-    assert_eq!(fixture.worker.get_status().connections.established_count, 7);
+    assert_eq!(fixture.connect(ADDRESS, 7), 7);
+    fixture.start_unfinished_handshakes(ADDRESS, 7);
+    assert_eq!(fixture.worker.get_status().connections.handshake_count, 4);
+}
+
+#[test]
+fn burst_that_takes_seconds_starts_at_the_full_rate_with_one_retry_each() {
+    let mut fixture = Fixture::new(|limits| limits.max_handshakes_per_second = 10);
+    fixture.connect(ADDRESS, 80);
+    fixture.run_for(Duration::from_millis(7_100));
+    assert_eq!(count_outcomes(&fixture), (80, 0));
+    assert!(fixture.worker.get_status().counters.stateless_responses <= 80);
+}
+
+#[test]
+fn handshakes_that_cannot_start_in_time_are_refused_early() {
+    let mut fixture = Fixture::new(|limits| limits.max_handshakes_per_second = 10);
+    fixture.connect(ADDRESS, 300);
+    fixture.run_for(Duration::from_millis(3_100));
+    assert!(count_outcomes(&fixture).1 >= 100);
+    fixture.connect(ADDRESS, 120);
+    let newest = fixture.clients.last().unwrap();
+    assert_eq!(
+        newest.close_code,
+        Some(TransportErrorCode::CONNECTION_REFUSED)
+    );
+    fixture.run_for(Duration::from_millis(10_000));
+    let (connected_count, refused_count) = count_outcomes(&fixture);
+    assert!(connected_count >= 100, "{connected_count}");
+    assert_eq!(connected_count + refused_count, 420);
+    fixture.run_for(Duration::from_millis(500));
+    assert_eq!(fixture.connect(ADDRESS, 3), 3);
+}
+
+#[test]
+fn lasting_excess_of_handshakes_shortens_the_wait() {
+    let mut fixture = Fixture::new(|limits| limits.max_handshakes_per_second = 4);
+    for _ in 0..22 {
+        fixture.connect(ADDRESS, 8);
+        fixture.run_for(Duration::from_millis(990));
+    }
+    let (connected_count, refused_count) = count_outcomes(&fixture);
+    assert!(connected_count >= 22 * 4, "{connected_count}");
+    let waiting_count = fixture.clients.len() - connected_count - refused_count;
+    assert!(waiting_count <= 4 * 4, "{waiting_count}");
+}
+
+#[test]
+fn only_the_excess_of_a_backlog_goes_to_an_equally_loaded_node() {
+    for (client_count, expected_counts) in [(70, 0..=0), (150, 55..=75)] {
+        let [mut source, peer] = create_pair(1, |limits| limits.max_handshakes_per_second = 10);
+        source.connect(ADDRESS, client_count);
+        source.run_for(Duration::from_millis(4_500));
+        assert_eq!(count_outcomes(&source).1, 0);
+        let count = count_forwarded_handshakes(source, peer);
+        assert!(expected_counts.contains(&count), "{client_count}: {count}");
+    }
+}
+
+#[test]
+fn one_address_may_fill_four_fifths_of_a_node_by_default() {
+    let mut fixture = Fixture::new(|limits| limits.max_connections = 1_400);
+    assert_eq!(fixture.connect(ADDRESS, 1_100), 1_100);
+    (0..30).for_each(|_| _ = fixture.connect(ADDRESS, 1));
+    // The handshake that reaches four fifths is refused at its end.
+    assert_eq!(count_outcomes(&fixture), (1_119, 11));
+    assert_eq!(fixture.connect(OTHER_ADDRESS, 20), 20);
+}
+
+#[test]
+fn unfinished_handshakes_of_one_address_delay_no_other_address() {
+    let mut fixture = Fixture::new(|limits| {
+        (limits.max_handshakes, limits.retry_threshold) = (1_100, 0);
+    });
+    fixture.start_unfinished_handshakes(ADDRESS, 1_200);
+    assert_eq!(
+        fixture.worker.get_status().connections.handshake_count,
+        1_000
+    );
+    fixture
+        .clients
+        .iter_mut()
+        .for_each(|it| it.is_spoofed = true);
+    fixture.run_for(Duration::from_millis(3_100));
+    assert_eq!(fixture.connect(OTHER_ADDRESS, 20), 20);
 }
 
 #[test]
@@ -93,7 +223,7 @@ fn address_limit_covers_simultaneous_handshakes_and_ipv6_prefixes() {
         (ADDRESS, "::ffff:192.0.2.1", "::ffff:192.0.2.2"),
         ("2001:db8::1", "2001:db8::2", "2001:db8:0:1::1"),
     ] {
-        let mut fixture = Fixture::new(|limits| limits.max_connections_per_address = 3);
+        let mut fixture = Fixture::new(|limits| limits.max_connections_per_address = Some(3));
         assert_eq!(fixture.connect(address, 8), 3);
         assert_eq!(fixture.connect(equivalent_address, 1), 0);
         for client in &fixture.clients[3..] {
@@ -155,75 +285,33 @@ fn queue_holds_at_most_4096_initial_packets() {
 
 #[test]
 fn long_queue_time_stays_out_of_the_clients_rtt() {
-    let mut fixture = Fixture::new(|_| {});
-    fixture.worker.set_input_watermark(fixture.network.now);
-    let duration = Duration::from_millis(700);
-    fixture.run_for(duration);
-    assert_eq!(fixture.connect(ADDRESS, 1), 0);
-    fixture.run_for(duration);
-    (fixture.worker).set_input_watermark(fixture.network.now + duration);
-    fixture.run_for(duration);
-    let rtt = fixture.clients[0].connection.rtt();
-    assert!(rtt < Duration::from_millis(30), "{rtt:?}");
+    let mut fixture = Fixture::new(|limits| limits.max_handshakes_per_second = 1);
+    fixture.connect(ADDRESS, 4);
+    fixture.run_for(Duration::from_millis(3_100));
+    assert_eq!(count_outcomes(&fixture), (4, 0));
+    for client in &fixture.clients {
+        let rtt = client.connection.rtt();
+        assert!(rtt < Duration::from_millis(30), "{rtt:?}");
+    }
 }
 
 #[test]
-fn handshakes_wait_until_the_worker_has_caught_up_with_client_packets() {
-    let mut fixture = Fixture::new(|_| {});
-    fixture.worker.set_input_watermark(fixture.network.now);
-    fixture.run_for(Duration::from_millis(100));
-    assert_eq!(fixture.connect(ADDRESS, 3), 0);
-    let duration = Duration::from_millis(100);
-    (fixture.worker).set_input_watermark(fixture.network.now + duration);
-    fixture.run_for(duration);
-    assert_eq!(fixture.worker.get_status().connections.established_count, 3);
-}
-
-#[test]
-fn worker_that_stays_behind_without_an_overload_starts_handshakes_after_a_second() {
+fn worker_that_is_behind_without_an_overload_starts_handshakes_after_a_retry() {
     let mut fixture = Fixture::new(|_| {});
     fixture.worker.set_input_watermark(fixture.network.now);
     fixture.run_for(Duration::from_millis(100));
-    assert_eq!(fixture.connect(ADDRESS, 3), 0);
-    fixture.run_for(Duration::from_millis(1_200));
-    assert_eq!(fixture.worker.get_status().connections.established_count, 3);
+    assert_eq!(fixture.connect(ADDRESS, 3), 3);
+    assert_eq!(fixture.worker.get_status().counters.stateless_responses, 3);
 }
 
 #[test]
-fn worker_that_is_behind_passes_handshakes_to_an_emptier_node_and_later_to_any() {
-    for (peer_weight, wait_ms, expected_count) in [(2, 100, 3), (1, 100, 0), (1, 500, 3)] {
-        let nodes = [1, 2].map(|id| NodeEntry {
-            server_id: ServerId(id),
-            endpoint: Endpoint {
-                site_address: ([192, 0, 2, 9], 100 * id).into(),
-                incarnation: Incarnation(id.into()),
-                worker_count: 1,
-            },
-            state: MemberState::Serving,
-            capacity: 1,
-            is_reachable: true,
-        });
-        let table = MemberTable::new(nodes.into(), Vec::new())
-            .with_handshake_weights(|id| if id.0 == 2 { peer_weight } else { 1 });
-        let [mut busy, mut peer] = [1, 2].map(|id| Fixture::with_server_id(id, |_| {}));
-        (busy.worker).handle_command(busy.network.now, SiteCommand::SetMembers(table.into()));
+fn worker_that_is_behind_forwards_handshakes_only_to_an_emptier_node() {
+    for (peer_weight, expected_count) in [(1 << 30, 3), (1, 0)] {
+        let [mut busy, peer] = create_pair(peer_weight, |_| {});
         busy.worker.set_input_watermark(busy.network.now);
         busy.run_for(Duration::from_millis(100));
-        assert_eq!(busy.connect(ADDRESS, 3), 0);
-        busy.run_for(Duration::from_millis(wait_ms));
-        for (channel, _, mut bytes) in busy.network.site_datagrams {
-            (peer.worker).handle_site_datagram(
-                peer.network.now,
-                channel,
-                &mut bytes,
-                &mut peer.network,
-            );
-        }
-        peer.worker.poll(peer.network.now, false, &mut peer.network);
-        assert_eq!(
-            peer.worker.get_status().connections.handshake_count,
-            expected_count
-        );
+        assert_eq!(busy.connect(ADDRESS, 3), 3 - expected_count);
+        assert_eq!(count_forwarded_handshakes(busy, peer), expected_count);
     }
 }
 

@@ -72,6 +72,8 @@ pub struct Client {
     pub connection: quinn_proto::Connection,
     /// A client with a spoofed address gets no replies.
     pub is_spoofed: bool,
+    /// Whether it ignores every reply but a Retry.
+    answers_only_retry: bool,
     pub is_connected: bool,
     pub close_code: Option<TransportErrorCode>,
 }
@@ -251,7 +253,20 @@ impl Fixture {
         self.start_clients(ip.parse().unwrap(), count, true);
     }
 
+    /// Starts `count` handshakes that prove their address if asked, and never complete.
+    pub fn start_unfinished_handshakes(&mut self, ip: &str, count: usize) {
+        let first_index = self.clients.len();
+        self.add_clients(ip.parse().unwrap(), count, false);
+        (self.clients[first_index..].iter_mut()).for_each(|it| it.answers_only_retry = true);
+        self.run_for(10 * STEP);
+    }
+
     fn start_clients(&mut self, ip: IpAddr, count: usize, is_spoofed: bool) {
+        self.add_clients(ip, count, is_spoofed);
+        self.run_for(10 * STEP);
+    }
+
+    fn add_clients(&mut self, ip: IpAddr, count: usize, is_spoofed: bool) {
         for _ in 0..count {
             let address = SocketAddr::new(ip, self.clients.len() as u16);
             let tls = QuicClientConfig::try_from(self.client_tls.clone()).unwrap();
@@ -267,9 +282,9 @@ impl Fixture {
                 is_spoofed,
                 is_connected: false,
                 close_code: None,
+                answers_only_retry: false,
             });
         }
-        self.run_for(10 * STEP);
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -318,7 +333,9 @@ impl Fixture {
 impl Client {
     fn receive(&mut self, now: std::time::Instant, datagram: &[u8]) {
         let server = self.connection.remote_address();
+        let is_retry = datagram[0] & 0xb0 == 0xb0;
         if !self.is_spoofed
+            && (is_retry || !self.answers_only_retry)
             && let Some(DatagramEvent::ConnectionEvent(_, event)) =
                 self.endpoint
                     .handle(now, server, None, None, datagram.into(), &mut Vec::new())
