@@ -139,16 +139,22 @@ impl<State: AsMut<Client>> Group<State> for Match {
     }
 
     fn handle_timer(&mut self, members: &mut dyn Members<State>) {
+        if !Group::<State>::can_freeze(&self.room) {
+            return self.room.handle_timer(members);
+        }
         let is_expected = members.keys().is_empty() || members.is_preparing_freeze();
         assert!(is_expected, "a cancelled timer has fired");
         self.is_busy = false;
     }
 
     fn can_freeze(&self) -> bool {
-        !self.padding.settings.refuses_freeze && !self.is_busy
+        !self.padding.settings.refuses_freeze
+            && !self.is_busy
+            && Group::<State>::can_freeze(&self.room)
     }
 
     fn prepare_freeze(&mut self, members: &mut dyn Members<State>) {
+        self.room.prepare_freeze(members);
         if let Some(duration) = self.padding.settings.call_duration {
             members.set_timer(Some(members.age() + duration));
         }

@@ -186,3 +186,53 @@ fn flood_of_chat_is_delayed_and_closes_only_a_member_that_does_not_read() {
         assert!(matches!(session.transcript().close, Some((2, _))));
     });
 }
+
+#[test]
+fn batched_joins_and_leaves_reach_each_member_without_gaps_across_a_drain() {
+    const CLIENT_COUNT: usize = 120;
+    let mut session = Session::connect(|_| Rooms::default(), Handoffs::Never);
+    join_room(&mut session, "lobby");
+    (1..CLIENT_COUNT).for_each(|_| _ = session.add_client());
+    let send_request = |session: &mut Session<Rooms>, index, request| {
+        session.select_client(index);
+        session.write(CONTROL, &encode_requests(&[request]));
+    };
+    session.run_in_one_step(|session| {
+        for index in 1..CLIENT_COUNT {
+            session.select_client(index);
+            session.open_stream();
+            send_request(session, index, Request::Join("lobby"));
+        }
+    });
+    session.run_for(Duration::from_millis(600));
+    let handoff_count = session.count_handoffs();
+    session.run_in_one_step(|session| {
+        (100..CLIENT_COUNT).for_each(|index| send_request(session, index, Request::Leave));
+        session.start_drain(0);
+    });
+    session.step();
+    assert_eq!(
+        session.count_handoffs() - handoff_count,
+        CLIENT_COUNT as u64
+    );
+    for index in 0..CLIENT_COUNT {
+        session.select_client(index);
+        let Response::Joined {
+            member_id, members, ..
+        } = &list_responses(&session)[0]
+        else {
+            panic!("client {index} has no JOINED");
+        };
+        let events = list_events(&session);
+        let (first, last) = (events[0], events[events.len() - 1]);
+        assert_eq!(
+            first,
+            (members.len() as u64, *member_id, RoomEvent::MemberJoined)
+        );
+        assert!(events.iter().map(|event| event.0).eq(first.0..=last.0));
+        match index {
+            ..100 => assert_eq!(last.0, 139),
+            _ => assert_eq!((last.1, last.2), (*member_id, RoomEvent::MemberLeft)),
+        }
+    }
+}

@@ -108,6 +108,8 @@ pub struct Directory {
     shards: Vec<Shard>,
     /// The locations whose holders have asked for their group, and since when.
     doubts: BTreeMap<NameHash, (Location, Instant)>,
+    /// The same, oldest first.
+    doubt_times: VecDeque<(Instant, NameHash)>,
     outdated_shards: BTreeSet<u8>,
     registry_outbox: Outbox,
     outbox: Vec<(Holder, Message)>,
@@ -131,6 +133,7 @@ impl Directory {
             permit: 0,
             shards: Vec::new(),
             doubts: BTreeMap::new(),
+            doubt_times: VecDeque::new(),
             outdated_shards: BTreeSet::new(),
             registry_outbox: Vec::new(),
             outbox: Vec::new(),
@@ -383,14 +386,21 @@ impl Directory {
     /// Returns whether the location of `name` is worth an answer. If it is outdated, only a new
     /// recovery can tell whether the group has ended or has moved.
     fn check_location(&mut self, now: Instant, sender: Holder, name: NameHash) -> bool {
-        self.doubts
-            .retain(|_, doubt| now < doubt.1 + 2 * DOUBT_TIMEOUT);
+        while let Some(&(since, name)) = self.doubt_times.front()
+            && now >= since + 2 * DOUBT_TIMEOUT
+        {
+            self.doubt_times.pop_front();
+            self.doubts.remove(&name);
+        }
         let Some((location, is_holder_member)) = self.group_registry.find_group(name) else {
             return true;
         };
         let mut is_outdated = !is_holder_member;
         if sender == location.holder && location.holder_state != HolderState::Granted {
-            let doubt = self.doubts.entry(name).or_insert((location, now));
+            let doubt = self.doubts.entry(name).or_insert_with(|| {
+                self.doubt_times.push_back((now, name));
+                (location, now)
+            });
             is_outdated |= doubt.0 == location && now >= doubt.1 + DOUBT_TIMEOUT;
         }
         if is_outdated {

@@ -5,6 +5,7 @@
 //! group that has moved on.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -29,6 +30,11 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RELAY_DELAY: Duration = Duration::from_millis(100);
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// [`Group::join`](quic_handoff_application::Group::join) often visits every member. After this many
+/// possible visits, about 2 ms, the worker serves its packets.
+const MAX_VISITED_MEMBER_COUNT: usize = 4_096;
+/// The joins that a new group admits at once, which is within that limit.
+const MAX_FOUNDER_COUNT: usize = 64;
 
 pub(crate) struct Join {
     pub(super) name: String,
@@ -37,8 +43,6 @@ pub(crate) struct Join {
     pub(super) relay_at: Instant,
     hash: NameHash,
     retry: Backoff,
-    /// Whether its latest query is unanswered.
-    is_asking: bool,
     /// The worker that the directory last named.
     holder: Option<WorkerId>,
 }
@@ -47,6 +51,8 @@ pub(crate) struct Join {
 pub(crate) struct Joins {
     pub(super) entries: FxHashMap<ConnectionKey, Join>,
     by_name: BTreeSet<(NameHash, ConnectionKey)>,
+    /// Those whose latest query is unanswered. An answer visits no others.
+    asking: BTreeSet<(NameHash, ConnectionKey)>,
     schedule: BTreeSet<(Instant, ConnectionKey)>,
     /// The connections that should move, each after the worker that holds its group.
     pub(super) moves: Vec<(WorkerId, ConnectionKey)>,
@@ -75,10 +81,13 @@ impl Joins {
     }
 
     pub fn list_keys(&self, name: NameHash) -> Vec<ConnectionKey> {
-        let range =
-            (name, ConnectionKey::from_bits(0))..=(name, ConnectionKey::from_bits(u64::MAX));
-        self.by_name.range(range).map(|(_, key)| *key).collect()
+        let entries = self.by_name.range(build_name_range(name));
+        entries.map(|(_, key)| *key).collect()
     }
+}
+
+fn build_name_range(name: NameHash) -> RangeInclusive<(NameHash, ConnectionKey)> {
+    (name, ConnectionKey::from_bits(0))..=(name, ConnectionKey::from_bits(u64::MAX))
 }
 
 impl<A: Application> Groups<A> {
@@ -95,7 +104,6 @@ impl<A: Application> Groups<A> {
             deadline: now + timeout,
             relay_at: compute_relay_time(now, timeout),
             retry: Backoff::start(now, FIRST_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
-            is_asking: false,
             holder: None,
         };
         self.joins.by_name.insert((join.hash, key));
@@ -121,6 +129,7 @@ impl<A: Application> Groups<A> {
         if let Some(join) = self.joins.entries.remove(&key) {
             self.joins.schedule.remove(&(join.retry.due_at, key));
             self.joins.by_name.remove(&(join.hash, key));
+            self.joins.asking.remove(&(join.hash, key));
             let first = (join.hash, ConnectionKey::from_bits(0));
             if (self.joins.by_name.range(first..).next()).is_none_or(|next| next.0 != join.hash) {
                 self.directory.withdraw_claim(join.hash);
@@ -140,10 +149,15 @@ impl<A: Application> Groups<A> {
     }
 
     pub(super) fn poll_joins(&mut self, core: &mut Core<A>, now: Instant) {
+        let mut visited_count = 0;
         while let Some(&(due_at, key)) = self.joins.schedule.first()
             && due_at <= now
+            && visited_count < MAX_VISITED_MEMBER_COUNT
         {
             self.advance_join(core, now, key);
+            visited_count += self
+                .find_group(key)
+                .map_or(0, |it| self.get_members(it).len());
         }
     }
 
@@ -156,13 +170,13 @@ impl<A: Application> Groups<A> {
                     self.set_location(core, now, recipient, holder.into());
                     let (joins, holder) = (&mut self.joins, WorkerId::from(holder));
                     let mut needs_priority = false;
-                    for key in joins.list_keys(name) {
+                    for (_, key) in joins.asking.extract_if(build_name_range(name), |_| true) {
                         let join = joins
                             .entries
                             .get_mut(&key)
                             .expect("the index has no others");
                         join.holder = Some(holder);
-                        if std::mem::take(&mut join.is_asking) && holder != core.id {
+                        if holder != core.id {
                             joins.moves.push((holder, key));
                             needs_priority |= join.deadline - now <= JOIN_TIMEOUT - PRIORITY_DELAY;
                         }
@@ -211,7 +225,7 @@ impl<A: Application> Groups<A> {
             let error = holder.map_or(JoinError::ExistenceUnknown, JoinError::Unreachable);
             self.fail_join(core, now, key, error);
         } else if local.is_none() {
-            join.is_asking = true;
+            self.joins.asking.insert((join.hash, key));
             self.directory.send_query(join.hash, true);
         } else {
             join.holder = Some(core.id);
@@ -245,8 +259,10 @@ impl<A: Application> Groups<A> {
                 tracing::debug!(group = ?entry.name, key = %entry.metadata.key, "group created");
                 entry.group = Some(group);
                 self.insert(entry);
-                keys.into_iter()
-                    .for_each(|key| self.advance_join(core, now, key));
+                self.wake_joins(id.name);
+                for key in keys.into_iter().take(MAX_FOUNDER_COUNT) {
+                    self.advance_join(core, now, key);
+                }
             }
             Err(reason) => {
                 self.directory.end_group(id);

@@ -86,7 +86,10 @@ impl<State> GroupHandle<'_, State> {
     }
 
     pub(super) fn remove_member(&mut self, key: ConnectionKey) {
-        self.entry.members.retain(|member| *member != key);
+        // A refused join is last, and so costs no pass over a full group.
+        if let Some(index) = self.entry.members.iter().rposition(|member| *member == key) {
+            self.entry.members.remove(index);
+        }
         self.entry.joined_members.remove(&key);
     }
 }

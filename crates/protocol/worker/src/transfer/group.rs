@@ -34,8 +34,11 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         if self.now < metadata.cooldown_end {
             return Candidate::Delayed(Refusal::Cooldown);
         }
-        let members = self.groups.get_members(key).to_vec();
         let saved_size = metadata.saved_state_size as usize;
+        if let Some(snapshot_size) = self.find_busy_group_size(key) {
+            return Candidate::Busy { snapshot_size };
+        }
+        let members = self.groups.get_members(key).to_vec();
         let result = (self.groups).call_group(self.core, self.now, key, |group, _| {
             (
                 group.can_freeze(),
@@ -65,7 +68,9 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
                 Candidate::Gone => {}
             }
         }
-        Candidate::new(can_freeze, total_size + MAX_GROUP_NAME_LENGTH)
+        total_size += MAX_GROUP_NAME_LENGTH;
+        (self.transfers.preparations).record_snapshot_size(key, total_size);
+        Candidate::new(can_freeze, total_size)
     }
 
     /// Like [`SourceHost::freeze`], for a group or for a connection that may be joining one.

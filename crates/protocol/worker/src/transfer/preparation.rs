@@ -38,6 +38,8 @@ struct Preparation {
     /// The index of the first member that was busy at the latest check, or `None` once the unit is
     /// ready. A check continues there, so that a callback costs no pass over the group.
     busy_index: Option<usize>,
+    /// The result of the latest check of all members of a group.
+    snapshot_size: Option<usize>,
     balancing_target: Option<WorkerId>,
 }
 
@@ -53,16 +55,24 @@ impl Preparations {
         key: ConnectionKey,
         balancing_target: Option<WorkerId>,
     ) {
-        let deadline = self.remove(key).unwrap_or(now + MAX_DURATION);
-        let duration = balancing_target.map_or(LEASE_DURATION, |_| BALANCING_LEASE_DURATION);
-        let preparation = Preparation {
-            expires_at: deadline.min(now + duration),
-            deadline,
-            busy_index: Some(0),
+        let preparation = self.entries.entry(key).or_insert(Preparation {
+            expires_at: now,
+            deadline: now + MAX_DURATION,
+            busy_index: None,
+            snapshot_size: None,
             balancing_target,
-        };
-        self.expirations.insert((preparation.expires_at, key));
-        self.entries.insert(key, preparation);
+        });
+        preparation.busy_index.get_or_insert(0);
+        preparation.balancing_target = balancing_target;
+        let duration = balancing_target.map_or(LEASE_DURATION, |_| BALANCING_LEASE_DURATION);
+        let expires_at = preparation.deadline.min(now + duration);
+        self.set_expiration(key, expires_at);
+    }
+
+    pub(super) fn record_snapshot_size(&mut self, key: ConnectionKey, size: usize) {
+        if let Some(preparation) = self.entries.get_mut(&key) {
+            preparation.snapshot_size = Some(size);
+        }
     }
 
     fn set_expiration(&mut self, key: ConnectionKey, expires_at: Instant) {
@@ -73,11 +83,10 @@ impl Preparations {
         }
     }
 
-    /// Returns the deadline of the preparation of `key`, if it had one.
-    pub(super) fn remove(&mut self, key: ConnectionKey) -> Option<Instant> {
-        let preparation = self.entries.remove(&key)?;
-        self.expirations.remove(&(preparation.expires_at, key));
-        Some(preparation.deadline)
+    /// Returns whether `key` had a preparation.
+    pub(super) fn remove(&mut self, key: ConnectionKey) -> bool {
+        let preparation = self.entries.remove(&key);
+        preparation.is_some_and(|it| self.expirations.remove(&(it.expires_at, key)))
     }
 }
 
@@ -103,7 +112,7 @@ impl<A: Application> Transfers<A> {
         now: Instant,
         key: ConnectionKey,
     ) {
-        if self.preparations.remove(key).is_some() {
+        if self.preparations.remove(key) {
             groups.set_preparing_freeze(core, now, key, false);
         }
     }
@@ -149,6 +158,16 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let preparation = self.transfers.preparations.entries.get_mut(&key)?;
         preparation.busy_index = is_busy.then_some(index);
         (!is_busy).then_some(preparation)
+    }
+
+    /// The snapshot size of the group `key`, if what its preparation waits for is still busy. Each
+    /// query of a recall repeats the attempt, and must cost no pass over the members.
+    pub(super) fn find_busy_group_size(&mut self, key: ConnectionKey) -> Option<usize> {
+        let preparation = self.transfers.preparations.entries.get(&key)?;
+        let (index, size) = (preparation.busy_index?, preparation.snapshot_size?);
+        let member = self.groups.get_members(key).get(index).copied();
+        (self.groups.is_busy(key) || member.is_some_and(|it| self.is_connection_busy(it)))
+            .then_some(size)
     }
 
     fn is_connection_busy(&mut self, key: ConnectionKey) -> bool {
