@@ -1,6 +1,7 @@
 //! Which nodes get client packets without this one, as the first worker's probes show.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
@@ -18,6 +19,10 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
 /// Behind a balancer every node passes client packets on. This many of them are relays of a check.
 const MAX_RELAY_NODE_COUNT: usize = 8;
+/// The most routers in one check. With more they take turns, so a check's cost does not grow with the site.
+const MAX_ROUTER_COUNT: usize = 8;
+/// The same for a check that only repeats one that has passed.
+const MAX_REPEAT_ROUTER_COUNT: usize = 2;
 /// The most nodes that [`PathChecks::poll_hash_targets`] checks at once.
 const MAX_HASH_TARGET_CHECK_COUNT: usize = 16;
 
@@ -42,6 +47,10 @@ struct Record {
     /// The start and the result of the latest check that has ended.
     result: Option<(Instant, PathResult)>,
     loss: LossRecord,
+    /// Whether the due check only repeats one that has passed.
+    is_repetition: bool,
+    /// The positions of the latest check's routers, modulo their number.
+    router_positions: Range<usize>,
 }
 
 impl PathChecks {
@@ -53,6 +62,7 @@ impl PathChecks {
         node: &NodeEntry,
         min_start_time: Instant,
     ) {
+        let first_position = usize::from(node.server_id.0) * MAX_ROUTER_COUNT;
         let record = self.records.entry(node.server_id).or_insert(Record {
             endpoint: node.endpoint,
             requested_at: now,
@@ -60,8 +70,11 @@ impl PathChecks {
             pending: None,
             result: None,
             loss: LossRecord::default(),
+            is_repetition: false,
+            router_positions: first_position..first_position + MAX_ROUTER_COUNT,
         });
         record.requested_at = now;
+        record.is_repetition = (record.result).is_some_and(|(start, _)| start >= min_start_time);
         record.is_check_due = record.pending.is_none()
             && (record.result)
                 .is_none_or(|(start, _)| start < min_start_time || now >= start + CHECK_INTERVAL);
@@ -265,6 +278,16 @@ impl PathChecks {
             let routers = table.router_entries().iter().filter(|it| it.is_preferred);
             let mut relays: Vec<_> = routers.map(|router| Some(router.endpoint)).collect();
             relays.dedup();
+            // A fault is looked at again with the same routers.
+            if !is_loss_check_due && record.result.is_some_and(|it| it.1 == PathResult::Passed) {
+                let count = match record.is_repetition {
+                    true => MAX_REPEAT_ROUTER_COUNT,
+                    false => MAX_ROUTER_COUNT,
+                };
+                let start = record.router_positions.end;
+                record.router_positions = start..start + count;
+            }
+            let mut relays = select_routers(relays, &record.router_positions);
             let has_balancer = reply_mode == ReplyMode::Direct
                 && (relays.is_empty() || workers.get_last_service_packet().is_some());
             if has_balancer {
@@ -286,11 +309,24 @@ impl PathChecks {
                 target,
                 worker_count: record.endpoint.worker_count,
                 relays,
-                unheard_routers: membership.list_unused_routers().collect(),
+                unheard_routers: select_routers(
+                    membership.list_unused_routers().collect(),
+                    &record.router_positions,
+                ),
             };
             workers.send(0, ProbeCommand::CheckPaths(check));
         }
     }
+}
+
+/// The `routers` at `positions`, which wrap around.
+fn select_routers<T>(mut routers: Vec<T>, positions: &Range<usize>) -> Vec<T> {
+    if routers.len() > positions.len() {
+        let start = positions.start % routers.len();
+        routers.rotate_left(start);
+        routers.truncate(positions.len());
+    }
+    routers
 }
 
 /// The serving nodes that follow `target` by server ID.

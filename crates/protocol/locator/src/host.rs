@@ -1,5 +1,7 @@
 //! What the locator needs from its worker.
 
+use std::time::Duration;
+
 use quic_handoff_peer::PeerOutput;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 
@@ -18,6 +20,11 @@ pub trait LocatorHost: PeerOutput {
     /// when to ask again.
     fn poll_query_budget(&mut self) -> Option<Instant> {
         None
+    }
+
+    /// How long congestion may delay an answer.
+    fn get_congestion_delay(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Charges a round of `message_count` queries to that budget.

@@ -412,7 +412,8 @@ impl<P> Lookups<P> {
                     .next_multiple_of(FAILED_KEY_INTERVAL_MICROS),
             )
         } else {
-            now + FIRST_QUERY_TIMEOUT * (1 << lookup.query_count)
+            now + (FIRST_QUERY_TIMEOUT * (1 << lookup.query_count))
+                .max(context.host.get_congestion_delay())
         };
         lookup.query_count += 1;
         self.schedule.insert((lookup.due_at, key));

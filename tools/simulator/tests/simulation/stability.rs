@@ -11,7 +11,7 @@ use quic_handoff_simulator::{
 
 use quic_handoff_types::Purpose;
 
-use crate::millis;
+use crate::{create_drain, millis, run_lossless};
 
 const WORKLOAD: &str = r#"
     [connection]
@@ -234,6 +234,22 @@ fn traffic_returns_after_all_clients_have_acted_at_once() {
         Action::ActivateNewIdConfig(2),
     ];
     assert_eq!(run_faults(Ingress::Relay, MAX_RATIO, faults), [0; 5]);
+}
+
+#[test]
+fn probes_of_a_drain_do_not_grow_with_the_number_of_routers() {
+    let [few, many] = [8, 40].map(|router_count| {
+        let mut scenario = create_drain(0, Workload::parse(WORKLOAD).unwrap(), 20);
+        (scenario.node_count, scenario.router_count) = (6, router_count);
+        let samples = run_lossless(&scenario).traffic.0.into_iter();
+        samples
+            .map(|it| it.purposes[Purpose::LinkProbe])
+            .sum::<u64>()
+    });
+    assert!(
+        few > 0 && many < 2 * few,
+        "{few} with 8 routers, {many} with 40"
+    );
 }
 
 /// These faults last, so their clients are still retransmitting until they time out.

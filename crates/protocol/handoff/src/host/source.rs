@@ -31,6 +31,12 @@ pub trait SourceHost: HandoffHost + CopyHost {
         Usage::default()
     }
 
+    /// Whether a request for credit may be sent now. While the site's network is congested, it takes `cost`
+    /// tokens from the worker's budget.
+    fn take_congestion_tokens(&mut self, _cost: u32) -> bool {
+        true
+    }
+
     /// Whether client packets wait for the machine's link.
     fn is_link_congested(&self) -> bool {
         false

@@ -343,7 +343,9 @@ impl Scheduler {
         while self.queue.has_prepared()
             || self.next_batch_at.max(self.next_preparation_at) <= now && self.queue.has_ready()
         {
-            if self.plan_small_batch(context, &mut loads).is_none() {
+            if !context.host.take_congestion_tokens(0)
+                || self.plan_small_batch(context, &mut loads).is_none()
+            {
                 break;
             }
             self.charge_preparations(now);
@@ -375,7 +377,10 @@ impl Scheduler {
             self.requeue(&plan.keys);
         }
         for plan in &mut self.plans {
-            if plan.granted_at.is_none() && plan.repeat.poll(now) {
+            if plan.granted_at.is_none()
+                && plan.repeat.poll(now)
+                && context.host.take_congestion_tokens(1)
+            {
                 plan.send_request(context);
             }
         }
@@ -712,10 +717,15 @@ impl Scheduler {
         path.spares.record_request(worker.index, cost.cpu);
         path.record_batch(now, keys.len(), &context.shared.config);
         // Nothing is frozen yet, so a late answer costs no stall. A probe holds no connection.
+        let (repeat_interval, config) = (path.get_repeat_interval(), &context.shared.config);
+        let max_timeout = config.capacity_timeout / 2;
         let timeout = match purpose {
-            Purpose::LivenessProbe => context.shared.config.capacity_timeout / 2,
-            _ => context.shared.config.max_ready_timeout,
+            Purpose::LivenessProbe => max_timeout,
+            _ => (2 * repeat_interval)
+                .min(max_timeout)
+                .max(config.max_ready_timeout),
         };
+        (context.host).take_congestion_tokens(keys.len() as u32 + 1);
         let copy_bytes = match purpose {
             Purpose::Large => count_copy_bytes(context.host, &keys, byte_count),
             _ => 0,
@@ -733,7 +743,11 @@ impl Scheduler {
             copy_bytes,
             cost,
             granted_at: None,
-            repeat: Backoff::start(now, path.get_repeat_interval(), MAX_REQUEST_INTERVAL),
+            repeat: Backoff::start(
+                now,
+                repeat_interval,
+                MAX_REQUEST_INTERVAL.max(repeat_interval),
+            ),
             deadline: now + timeout,
         };
         (loads.entry(worker.server_id).or_default()).add_plan(&plan, copy_bytes);

@@ -119,8 +119,26 @@ impl Congestion {
     }
 
     /// The interval that this thread asks its senders for, and keeps to itself.
-    pub fn get_local_interval(&self, now: Instant) -> Duration {
+    pub(super) fn get_local_interval(&self, now: Instant) -> Duration {
         self.local.get(now)
+    }
+
+    /// About how much longer a round trip through the site takes, from packing and from queues.
+    #[inline]
+    pub fn estimate_delay(&self, now: Instant) -> Duration {
+        match self.has_interval(now) {
+            true => self.largest.get(now) * DELAY_DIVISOR,
+            false => Duration::ZERO,
+        }
+    }
+
+    /// The local interval as a fraction of the longest.
+    #[inline]
+    pub fn get_severity(&self, now: Instant) -> f64 {
+        match now < self.local.zero_at {
+            true => self.local.get(now).div_duration_f64(MAX_INTERVAL),
+            false => 0.0,
+        }
     }
 
     /// Whether senders that get no datagram from this thread should be told its interval now. That is so

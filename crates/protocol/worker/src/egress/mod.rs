@@ -55,6 +55,8 @@ pub(crate) struct Egress {
     pub(crate) site_datagram_count: u64,
     /// Whether the node is draining or drained, so that no record may wait.
     may_stop: bool,
+    /// [`Congestion::estimate_delay`] at the latest flush.
+    pub(crate) congestion_delay: Duration,
 }
 
 impl Egress {
@@ -83,6 +85,7 @@ impl Egress {
             sent_counts: PurposeCounts::default(),
             site_datagram_count: 0,
             may_stop: false,
+            congestion_delay: Duration::ZERO,
         }
     }
 
@@ -128,6 +131,14 @@ impl Egress {
     #[inline]
     pub(crate) fn refill_budget(&mut self, now: Instant, connection_count: usize) {
         (self.budget).refill(now, self.sent_counts[Purpose::Data], connection_count);
+    }
+
+    /// Runs `send_probes`, and charges the probes that it queues to [`Recovery::PathCheck`].
+    pub(crate) fn charge_path_probes(&mut self, send_probes: impl FnOnce(&mut Self)) {
+        let previous_count = self.sent_counts[Purpose::LinkProbe];
+        send_probes(self);
+        let count = self.sent_counts[Purpose::LinkProbe] - previous_count;
+        self.budget.charge(Recovery::PathCheck, count as u32);
     }
 
     /// The latest time for the next [`Self::flush_due`], or for giving waiting probes their tokens.
@@ -281,6 +292,8 @@ impl Egress {
         if self.reply_mode == ReplyMode::Direct && congestion.poll_announcement(now) {
             self.announce_congestion();
         }
+        self.congestion_delay = congestion.estimate_delay(now);
+        self.budget.severity = congestion.get_severity(now);
         if self.may_stop {
             self.sender.expedite_records();
         }

@@ -11,11 +11,15 @@ use quic_handoff_types::Instant;
 pub(crate) const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(4);
 
 /// The tokens for each second are the sum of this, ...
-const MIN_RATE: f64 = 500.0;
+const BASE_RATE: f64 = 500.0;
 /// ... this fraction of the usual packet rate, ...
 const USUAL_RATE_SHARE: f64 = 0.2;
 /// ... and this many for each connection, so that each gets probes before its idle timeout.
 const RATE_PER_CONNECTION: f64 = 0.1;
+/// [`BASE_RATE`] assumes an idle link, so the worst congestion takes this fraction of it away.
+const BASE_RATE_REDUCTION: f64 = 0.8;
+/// From this [severity](quic_handoff_routing::Congestion::get_severity) on, routine checks need tokens too.
+const MIN_CONGESTED_SEVERITY: f64 = 0.1;
 /// The common pool holds the tokens of this many seconds, and each reserve of this many.
 const POOL_SECONDS: f64 = 1.0;
 const RESERVE_SECONDS: f64 = 1.0;
@@ -34,6 +38,10 @@ pub(crate) enum Recovery {
     Detour,
     /// The retransmission of a forwarded packet, or a probe for its acknowledgment.
     Forwarding,
+    /// A repeated probe of a drain's path check, or a probe that measures a path's loss.
+    PathCheck,
+    /// During congestion, a request for credit and each connection in it.
+    Handoff,
     /// A query for a connection's owner.
     Lookup,
 }
@@ -46,6 +54,7 @@ pub(crate) struct RecoveryBudget {
     pool: f64,
     rate: f64,
     usual_rate: f64,
+    pub(super) severity: f64,
     refilled_at: Instant,
     /// The `usual_count` of the latest refill.
     usual_count: u64,
@@ -56,10 +65,11 @@ pub(crate) struct RecoveryBudget {
 impl RecoveryBudget {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            reserves: [MIN_RATE * RESERVE_SECONDS / CLASS_COUNT as f64; CLASS_COUNT],
-            pool: MIN_RATE * POOL_SECONDS,
-            rate: MIN_RATE,
+            reserves: [BASE_RATE * RESERVE_SECONDS / CLASS_COUNT as f64; CLASS_COUNT],
+            pool: BASE_RATE * POOL_SECONDS,
+            rate: BASE_RATE,
             usual_rate: 0.0,
+            severity: 0.0,
             refilled_at: now,
             usual_count: 0,
             denied_count: 0,
@@ -76,7 +86,7 @@ impl RecoveryBudget {
         let new_count = usual_count - std::mem::replace(&mut self.usual_count, usual_count);
         self.usual_rate = (self.usual_rate * USUAL_RATE_SECONDS + new_count as f64)
             / (USUAL_RATE_SECONDS + seconds);
-        self.rate = MIN_RATE
+        self.rate = BASE_RATE * (1.0 - BASE_RATE_REDUCTION * self.severity)
             + USUAL_RATE_SHARE * self.usual_rate
             + RATE_PER_CONNECTION * connection_count as f64;
         let class_rate = self.rate / CLASS_COUNT as f64;
@@ -94,6 +104,10 @@ impl RecoveryBudget {
     #[inline]
     pub(crate) fn has_token(&self, class: Recovery) -> bool {
         self.reserves[class as usize] + self.pool >= 1.0
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.severity >= MIN_CONGESTED_SEVERITY
     }
 
     /// Takes `cost` tokens if `class` has at least one, and returns whether it had.
@@ -151,7 +165,12 @@ mod tests {
         assert_eq!(count_tokens([Recovery::LaterProbe]), [20_000]);
         let counts = count_tokens([Recovery::LaterProbe, Recovery::FirstProbe, Recovery::Lookup]);
         assert_eq!(counts.iter().sum::<u32>(), 20_000);
-        assert!(counts.iter().all(|&count| count >= 4_000), "{counts:?}");
+        assert!(
+            counts
+                .iter()
+                .all(|&count| count >= 19_000 / CLASS_COUNT as u32),
+            "{counts:?}"
+        );
     }
 
     #[test]

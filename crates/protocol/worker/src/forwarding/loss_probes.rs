@@ -13,7 +13,7 @@ use quic_handoff_routing::{Channel, Endpoint, ForwardTag, MemberTable};
 use quic_handoff_types::{Instant, ReplyMode, ServerId, WorkerId};
 use quic_handoff_worker_messages::{LossCheck, LossResult};
 
-use crate::egress::{Egress, PROBE_SEQUENCE_FLAG};
+use crate::egress::{Egress, PROBE_SEQUENCE_FLAG, Recovery};
 
 /// Each round sends one probe of each series. Probes of one round could share a datagram, and its loss.
 const ROUND_INTERVAL: Duration = Duration::from_millis(1);
@@ -138,19 +138,23 @@ impl LossProber {
         self.next_timeout
     }
 
-    /// Ends the checks that have a result, and sends the next round of the others.
+    /// Ends the checks that have a result, and sends the next round of the others if the budget allows.
     #[inline]
     pub(super) fn poll(&mut self, now: Instant, egress: &mut Egress) {
         if now < self.next_timeout {
             return;
         }
         self.next_timeout = Instant::NEVER;
+        let has_token = egress.budget.take_tokens(Recovery::PathCheck, 0);
         for (&target, check) in &mut self.checks {
             if check.result == LossResult::Pending {
                 check.result = check.compute_result(now);
             }
             if check.result == LossResult::Pending {
-                check.send_round(self.local, target, egress);
+                if has_token {
+                    egress
+                        .charge_path_probes(|egress| check.send_round(self.local, target, egress));
+                }
                 self.next_timeout = now + ROUND_INTERVAL;
             }
         }

@@ -156,6 +156,7 @@ impl Forwarder {
     ) -> Vec<HeldPacket> {
         self.prober.poll(now, egress);
         self.loss_prober.poll(now, egress);
+        self.unacknowledged.congestion_delay = egress.congestion_delay;
         let mut departed_workers = Vec::new();
         counters.forward_timeouts += self.unacknowledged.poll(now, |worker, sequence, attempt| {
             for route in list_routes(attempt) {

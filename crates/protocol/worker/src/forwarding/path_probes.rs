@@ -4,7 +4,7 @@
 //! may have come through the source. So each member that passes client packets on is asked to relay a
 //! padded probe to the target's tunnel sockets.
 //!
-//! The same relay also gets a probe for this worker. While that one is unanswered too, the fault is the
+//! With each retry, the same relay also gets a probe for this worker. While that one is unanswered too, the fault is the
 //! relay's or this node's, and says nothing about the target. The probes then also go to the relay's
 //! control socket, which heartbeats reach. The target is
 //! asked to send them too, which also covers a router that this node does not hear. Such a router may
@@ -18,7 +18,7 @@ use quic_handoff_routing::{Channel, Endpoint, ForwardTag, Incarnation, MemberSta
 use quic_handoff_types::{Instant, ServerId, WorkerId};
 use quic_handoff_worker_messages::{PathCheck, PathResult};
 
-use crate::egress::{Egress, PROBE_SEQUENCE_FLAG, is_path_probe};
+use crate::egress::{BUDGET_RETRY_INTERVAL, Egress, PROBE_SEQUENCE_FLAG, Recovery, is_path_probe};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// A path fails after this many retries. That outlasts the detection of a paused or dead target.
@@ -190,16 +190,28 @@ impl PathProber {
         self.checks
             .retain(|&target, _| egress.members().get_node(target).is_some());
         self.next_timeout = Instant::NEVER;
-        for (&target, check) in &mut self.checks {
-            if !check.get_result().is_pending() {
-                continue;
-            }
-            if now >= check.retry_at {
+        let checks = self.checks.iter_mut();
+        let mut pending: Vec<_> = checks.filter(|it| it.1.get_result().is_pending()).collect();
+        // The check that has waited longest gets the next tokens.
+        pending.sort_by_key(|(_, check)| check.retry_at);
+        for (&target, check) in pending {
+            let needs_token = check.attempt > 0 || egress.budget.is_congested();
+            if now >= check.retry_at
+                && (!needs_token || egress.budget.take_tokens(Recovery::PathCheck, 0))
+            {
                 check.retry_at = now + RETRY_INTERVAL;
                 check.count_misses();
-                check.send_probes(self.local, target, egress);
+                match needs_token {
+                    true => {
+                        egress.charge_path_probes(|it| check.send_probes(self.local, target, it))
+                    }
+                    false => check.send_probes(self.local, target, egress),
+                }
             }
-            self.next_timeout = self.next_timeout.min(check.retry_at);
+            self.next_timeout = self.next_timeout.min(match now < check.retry_at {
+                true => check.retry_at,
+                false => now + BUDGET_RETRY_INTERVAL,
+            });
         }
     }
 }
@@ -325,6 +337,7 @@ impl Check {
             send_probe(probe_index, relay, WorkerId { server_id, index });
             if previous_relay_index.replace(relay_index) != Some(relay_index)
                 && relay.endpoint.is_some()
+                && self.attempt > 0
             {
                 let third_worker = third_worker.filter(|_| relay.needs_target());
                 for worker in [local].into_iter().chain(third_worker) {

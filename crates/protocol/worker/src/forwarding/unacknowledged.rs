@@ -32,6 +32,8 @@ pub(crate) struct UnacknowledgedPackets {
     last_sequence: u64,
     byte_count: usize,
     packet_lifetime: Duration,
+    /// How long congestion may delay an acknowledgment. No probe is sent sooner.
+    pub(super) congestion_delay: Duration,
 }
 
 /// The packets for one destination. It is never empty.
@@ -44,6 +46,8 @@ struct Flow {
     deferred_sequences: Vec<u64>,
     next_slow_round: Instant,
     probe: Backoff,
+    /// When the flow began, or last had a probe or an acknowledgment.
+    probe_origin: Instant,
     last_insert_time: Instant,
     is_overdue: bool,
 }
@@ -61,6 +65,7 @@ impl UnacknowledgedPackets {
             last_sequence: 0,
             byte_count: 0,
             packet_lifetime,
+            congestion_delay: Duration::ZERO,
         }
     }
 
@@ -125,6 +130,7 @@ impl UnacknowledgedPackets {
             deferred_sequences: Vec::new(),
             next_slow_round: now + SLOW_RETRANSMISSION_INTERVAL,
             probe: start_probe_timer(now),
+            probe_origin: now,
             last_insert_time: now,
             is_overdue: false,
         });
@@ -156,7 +162,7 @@ impl UnacknowledgedPackets {
         };
         if let Some(sent) = flow.packets.remove(&sequence) {
             self.byte_count -= sent.packet.size();
-            flow.probe = start_probe_timer(now);
+            (flow.probe, flow.probe_origin) = (start_probe_timer(now), now);
         }
         // Each transmission is visited once, even if `sequence` was never sent.
         let overtaken_count = (flow.transmissions).partition_point(|sent| sent.0 < sequence);
@@ -192,6 +198,9 @@ impl UnacknowledgedPackets {
     ) -> u64 {
         let mut expired_count = 0;
         self.flows.retain(|&destination, flow| {
+            if now >= flow.probe.due_at && now < flow.probe_origin + self.congestion_delay {
+                flow.probe.due_at = flow.probe_origin + self.congestion_delay;
+            }
             if !flow.probe.poll(now) {
                 return true;
             }
@@ -215,6 +224,7 @@ impl UnacknowledgedPackets {
             if now - flow.last_insert_time >= SLOW_PROBE_AGE {
                 flow.probe.due_at = now + SLOW_PROBE_INTERVAL;
             }
+            flow.probe_origin = now;
             self.last_sequence += 1;
             send_probe(destination, self.last_sequence, flow.probe.attempt);
             true

@@ -1,5 +1,7 @@
 //! Sends the messages of the worker's protocols, and answers their questions about its connections.
 
+use std::time::Duration;
+
 use quic_handoff_application::Application;
 use quic_handoff_handoff::{HandoffHost, Step};
 use quic_handoff_health::HealthHost;
@@ -121,6 +123,10 @@ impl<A: Application, O: Output> LocatorHost for WorkerHost<'_, A, O> {
     fn poll_query_budget(&mut self) -> Option<Instant> {
         let has_token = self.core.egress.budget.take_tokens(Recovery::Lookup, 0);
         (!has_token).then_some(self.now + BUDGET_RETRY_INTERVAL)
+    }
+
+    fn get_congestion_delay(&self) -> Duration {
+        self.core.egress.congestion_delay
     }
 
     fn charge_queries(&mut self, message_count: u32) {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use super::WorkerHost;
 use super::unit::{FrozenConnection, FrozenUnit, Unit};
 use crate::connections::Owner;
+use crate::egress::Recovery;
 use crate::output::Output;
 
 impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
@@ -39,6 +40,11 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
 
     fn get_usage(&mut self, key: ConnectionKey) -> Usage {
         self.groups.compute_usage(self.core, self.now, key)
+    }
+
+    fn take_congestion_tokens(&mut self, cost: u32) -> bool {
+        let budget = &mut self.core.egress.budget;
+        !budget.is_congested() || budget.take_tokens(Recovery::Handoff, cost)
     }
 
     fn is_link_congested(&self) -> bool {
