@@ -17,9 +17,11 @@ fn site_status_shows_a_dead_node() {
     });
     let status = site.run_as_admin("status --site --json").parse_json();
     assert_eq!(status["absent_nodes"], json!([address]));
-    let table = site.run_as_admin("status --site").stdout;
-    let row = table.lines().find(|line| line.contains(&address));
-    assert!(row.is_some_and(|row| row.contains("absent")), "{table}");
+    wait_until("the table lists node 2 as silent", || {
+        let table = site.run_as_admin("status --site").stdout;
+        let row = table.lines().find(|line| line.contains(&address));
+        row.is_some_and(|row| row.starts_with("node 2") && row.contains("silent"))
+    });
 }
 
 #[test]

@@ -182,7 +182,7 @@ async fn reload_command_of_the_systemd_unit_announces_the_new_main_process() {
         .find_map(|line| line.strip_prefix("ExecReload=/usr/bin/quic-handoff "));
     let arguments = line
         .unwrap()
-        .strip_suffix(" /etc/quic-handoff/connector.toml")
+        .strip_suffix(" /run/quic-handoff/connector/connector.toml")
         .unwrap();
     let mut command = Command::new(BINARY);
     command
