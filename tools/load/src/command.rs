@@ -3,17 +3,21 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use quic_handoff_history::{print_progress, print_result, write_result};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Generator, GeneratorOptions, KeyLogFile, Report, TlsOptions, Workload};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);
+/// How long connections may verify their last replies after a signal.
+const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Sends open-loop probe traffic, verifies every byte, and reports the stall.
 #[derive(Debug, clap::Args)]
@@ -84,7 +88,14 @@ struct Service {
     ca_certificate: PathBuf,
 }
 
-/// Runs the command. It fails if any connection did.
+#[derive(Serialize)]
+struct JsonReport<'a> {
+    #[serde(flatten)]
+    report: &'a Report,
+    caveats: Vec<String>,
+}
+
+/// Runs the command. It fails if any connection did, or if a signal ended the run.
 pub fn run_load(arguments: Arguments) -> Result<()> {
     let mut report = Report::default();
     if arguments.merge.is_empty() {
@@ -94,11 +105,17 @@ pub fn run_load(arguments: Arguments) -> Result<()> {
         report.merge(&read_json(path)?);
     }
     if arguments.json {
-        print_result(serde_json::to_string(&report)?)?;
+        let (report, caveats) = (&report, report.list_caveats());
+        print_result(serde_json::to_string(&JsonReport { report, caveats })?)?;
     } else {
         write_result(&report)?;
     }
-    report.check_connections()
+    report.check_connections()?;
+    ensure!(
+        !report.is_interrupted,
+        "SIGINT or SIGTERM ended the run early"
+    );
+    Ok(())
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -176,6 +193,13 @@ fn generate_load(arguments: &Arguments) -> Result<Report> {
         anyhow::bail!("--window-start is {:.0} s in the past", age.as_secs_f64());
     }
     let options = build_options(arguments)?;
+    let signal_flag = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        // A second signal ends the process without a report.
+        signal_hook::flag::register_conditional_default(signal, signal_flag.clone())?;
+        signal_hook::flag::register(signal, signal_flag.clone())?;
+    }
+    let is_interrupted = || signal_flag.load(Ordering::Relaxed);
     print_progress(format_args!(
         "connecting to {} with seed {}",
         options.server_address, options.seed
@@ -184,7 +208,7 @@ fn generate_load(arguments: &Arguments) -> Result<Report> {
     if let Some(start) = scheduled_start {
         generator.schedule_window(start, duration);
     }
-    show_progress_until(&generator, || generator.is_settled());
+    show_progress_until(&generator, || generator.is_settled() || is_interrupted());
     generator.prevent_huge_page_faults();
     let start = scheduled_start.unwrap_or_else(|| {
         let now = SystemTime::now();
@@ -195,9 +219,20 @@ fn generate_load(arguments: &Arguments) -> Result<Report> {
         let progress = generator.get_progress();
         let is_unreachable = progress.established_count == 0;
         let have_all_failed = progress.failed_count >= arguments.connections as u64;
-        is_unreachable || have_all_failed || SystemTime::now() >= start + duration
+        is_unreachable
+            || have_all_failed
+            || is_interrupted()
+            || SystemTime::now() >= start + duration
     });
-    generator.stop()
+    let mut interrupt_time = None;
+    let report = generator.stop_unless(|| {
+        is_interrupted()
+            && interrupt_time.get_or_insert_with(Instant::now).elapsed() >= INTERRUPT_TIMEOUT
+    })?;
+    Ok(Report {
+        is_interrupted: is_interrupted(),
+        ..report
+    })
 }
 
 fn show_progress_until(generator: &Generator, is_done: impl Fn() -> bool) {

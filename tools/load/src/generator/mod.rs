@@ -9,10 +9,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_history::{KEY_LOG_FILE_NAME, read_wall_clock};
 use quic_handoff_io::{Poller, SmallPageGuard, Waker, read_clock};
 use quic_handoff_types::Instant;
@@ -25,6 +26,8 @@ use worker::{Action, Command, Shared, Worker};
 const MAX_CONNECTION_COUNT: usize = 1_000_000;
 /// About what one thread carries of the reference workload while it is half busy.
 const CONNECTIONS_PER_THREAD: usize = 1000;
+/// How often [`Generator::stop_unless`] calls its predicate.
+const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The number of cores that this process may use.
 pub fn count_cores() -> usize {
@@ -165,6 +168,7 @@ impl Generator {
             connector: Connector::new(&options.workload, &options.tls, options.server_address)?,
             options,
             wall_clock_offset_us: read_wall_clock().saturating_sub(read_clock().as_micros()),
+            is_aborted: AtomicBool::new(false),
         });
         let (result_sender, results) = mpsc::channel();
         let start_worker = |(index, profiles)| {
@@ -309,13 +313,27 @@ impl Generator {
     /// Stops sending, waits until each connection has verified its last byte or has failed, and
     /// returns the results.
     pub fn stop(self) -> Result<Report> {
+        self.stop_unless(|| false)
+    }
+
+    /// Like [`Generator::stop`], but once `must_abort` returns true, it closes the remaining
+    /// connections at once. They count in [`Report::unfinished_count`].
+    pub fn stop_unless(self, mut must_abort: impl FnMut() -> bool) -> Result<Report> {
         self.broadcast_command(&Command::Stop);
         let mut report = Report::default();
         let results = self.results.into_inner().expect("nothing locks the mutex");
         for _ in &self.workers {
-            let result = results
-                .recv()
-                .map_err(|_| anyhow!("a generator thread panicked"))?;
+            let result = loop {
+                match results.recv_timeout(ABORT_POLL_INTERVAL) {
+                    Ok(result) => break result,
+                    Err(mpsc::RecvTimeoutError::Disconnected) => {
+                        bail!("a generator thread panicked")
+                    }
+                    Err(mpsc::RecvTimeoutError::Timeout) => {
+                        (self.shared.is_aborted).fetch_or(must_abort(), Ordering::Relaxed);
+                    }
+                }
+            };
             report.merge(&result.context("a generator thread failed")?);
         }
         Ok(report)

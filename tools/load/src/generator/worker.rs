@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
@@ -51,6 +52,8 @@ pub(super) struct Shared {
     pub connector: Connector,
     /// The wall clock less the monotonic clock.
     pub wall_clock_offset_us: u64,
+    /// Ends every client at once. It is no [`Command`], which an overloaded thread reads seconds late.
+    pub is_aborted: AtomicBool,
 }
 
 /// One of the generator's connections, and its successors.
@@ -154,6 +157,10 @@ impl Worker {
         batch: &mut ReceiveBatch,
         may_block: bool,
     ) -> io::Result<ControlFlow<()>> {
+        if self.is_aborted() {
+            self.abandon_clients();
+            return Ok(ControlFlow::Break(()));
+        }
         match self.commands.try_recv() {
             Ok(command) => self.handle_command(command),
             Err(TryRecvError::Empty) => {}
@@ -176,6 +183,9 @@ impl Worker {
         let mut expired_slots = std::mem::take(&mut self.expired_slots);
         self.wheel.expire(read_clock(), &mut expired_slots);
         for (position, &slot) in expired_slots.iter().enumerate() {
+            if self.is_aborted() {
+                break;
+            }
             let next_slot = expired_slots.get(position + 1);
             if let Some(client) =
                 next_slot.and_then(|&it| self.slots[it as usize].client.as_deref())
@@ -193,6 +203,26 @@ impl Worker {
             self.flush_history()?;
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    fn is_aborted(&self) -> bool {
+        self.shared.is_aborted.load(Ordering::Relaxed)
+    }
+
+    /// Closes the open connections, and reports what they have verified so far.
+    fn abandon_clients(&mut self) {
+        let now = read_clock();
+        for slot in 0..self.slots.len() {
+            if let Some(client) = &mut self.slots[slot].client {
+                let deadline = client.next_timeout();
+                client.abandon(now);
+                self.report.unfinished_count += 1;
+                if deadline < now {
+                    self.record_lag(deadline, now);
+                }
+                self.flush_client(slot, now);
+            }
+        }
     }
 
     pub fn next_tick_time(&self) -> Instant {
@@ -273,7 +303,7 @@ impl Worker {
 
     fn receive_datagrams(&mut self, socket_index: usize, batch: &mut ReceiveBatch) {
         // An error reports an ICMP message, which QUIC clients treat as loss.
-        while batch.receive(&self.sockets.sockets[socket_index]).is_ok() {
+        while !self.is_aborted() && batch.receive(&self.sockets.sockets[socket_index]).is_ok() {
             // In this order, a preemption between the two calls cannot hide delay.
             let (wall_time, read_time) = (SystemTime::now(), read_clock());
             for datagram in batch.iter_mut() {
@@ -323,6 +353,16 @@ impl Worker {
         if deadline > now {
             return self.wheel.set(slot as u32, deadline);
         }
+        let before = client.summary().counters;
+        client.handle_timeout(now);
+        let after = &client.summary().counters;
+        self.progress.reply_count += after.replies_verified - before.replies_verified;
+        self.progress.byte_count += after.bytes_verified - before.bytes_verified;
+        self.record_lag(deadline, now);
+        self.flush_client(slot, now);
+    }
+
+    fn record_lag(&mut self, deadline: Instant, now: Instant) {
         let lag = now - deadline;
         if self
             .window
@@ -335,12 +375,6 @@ impl Worker {
             let bucket = self.report.timeline.get_bucket(unix_us);
             bucket.max_lag_us = bucket.max_lag_us.max(lag.as_micros() as u64);
         }
-        let before = client.summary().counters;
-        client.handle_timeout(now);
-        let after = &client.summary().counters;
-        self.progress.reply_count += after.replies_verified - before.replies_verified;
-        self.progress.byte_count += after.bytes_verified - before.bytes_verified;
-        self.flush_client(slot, now);
     }
 
     /// Sends a client's packets, collects its measurements, and sets its timer or retires it.

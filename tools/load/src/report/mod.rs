@@ -1,5 +1,6 @@
 //! The results of a run, which merge across threads, generators and repetitions.
 
+mod caveats;
 mod distribution;
 mod rooms;
 mod timeline;
@@ -32,6 +33,12 @@ pub struct Report {
     pub reset_count: u64,
     /// Connections that received wrong bytes or saw a protocol violation.
     pub violation_count: u64,
+    /// Connections that an abort closed before they had verified their last byte.
+    #[serde(default)]
+    pub unfinished_count: u64,
+    /// Whether a signal ended the run.
+    #[serde(default)]
+    pub is_interrupted: bool,
     /// Connections that saw more than one `server_id`.
     pub moved_count: u64,
     /// The first distinct reasons for failed connections, each with its count.
@@ -165,6 +172,8 @@ impl Report {
         self.recovery.told.merge(&other.recovery.told);
         self.recovery.served.merge(&other.recovery.served);
         self.violation_count += other.violation_count;
+        self.unfinished_count += other.unfinished_count;
+        self.is_interrupted |= other.is_interrupted;
         self.moved_count += other.moved_count;
         for (reason, &count) in &other.failures {
             self.add_failure(reason.clone(), count);
@@ -274,6 +283,9 @@ impl fmt::Display for Report {
                 "failure            {count} x {}",
                 reason.escape_debug()
             )?;
+        }
+        for caveat in self.list_caveats() {
+            writeln!(formatter, "caveat             {caveat}")?;
         }
         Ok(())
     }
