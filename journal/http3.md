@@ -1,0 +1,69 @@
+# HTTP/3
+
+## The problem
+
+Every request but WebTransport's got 404. Login, matchmaking and downloads needed a second server, whose transfers broke at each reboot.
+The goal was requests that move like any other stream, and a proxy with twice the small requests of nginx for each core.
+
+## The layer
+
+No HTTP/3 library can save a connection, so the state machine is ours, and stops after any byte. Without a QPACK dynamic table there is no compression state.
+
+| Question | Options | Choice |
+|---|---|---|
+| Telling the layer's saved state from the application's | A prefix byte on every state, as `WebTransport` had. It renames the application, so adding the layer made every new node an invalid target | **A 16-byte marker on HTTP/3 states only.** A native state that starts with the marker is escaped, and `activate` checks the ALPN protocol, since a node without the layer escapes nothing |
+| WebTransport states | The new format, or that of 0.1.1 | **That of 0.1.1** until the connection has a request for a handler. The old node then refuses it, which is right, because it would answer 404 |
+| The handler's interface | One trait | **Two.** `Service` sees a connection and the worker's `poll`, which the proxy and an async runtime need. `Handler` is written on it |
+| The one timer | Deadlines in the worker, served by `poll`; or shared with the session | **Shared.** It moves with the connection. It needed `Connection::timer`, because a state of 0.1.1 does not hold the session's deadline |
+
+## The proxy
+
+| Question | Options | Choice |
+|---|---|---|
+| Where to translate | All on the node, over the existing TCP channels: the connector then knows no message boundary, so clients cannot share connections. All on the connector: the node must still decode the head to route it | **The request on the node, the response on the connector.** The node passes response frames through with no state |
+| Resuming after a handoff | A second protocol on the link | **The existing sessions.** The requests for one connector are shown to the gateway as a connection with a derived key. The link has no new frame |
+| A reused connection that the server has closed | Repeat idempotent requests, as nginx does: a server that read one and died sees it twice. Never repeat: 502 at each keep-alive race | **Repeat if the server's FIN acknowledges none of the request**, whatever the method |
+
+The last choice leaves one race. A server that closes with the request unread sends a reset, as does one that aborts after reading it. Against nginx with a keep-alive timeout of 1 ms,
+curl got 13,219 responses and 93 times 502 over about 12,000 backend connections, and no request arrived twice. The pool's 4 s idle timeout avoids the race with ordinary settings.
+
+Two holes were found in review, after the tests passed. A cancelled request returned its stream credit while its head still waited for a channel, so memory was unbounded while a backend
+read nothing. And 128 stalled downloads held 16 MiB on the node and again on the connector; they now share a window.
+
+## Speed
+
+[`measure.py`](../experiments/http3-proxy/measure.py) runs each proxy on one core: the node and the connector share it. The backend is nginx on two other cores, and returns each request's
+path, which the generator checks. A request has 9 fields. The loops are closed, so the generator has no lag; it used at most 1.7 of its 4 cores.
+The peers are Debian's nginx 1.26.3, with `quic_gso` and 2,048 kept connections, and Caddy 2.11.2. The machine is an AMD EPYC VM, whose cores other work shared.
+
+| Workload | Connections | Open requests |
+|---|---|---|
+| `uneven` | 100 | 100/i on connection i, 482 in all |
+| `single` | 400 | one each |
+| `one` | 1 | one |
+
+[docs/performance.md](../docs/performance.md#http3) has the runs with little steal. Twenty minutes later the host stole 16 to 69% of the core, and the gateway lost more than nginx did. The cause was not found;
+it switches between two processes, which nginx does not. Thousands of requests for each CPU second, at `18a07ad4`:
+
+| Workload | Gateway | nginx | Caddy | Ratio of medians |
+|---|---|---|---|---|
+| `uneven` | 15.8, 11.1, 14.4, 14.3, 8.5, 19.1, 12.4, 12.8, 15.7 | 13.1, 10.0, 10.9, 8.8, 9.7, 10.7, 9.1, 10.1, 9.3 | 3.1, 3.0, 3.5, 2.8, 2.0 | 1.4 |
+| `single` | 7.4, 11.9 | 6.9, 7.8 | | 1.3 |
+| `one` | 1.4, 1.6, 1.3 | 3.0, 1.9, 2.5 | 1.1, 0.6, 0.6 | 0.6 |
+
+Each change, on `uneven` without link-time optimization. The runs are alternated and noisy, so the profile's ratio of user to kernel time is given too.
+
+| Build | Steal of at most 1% | Heavy steal, median of 7 | User / kernel |
+|---|---|---|---|
+| `h3`'s QPACK codec ([patch](../experiments/http3-proxy/h3-codec.patch)) | 24.8, 24.6, 25.9, 27.6 | 11.5 | 1.29 |
+| Our field lines, with the Huffman code of `octets` | 26.7, 36.8, 23.9, 30.6 | 12.5 | 1.02 |
+| Hash maps for requests and exchanges | 31.6, 30.9, 28.4, 27.1 | 12.3 | |
+| No `HeaderMap` for the proxy | | 12.5 | 0.87 |
+| nginx | 16.1, 17.4, 17.3, 20.5 | 9.6 | |
+
+The last two changes are within the noise of these runs, and show only in the profile. The first was meant to be unnecessary: `wtransport-proto` decodes only UTF-8 into a map, and `quiche`'s codec
+comes with a TLS library, so `h3` was the choice. It allocates several times for each string. It still supplies the static table and is the tests' reference.
+
+**What stands in the way.** The kernel takes 54% of the time: 27% in the connector's one `send` for each request, which runs loopback TCP and wakes the backend, and 11% in the node's UDP sends. With no user time at all,
+the rate would less than double. No function in user space is above 2%. Only pipelining would save the `send`, and it would make one client wait for another's response.
+A lone request is slower than through nginx, because it crosses the link twice.
