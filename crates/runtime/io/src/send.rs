@@ -31,9 +31,9 @@ pub struct SendCounters {
 }
 
 impl SendCounters {
-    /// The datagrams that were not sent because of an overflow or an error.
+    /// The datagrams that were not sent, for any reason.
     pub fn count_drops(&self) -> u64 {
-        self.overflow_drops + self.error_drops
+        self.overflow_drops + self.error_drops + self.oversize_drops
     }
 }
 

@@ -480,7 +480,7 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
     let heartbeat_count = controller.membership().counters().sent_datagrams;
     vec![
         Metric::with_label(
-            "sent_messages",
+            "egress_messages",
             "Packets to clients, records to other members and heartbeats",
             "purpose",
             (Purpose::ALL.iter())

@@ -201,7 +201,7 @@ impl Monitored for Monitor {
             sent.get_or_create(&[("purpose", label)]).inc_by(count);
         }
         registry.register(
-            "sent_messages",
+            "egress_messages",
             "Records, replies and heartbeats by purpose",
             sent,
         );
