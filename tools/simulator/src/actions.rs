@@ -226,7 +226,8 @@ impl Simulation<'_> {
                     true => (scenario.client_count, scenario.seed),
                     false => (count, simulation.random.random()),
                 };
-                let profiles = scenario.workload.plan_clients(planned_count, seed);
+                let workload = (scenario.later_workload.as_ref()).unwrap_or(&scenario.workload);
+                let profiles = workload.plan_clients(planned_count, seed);
                 for profile in profiles.into_iter().cycle().take(count) {
                     self.clients.connect(simulation, profile);
                 }

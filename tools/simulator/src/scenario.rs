@@ -57,6 +57,8 @@ pub struct Scenario {
     pub keeps_generations: bool,
     /// What the clients do.
     pub workload: Workload,
+    /// If set, its classes replace those of `workload` for the clients of [`Action::Connect`].
+    pub later_workload: Option<Workload>,
     /// The number of clients that connect before the first trigger.
     pub client_count: usize,
     /// Whether those clients all connect to node 1.
@@ -104,6 +106,7 @@ impl Scenario {
             matches: Default::default(),
             keeps_generations: false,
             workload,
+            later_workload: None,
             client_count,
             is_concentrated: true,
             client_link: LinkConditions::default(),

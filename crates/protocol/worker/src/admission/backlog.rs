@@ -75,6 +75,10 @@ impl Backlog {
         self.packets.is_empty()
     }
 
+    pub(super) fn contains(&self, id: &[u8]) -> bool {
+        ConnectionId::new(id).is_some_and(|id| self.packets.contains_key(&id))
+    }
+
     /// The handshakes of `prefix` that wait with [`Priority::Normal`].
     pub(super) fn count_handshakes(&self, prefix: IpAddr) -> usize {
         self.prefix_counts.get(&prefix).copied().unwrap_or(0)

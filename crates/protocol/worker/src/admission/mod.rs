@@ -75,6 +75,11 @@ impl Admission {
         self.arrivals.is_empty() && self.backlog.is_empty()
     }
 
+    /// Whether the handshake with the destination connection ID `id` waits for its turn.
+    pub(crate) fn is_waiting(&self, id: &[u8]) -> bool {
+        self.backlog.contains(id)
+    }
+
     /// The latest time for the next call of [`Self::serve_initials`].
     pub(crate) fn next_timeout(&self, now: Instant) -> Instant {
         match self.is_idle() {

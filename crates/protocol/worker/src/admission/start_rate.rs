@@ -10,8 +10,8 @@ pub(super) struct StartRate {
     started_at: Instant,
     interval_start: Instant,
     start_count: u32,
-    /// The handshakes a second in the latest two intervals.
-    rates: [Option<f64>; 2],
+    /// The handshakes a second in the latest three intervals.
+    rates: [Option<f64>; 3],
 }
 
 impl StartRate {
@@ -20,7 +20,7 @@ impl StartRate {
             started_at: now,
             interval_start: now,
             start_count: 0,
-            rates: [None; 2],
+            rates: [None; 3],
         }
     }
 
@@ -28,9 +28,9 @@ impl StartRate {
         now - self.started_at
     }
 
-    /// The greater rate of two intervals, so that one pause of the thread refuses no client.
+    /// The greatest rate of the intervals, so that a pause or a brief overload refuses no client.
     pub(super) fn get_rate(&self) -> Option<f64> {
-        Some(self.rates[0]?.max(self.rates[1]?))
+        (self.rates.iter()).try_fold(0.0, |max: f64, rate| Some(max.max((*rate)?)))
     }
 
     pub(super) fn record_start(&mut self) {
@@ -43,6 +43,6 @@ impl StartRate {
             return;
         }
         let rate = f64::from(std::mem::take(&mut self.start_count)) / duration.as_secs_f64();
-        (self.rates, self.interval_start) = ([self.rates[1], Some(rate)], now);
+        (self.rates, self.interval_start) = ([self.rates[1], self.rates[2], Some(rate)], now);
     }
 }

@@ -74,7 +74,8 @@ impl<A: Application> Ingress<'_, A> {
         };
         let origin = packet.arrival.origin;
         let has_handshake = header.kind == PacketKind::Initial
-            && self.core.table.has_initial_id(header.destination_id);
+            && (self.core.table.has_initial_id(header.destination_id)
+                || self.admission.is_waiting(header.destination_id));
         // With an ID of the server, only the answer to a Retry starts a handshake. Any other Initial
         // packet continues one, which may have moved.
         let kind = match header.kind {
