@@ -279,6 +279,26 @@ fn traffic_returns_while_a_third_of_the_clients_find_no_node() {
     }
 }
 
+/// Their probes exceed the budget, and they send nothing by themselves.
+#[test]
+fn many_listeners_with_a_short_idle_timeout_survive_an_outage_and_a_failed_router() {
+    let outage = Action::CutClients {
+        clients: 0..2500,
+        direction: Direction::Both,
+        duration: millis(2500),
+        rebinds: false,
+    };
+    for fault in [outage, Action::DisconnectRouter(0)] {
+        let text = "connection = { idle_timeout = '5s', keep_alive_interval = '0s' }
+            class = [{ name = 'listener', rtt_ms = 40, ticks = { rate_hz = 1, bytes = 100 } }]";
+        let mut scenario = Scenario::new(0, Workload::parse(text).unwrap(), 2500);
+        (scenario.router_count, scenario.routing_lag) = (2, millis(300));
+        (scenario.checks_histories, scenario.min_duration) = (false, millis(8000));
+        let outcome = run_scenario(scenario.add_action(Trigger::Time(millis(2000)), fault));
+        assert_eq!(outcome.count_lost_connections(), 0, "{}", outcome.traffic);
+    }
+}
+
 #[test]
 fn probes_for_silent_clients_stay_within_the_budget() {
     let mut scenario = create_site((1, 24, 0), Bottleneck::Network, 100);

@@ -68,6 +68,11 @@ impl SendBuffer {
         lost.or_else(|| Some(self.sent_offset..self.end_offset()).filter(|new| !new.is_empty()))
     }
 
+    /// Whether any byte waits for its first transmission.
+    pub fn has_new_bytes(&self) -> bool {
+        self.sent_offset < self.end_offset()
+    }
+
     /// Whether the byte at `offset` was sent at least once.
     #[inline]
     pub fn was_sent(&self, offset: u64) -> bool {

@@ -9,12 +9,13 @@ pub struct PendingProbe {
     pub pto_count: u8,
     /// 1 or 2.
     pub packet_count: u8,
-    /// Whether the first one acknowledges a new packet, which needs an answer in any case.
-    pub carries_ack: bool,
+    /// Whether the first one must not wait: it has new data, acknowledges a new packet, or tests the
+    /// client's liveness before the idle timeout.
+    pub is_urgent: bool,
 }
 
 impl Connection {
-    /// The probes or the PING that [`Self::poll_transmit`] would send next, after a probe timeout. They
+    /// The probes that [`Self::poll_transmit`] would send next, after a probe timeout. They
     /// stay pending for as long as the owner does not call that, while the timeout goes on doubling.
     #[inline]
     pub fn get_pending_probe(&self) -> Option<PendingProbe> {
@@ -22,11 +23,14 @@ impl Connection {
         if pto_count == 0 || !self.is_established() {
             return None;
         }
-        let packet_count = (self.recovery.count_probes()).max(self.idle.is_ping_due().into());
+        let packet_count = self.recovery.count_probes();
         (packet_count > 0).then(|| PendingProbe {
             pto_count,
             packet_count,
-            carries_ack: self.recovery.has_unreported_packets(),
+            is_urgent: self.recovery.has_unreported_packets()
+                || self.idle.is_ping_due()
+                || self.datagrams.has_pending_frames()
+                || self.streams.has_new_data(),
         })
     }
 

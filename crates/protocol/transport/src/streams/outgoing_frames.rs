@@ -20,6 +20,13 @@ impl Streams {
         !self.send_queue.is_empty() || self.has_connection_frames()
     }
 
+    /// Whether a stream has bytes that were never sent.
+    pub fn has_new_data(&self) -> bool {
+        (self.send_queue.iter())
+            .filter_map(|&id| self.table[self.table.find_slot(id)?].send.as_ref())
+            .any(|half| half.buffer.has_new_bytes())
+    }
+
     #[inline]
     fn has_connection_frames(&self) -> bool {
         self.receive_flow.window.is_update_pending

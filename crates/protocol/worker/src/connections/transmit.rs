@@ -120,7 +120,7 @@ fn admit_probes(
         return true;
     };
     // The clients of a failed router must find another one before their idle timeout.
-    let is_admitted = probe.carries_ack
+    let is_admitted = probe.is_urgent
         || egress.has_router_failed(ingress)
         || (egress.probe_queue).admit_probe(slot, probe.pto_count, &mut egress.budget);
     if probe.packet_count > 1 && !(is_admitted && egress.budget.take_surplus_token()) {
