@@ -36,3 +36,14 @@ In virtual time, with calls of 150 ms (`cargo test --test handoff --test harness
 | 2,400, with `drain_duration` 10 s | 10.11 s | 52 | 152 ms |
 | 600 of 100 kB | 0.67 s | 190 | 155 ms |
 | a group of 100 that each call every 2 s | at most 0.18 s; never before | 100 | |
+
+On a site of three nodes and a relay router, on three busy cores, 100 aioquic clients bought items from the `login` example through two drains,
+each followed by SIGKILL of the source. One run each:
+
+| clients | ownership moved in | purchases; answered; run twice |
+|---|---|---|
+| in one group, a purchase every 2 s, receipts of 20 kB | 153 and 162 ms | 495; 495; 0 |
+| alone, a purchase every 0.3 s | 174 and 249 ms | 2,989; 2,989; 0 |
+
+A wrong guess: the first version answered each attempt to move a busy group with a pass over all members, for its size. A recall repeats its
+attempt with each query, so the size is now kept with the preparation.

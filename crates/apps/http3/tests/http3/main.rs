@@ -82,6 +82,16 @@ fn result_from_poll_reaches_a_request_that_has_moved() {
 }
 
 #[test]
+fn busy_request_resumes_when_its_connection_prepares_a_freeze() {
+    let (mut client, _) = connect();
+    let (stream, handoff_count) = (client.open_stream(), client.count_handoffs());
+    client.write(stream, &encode_request("GET", "/busy", &[]));
+    assert_eq!(client.count_handoffs(), handoff_count + 1);
+    client.step();
+    assert_eq!(read_response(&client, stream).body, b"prepared");
+}
+
+#[test]
 fn handler_learns_of_each_cancelled_request_once() {
     let (mut client, log) = connect();
     let streams = [(); 3].map(|()| client.open_stream());

@@ -25,8 +25,13 @@ pub struct Server(pub Rc<RefCell<Log>>);
 #[derive(Serialize, Deserialize)]
 pub enum Task {
     Echo,
-    Download { offset: usize, length: usize },
+    Download {
+        offset: usize,
+        length: usize,
+    },
     Wait,
+    /// It keeps its connection busy, and answers when that prepares a freeze.
+    Busy,
 }
 
 pub fn get_body_byte(offset: usize) -> u8 {
@@ -45,6 +50,7 @@ impl Handler for Server {
                 let length = request.uri().query()?.parse().ok()?;
                 Some(Task::Download { offset: 0, length })
             }
+            "/busy" => Some(Task::Busy),
             "/wait" => {
                 log.waiting.push(exchange.id());
                 Some(Task::Wait)
@@ -76,13 +82,20 @@ impl Handler for Server {
                     *offset += length;
                     length
                 }
-                Task::Wait => return,
+                Task::Busy if exchange.connection().is_preparing_freeze() => {
+                    return exchange.respond(&Response::new("prepared"));
+                }
+                Task::Wait | Task::Busy => return,
             };
             if written_length == 0 {
                 return;
             }
             self.0.borrow_mut().written_length += written_length;
         }
+    }
+
+    fn can_freeze(&self, task: &Task) -> bool {
+        !matches!(task, Task::Busy)
     }
 
     fn cancel(&mut self, id: RequestId, _: Task) {

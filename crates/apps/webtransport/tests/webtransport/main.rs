@@ -1,6 +1,7 @@
 //! A minimal HTTP/3 client against the probe application, with a handoff at every step.
 
 mod expiry;
+mod preparation;
 mod reader;
 mod requests;
 mod session_end;

@@ -1,0 +1,38 @@
+# Thousands of joins of one room
+
+## The problem
+
+2,048 clients of three nodes join one room in 0.5 s, while one member speaks at 15 Hz. The joins took up to 3 s, and delayed the voice by 1 to 2 s.
+A profile of the room's worker had about half of its time in `access_all` and the writes below it: each join wrote 19 bytes to every member,
+2.1 million writes in all, and one poll admitted every due join before it read a packet. A joiner then stayed unconfirmed for 0.7 s, which moved the whole room.
+
+## The changes
+
+- `rooms` collects joins and leaves, and sends them at most once in 25 µs for each member, or with the next voice or chat. A storm at 4,000 a second then
+  visits under 15 members for each join, where it visited half of the room.
+- The batch is not saved. `can_freeze` is false while it has frames, and `prepare_freeze` sends them, so 0.1.1 still reads the room's state.
+- A worker returns to its packets after admitting joins to groups of 4,096 members in all, for applications that do visit every member.
+- An answer of the directory visited every join of its name, and each join asks, so that was quadratic too. It now visits those that wait for an answer.
+- A refused join no longer scans the members, and a query no longer scans the leader's doubted locations.
+
+They were measured only together. Two alternatives were not built. A `Group::flush` that the worker calls after each batch of joins needs no timer, but with
+a steady trickle each poll would still make one pass. A list of pending events in the saved state would be lost by a rollback.
+
+## Figures
+
+Three nodes of two workers and a `direct` router on 16 shared cores, release builds without LTO, alternately. The time has steps of 0.25 s, and includes
+the generator's start. The new build also has BBR and the handshake backlog. Stolen time was under 0.02 cores.
+
+| build | until one node has every member, s | longest voice delay (generator lag), ms | failed joins |
+|---|---|---|---|
+| old | 2.8; 2.2; over 5 | 1,179 (360); 339 (132); 9,865 (276) | 0; 0; 222 |
+| new | 1.9; 1.5; 1.9; 1.6; 1.7 | 351 (236); 288 (123); 398 (69); 56 (18); 72 (22) | 0 |
+
+## What remains
+
+The protocol sends each member every event, and each joiner every ID: 48 MB for this storm. With 2,048 arrivals and the voice, that saturates the
+room's worker for about 0.8 s.
+
+While the host stole 5 to 9 of the 16 cores, the room did not gather in 5 s in most runs, with either build. In two runs of the new one, joins failed
+for over a minute, and 1,110 and 1,242 clients were lost; the one such run of the old one lost none. The workers were 10% busy. In shorter runs in that state the room's
+node aborted over 1,000 outgoing connection handoffs, which suggests moves of the whole room for unconfirmed joiners. The cause is not established.
