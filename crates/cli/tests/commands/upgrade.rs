@@ -236,7 +236,9 @@ fn read_reload_command(role: &str, program: &Path, config: &Path) -> Command {
         .lines()
         .find_map(|line| line.strip_prefix("ExecReload=/usr/bin/quic-handoff "));
     let mut words: Vec<_> = line.unwrap().split(' ').collect();
-    assert!(words.pop().unwrap().ends_with(&format!("/{role}.toml")));
+    let config_path = words.pop().unwrap();
+    let start_line = format!("\nExecStart=/usr/bin/quic-handoff {role} --config {config_path}\n");
+    assert!(unit.contains(&start_line), "{config_path}");
     let mut command = Command::new(program);
     command.args(words).arg(config).stdin(Stdio::null());
     command
