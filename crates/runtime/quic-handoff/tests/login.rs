@@ -117,3 +117,23 @@ fn purchases_around_a_drain_run_once_and_their_large_receipts_arrive() {
         assert!(*receipt == item.repeat(RECEIPT_LENGTH / 3), "{stream}");
     }
 }
+
+#[test]
+fn deferred_purchase_runs_although_its_client_has_closed() {
+    for is_drain_cancelled in [false, true] {
+        let mut shop = Shop::connect("localhost", Handoffs::Never);
+        shop.finish_calls();
+        shop.order_item(b"hat");
+        shop.session.start_drain(0);
+        shop.session.step();
+        shop.order_item(b"axe");
+        shop.session.close(0, "");
+        if is_drain_cancelled {
+            shop.session.cancel_drain(0);
+        }
+        shop.finish_calls();
+        shop.session.run_for(Duration::from_secs(1));
+        shop.finish_calls();
+        assert_eq!(shop.list_calls(), [&b"login"[..], b"hat", b"axe"]);
+    }
+}

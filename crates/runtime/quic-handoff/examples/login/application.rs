@@ -180,6 +180,12 @@ impl<D: Database> Application for Login<D> {
         Instant::NEVER
     }
 
+    /// Keeps a closed connection until its deferred calls have started.
+    fn count_pending_input(&self, client: &Client) -> usize {
+        let is_deferred = |purchase: &&Purchase| matches!(purchase, Purchase::Deferred(_));
+        client.purchases.values().filter(is_deferred).count()
+    }
+
     fn can_freeze(&self, client: &Client) -> bool {
         client.running_call_count == 0
     }
