@@ -21,3 +21,67 @@ With `Action::LimitCapacity` it does. These are the messages of each second, for
 We had suspected the transport's timers. The largest amplifier was the failure detector: at 60% loss routers kept dropping live nodes and hashed their packets to
 others, which looked the owner up, forwarded, acknowledged and retransmitted, on timers of 4 and 5 ms. MTU probes did not matter. Clients alone triple their packets,
 so no saving on the server's side can be enough while each packet costs a datagram.
+
+## What each change gains
+
+One deterministic run each, at 130%, after an outage of 1 s. The figure is the time until no reply is over 1 s late and nothing overflows. "Never" is over 13 s.
+Each row adds to the one above. The first also lacks KB373's fix, and lost 334 to 521 clients where it never recovered. No other row lost any.
+
+| | Policer; 1, 8, 24 routers | The same, `direct` | Interfaces; queues of 0.1, 0.3, 1.5 s | Routers' CPU; 0.1, 2 s |
+|---|---|---|---|---|
+| 0.1.1 | never, never, not run | not run | never, not run | about 9 s, not run |
+| Packing under loss | 0, 0, 5 s | never | 3 s, never, never | 7 s, never |
+| The recovery budget | 0, 0, never | never | 2 s, 7 s, never | 7 s, never |
+| Forwards pack too; delay also counts; empty datagrams ask in `direct` mode | 0, 0, 2 s | 1 s | 1 s, 5 s, never | 7 s, never |
+| A failure detector that follows the loss | 0, 0, 0 s | 1 s | 0, 0, 0 s | 7 s, never |
+
+With that failure detector, and one mechanism switched off:
+
+| | Both | No packing | No budget |
+|---|---|---|---|
+| 24 routers: peak of site datagrams; time | 1.1 times; 0 s | 2.1 times; 2 s | 1.1 times; 0 s |
+| An outage of 4 s | 1 s | never | 1 s |
+| Routers' CPU | 6 s | 9 s | 7 s |
+
+**So packing ends the collapse, and the budget gains almost nothing here.** It bounds other cases: a silent client gets 6.7 packets in 3 s with 40 routers (90 before), and drains, below.
+With real processes, 20,000 clients and 1, 8 and 40 routers, the site had its usual packets and replies 8 s after the outage, and lost nobody (one run each).
+
+## Packing
+
+A sender leaves an interval between two datagrams for one destination, unless they are full. That caps the datagram rate whatever clients do, and the first packet after a quiet
+interval does not wait. Only the receiver sees the loss, so it asks for the interval in the envelope's flags, which 0.1.1 ignores. The request needs the sender's identity:
+
+| Option | Result |
+|---|---|
+| A new record type | Routers of 0.1.1 count it as rejected |
+| The source address | Not authenticated, and NAT changes it |
+| A mean over all senders | One overloaded router of 80 would get 1/80 of the reaction |
+| **A hash of the thread in the session ID's high bits** | Chosen. It costs no byte |
+
+These options were reasoned about, and not built. The price is up to 50 ms each way during loss and for 6 s after it, also where the loss is not congestion.
+
+## A drain congested its own network
+
+A source with 963 connections and 30% of spare packet rate moved none in 12 s. Its path checks sent 2 probes through each router for each target every 50 ms, and its requests for credit,
+repeated from 2 ms on, kept its queue at 100 ms, which was their fixed timeout.
+
+| With that failure detector; each row adds to the one above | Moved |
+|---|---|
+| Path checks under the budget, without the source's own probe at first | 0 |
+| Requests under the budget, with a timeout of two round trips | 430 in 12 s |
+| 2 routers in a repeated check; forwarding's probes wait for the packing delay | All in 10.6 s |
+
+With queues of 500 ms and 24 routers it still closes 212 connections at its timeout.
+
+## Wrong guesses
+
+- **We held everything of a connection whose probe waited for the budget.** That included new data, and half of 2,500 listeners with an idle timeout of 5 s timed out in an outage of 2.5 s.
+  The stability tests missed it, because their clients retransmit by themselves. New data, ACKs and liveness tests now pass.
+- A short outage looked like the worst case. A rebinding of all clients is worse, at 7 to 8 s: path challenges fill whole datagrams, and cannot be packed.
+
+## What remains
+
+- 400 nodes, 80 routers and 60,000 clients, with each interface at 130%: the traffic is back at its usual level 7 s after the outage, where the budget and packing of the first version
+  left it at 1.9 times after 10 s. Nobody is lost, but the slowest reply is still 3.4 s late after 10 s. A link there carries about one packet a second, so packing cannot help, and control datagrams are 41% of all.
+  The run takes about 10 minutes, mostly in membership.
+- A router that is short of CPU time pays for each client packet, so packing saves it at most half. Behind queues of 2 s it needs over 13 s.

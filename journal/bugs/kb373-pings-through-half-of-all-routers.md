@@ -12,4 +12,6 @@ doubling of their silence. Otherwise further PINGs draw on a budget that receive
 
 **Rejected.** One PING for each doubling in all cases brings KB315 back: an idle timeout has room for only 3 to 5 doublings.
 
-**Tests.** `ping_budget::tests`.
+**Later.** The PINGs now draw on [the recovery budget](../overload-collapse.md): 6.7 packets with 40 routers, and 10.9 with one.
+
+**Tests.** `router_activity::tests` and `stability::probes_for_silent_clients_stay_within_the_budget`.
