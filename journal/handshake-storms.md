@@ -12,14 +12,14 @@ at its head, so a client waited twice. Dropped clients came back after 1, 3 and 
 |---|---|
 | Time | 500 µs slices while client packets wait under 5 ms, and otherwise a twentieth. An overloaded worker uses it only for Retries, forwards and refusals |
 | Arrival | It starts at once, or gets one Retry. That proves the address, restarts the client's timers, and pins its retransmissions to this worker |
-| Backlog | First in, first out, 32 MiB, 9 s. After 9 s of backlog, new ones may wait only 2 s. Addresses with 1,000 connections go last |
-| Forecast | Position divided by the best start rate of the last 3 s. Over 75% of the remaining time: another node, once. Over 200%: CONNECTION_REFUSED |
+| Backlog | First in, first out, 48 MiB, 9 s. After 9 s of backlog, new ones may wait only 2 s. Addresses with 1,000 connections go last |
+| Forecast | Position divided by the best start rate of the last 3 s. Over twice the remaining time: another node, once, or CONNECTION_REFUSED |
 
 Newest-first was not built: in a burst it makes the first client wait for the whole storm, and refuses only after the wait.
 
 ## Simulator
 
-`handshake_storms.rs`, with ten times the real costs. Clients served, and in brackets those that timed out without an answer:
+`handshake_storms.rs`, with ten times the real costs. "After" still forwarded early (see Failures). Clients served, and in brackets those that timed out without an answer:
 
 | Storm | Before | After |
 |---|---|---|
@@ -42,6 +42,8 @@ probably because its late Retry restarted the client's timeout.
 
 - **Forwarding from a worker that is 50 ms behind, to any node.** The first version kept that rule. A storm's own packets put all workers behind, and forwards kept them there:
   384 of 3,000 were served, against all without the rule (both without the cost of cryptography). It also sent a client back to a saturated node after its Retry.
+- **Forwarding from 75% of the remaining time.** In a real run with two starved nodes, 2,648 were refused although the third was idle from 8.2 s on. By the code, it had forwarded
+  handshakes that it could have served to nodes that refused them. Equally busy nodes also exchanged their tails.
 - **One rate for all addresses** (found by reading). An address that blocks its own handshakes would have made the rate zero, and every other client would have been refused.
 - **Checking deadlines once a second** let 6 of 3,000 clients time out. It is now 200 ms.
 

@@ -10,10 +10,10 @@ use super::initial_queue::{MAX_FLIGHT_TIME, MAX_PACKET_SIZE, MAX_PACKETS_PER_HAN
 use super::start_rate::StartRate;
 use crate::packet::{HeldPacket, Packet};
 
-/// About 13,000 handshakes with a post-quantum key share, which takes two datagrams.
-const MAX_SIZE: usize = 32 << 20;
+/// About 19,000 handshakes with a post-quantum key share, which takes two datagrams.
+const MAX_SIZE: usize = 48 << 20;
 /// From this size on, retransmissions are dropped.
-const MAX_SIZE_FOR_RETRANSMISSIONS: usize = MAX_SIZE / 2;
+const MAX_SIZE_FOR_RETRANSMISSIONS: usize = MAX_SIZE / 3;
 /// The part of [`MAX_SIZE`] that [`Priority::Low`] cannot take.
 const RESERVED_SIZE: usize = MAX_SIZE / 8;
 /// A handshake with more packets than this hardly lacks one, so it takes no retransmission.
@@ -22,10 +22,9 @@ const MAX_INCOMPLETE_PACKET_COUNT: usize = 2;
 const MAX_BURST_WAIT: Duration = Duration::from_secs(9);
 /// A backlog that outlasts [`MAX_BURST_WAIT`] is no burst. Long waits then admit no more clients.
 const MAX_SUSTAINED_WAIT: Duration = Duration::from_secs(2);
-/// A handshake whose forecast wait exceeds this part of its remaining time tries another node.
-const FORWARD_RATIO: f64 = 0.75;
-/// Beyond this multiple, no error of the forecast would save it.
-const REFUSAL_RATIO: f64 = 2.0;
+/// A handshake is too late if its forecast wait exceeds this multiple of its remaining time. The
+/// first rates of a storm are too low, and another node may be unable to take it.
+const MAX_FORECAST_RATIO: f64 = 2.0;
 /// How often all forecasts are repeated. A refusal can follow its deadline by this much.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -37,20 +36,10 @@ pub(super) enum Priority {
     Low,
 }
 
-/// Whether a handshake would start in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Forecast {
-    InTime,
-    Doubtful,
-    TooLate,
-}
-
 struct Position {
     id: ConnectionId,
     prefix: IpAddr,
     deadline: Instant,
-    /// Whether no other node has forwarded it here.
-    is_forwardable: bool,
 }
 
 /// A first-in, first-out queue for each [`Priority`].
@@ -90,20 +79,20 @@ impl Backlog {
         priorities.find(|&priority| !self.queues[priority as usize].is_empty())
     }
 
-    /// The forecast for `packet` at the end of the queue of `priority`.
-    pub(super) fn compute_forecast(
+    /// Whether `packet` would start too late from the end of the queue of `priority`.
+    pub(super) fn is_too_late(
         &self,
         now: Instant,
         priority: Priority,
         packet: &Packet<'_>,
-    ) -> Forecast {
+    ) -> bool {
         let max_size = MAX_SIZE - RESERVED_SIZE * usize::from(priority == Priority::Low);
         if self.size >= max_size {
-            return Forecast::TooLate;
+            return true;
         }
         let queues_ahead = self.queues[..=priority as usize].iter();
         let remaining_time = self.compute_deadline(now, priority, packet) - now;
-        compute_forecast(
+        is_too_late(
             self.get_rate(priority),
             queues_ahead.map(VecDeque::len).sum(),
             remaining_time,
@@ -136,7 +125,6 @@ impl Backlog {
             id,
             prefix,
             deadline: self.compute_deadline(now, priority, packet),
-            is_forwardable: packet.arrival.origin.rehash().is_some(),
         };
         self.queues[priority as usize].push_back(position);
         if priority == Priority::Normal {
@@ -210,18 +198,14 @@ impl Backlog {
         is_waiting && now >= self.next_eviction_time
     }
 
-    /// Evicts what is too late, and with `has_other_node` what is doubtful and can go there.
-    pub(super) fn evict_late_handshakes(&mut self, now: Instant, has_other_node: bool) {
+    /// Takes the positions of the handshakes that would start too late.
+    pub(super) fn evict_late_handshakes(&mut self, now: Instant) {
         self.next_eviction_time = now + EVICTION_INTERVAL;
         let mut ahead_count = 0;
         for priority in [Priority::Normal, Priority::Low] {
             let rate = self.get_rate(priority);
             self.queues[priority as usize].retain(|position| {
-                let is_kept = match compute_forecast(rate, ahead_count, position.deadline - now) {
-                    Forecast::InTime => true,
-                    Forecast::Doubtful => !(has_other_node && position.is_forwardable),
-                    Forecast::TooLate => false,
-                };
+                let is_kept = !is_too_late(rate, ahead_count, position.deadline - now);
                 if is_kept {
                     ahead_count += 1;
                 } else {
@@ -244,19 +228,8 @@ fn release_prefix(prefix_counts: &mut HashMap<IpAddr, usize>, prefix: IpAddr) {
 }
 
 /// `rate` is in handshakes a second, and `None` until it has been measured.
-fn compute_forecast(rate: Option<f64>, ahead_count: usize, remaining_time: Duration) -> Forecast {
-    let Some(rate) = rate else {
-        return Forecast::InTime;
-    };
-    let (required_count, expected_count) = (
-        (ahead_count + 1) as f64,
-        rate * remaining_time.as_secs_f64(),
-    );
-    if required_count <= FORWARD_RATIO * expected_count {
-        Forecast::InTime
-    } else if required_count <= REFUSAL_RATIO * expected_count {
-        Forecast::Doubtful
-    } else {
-        Forecast::TooLate
-    }
+fn is_too_late(rate: Option<f64>, ahead_count: usize, remaining_time: Duration) -> bool {
+    rate.is_some_and(|rate| {
+        (ahead_count + 1) as f64 > MAX_FORECAST_RATIO * rate * remaining_time.as_secs_f64()
+    })
 }

@@ -10,7 +10,7 @@ use quic_handoff_types::{ConnectionId, Instant, WorkerId};
 use quic_handoff_worker_messages::WorkerLimits;
 
 use super::Admission;
-use super::backlog::{Forecast, Priority};
+use super::backlog::Priority;
 use crate::connections::{Core, Quotas, get_prefix};
 use crate::packet::{Packet, PacketOrigin};
 
@@ -90,8 +90,8 @@ impl Admission {
             _ => {}
         }
 
-        let forecast = self.backlog.compute_forecast(now, priority, packet);
-        let forwarding = if forecast != Forecast::InTime {
+        let is_too_late = self.backlog.is_too_late(now, priority, packet);
+        let forwarding = if is_too_late {
             forward_to_other_node()
         } else if members.has_emptier_node(local_id) && core.decode_id(packet.bytes).is_none() {
             // An external balancer ignores the weights, and a router's may be stale. An ID of the
@@ -103,7 +103,7 @@ impl Admission {
         if let Some(action) = forwarding {
             return action;
         }
-        if forecast == Forecast::TooLate {
+        if is_too_late {
             return Action::Answer(Decision::Refuse);
         }
         let context = core.transport.build_context(now);

@@ -108,8 +108,7 @@ impl Admission {
         let can_start =
             has_idle_time || !capacity.is_overloaded() || capacity.has_room_without_uploads();
         if self.backlog.update_rates(now, can_start) {
-            let other_node = (core.egress.members()).route_past_node(&[], core.id.server_id, now);
-            (self.backlog).evict_late_handshakes(now, other_node.is_some());
+            self.backlog.evict_late_handshakes(now);
         }
         if self.is_idle() {
             return;

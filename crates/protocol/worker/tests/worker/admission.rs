@@ -167,7 +167,7 @@ fn lasting_excess_of_handshakes_shortens_the_wait() {
 
 #[test]
 fn only_the_excess_of_a_backlog_goes_to_an_equally_loaded_node() {
-    for (client_count, expected_counts) in [(70, 0..=0), (150, 55..=75)] {
+    for (client_count, expected_counts) in [(95, 0..=0), (200, 45..=65)] {
         let [mut source, peer] = create_pair(1, |limits| limits.max_handshakes_per_second = 10);
         source.connect(ADDRESS, client_count);
         source.run_for(Duration::from_millis(4_500));
