@@ -42,7 +42,8 @@ The peers are Debian's nginx 1.26.3, with `quic_gso` and 2,048 kept connections,
 | `single` | 400 | one each |
 | `one` | 1 | one |
 
-[docs/performance.md](../docs/performance.md#http3) has the runs with little steal. Twenty minutes later the host stole 16 to 69% of the core, and the gateway lost more than nginx did. The cause was not found;
+[docs/performance.md](../docs/performance.md#http3) has the latest runs with little steal. Earlier ones, at `2b902a5c`, gave 2.04, 1.85 and 0.77 times nginx.
+For twenty minutes in between, the host stole 16 to 69% of the core, and the gateway lost more than nginx did. The cause was not found;
 it switches between two processes, which nginx does not. Thousands of requests for each CPU second, at `18a07ad4`:
 
 | Workload | Gateway | nginx | Caddy | Ratio of medians |
