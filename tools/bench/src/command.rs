@@ -182,6 +182,8 @@ enum Part {
     Bulk,
     /// The goodput of one download with a large bandwidth-delay product
     LongPath,
+    /// One download on paths with loss, reordering, pauses and queues, beside quinn and Linux's TCP. Needs --veth
+    Paths,
     /// Latency, CPU for a message and a drain, with the application behind the gateway
     Gateway,
     /// Replace the four nodes, the router and the connector of a gateway site in place
@@ -411,6 +413,7 @@ fn run_part(
             &scenario.derive_downloads("bulk", BULK_CONNECTION_COUNT)?,
             measure_steady_state,
         )?,
+        Part::Paths => results.paths.measure_paths(scenario)?,
         Part::LongPath => (results.long_path).measure_servers(
             &single_thread_servers,
             &scenario.derive_downloads("long-path", 1)?,

@@ -12,6 +12,7 @@ use crate::crash::CrashReport;
 use crate::fault::FAULTY_TARGET;
 use crate::gateway::{GatewayResult, GatewayRun};
 use crate::measurements::{HandshakeResult, SteadyResult};
+use crate::paths::PathResults;
 use crate::peak::NodeCapacity;
 use crate::threads::Role;
 use crate::upgrade::UpgradeResult;
@@ -45,6 +46,7 @@ pub(crate) struct Results {
     pub bulk: Comparison<SteadyResult>,
     pub scale: Comparison<crate::scale::ScaleResult>,
     pub long_path: Comparison<SteadyResult>,
+    pub paths: PathResults,
 }
 
 /// The values of one figure in all repetitions, shown as their median and range.
@@ -338,6 +340,7 @@ impl Display for Results {
         }
         self.steady.write_steady_state(formatter)?;
         self.scale.fmt(formatter)?;
+        self.paths.fmt(formatter)?;
         self.handshakes.fmt(formatter)?;
         (self.bulk).write_goodput(formatter, "Bulk goodput, one server thread")?;
         (self.long_path).write_goodput(formatter, "One download, 200 Mbit/s link, 150 ms RTT")

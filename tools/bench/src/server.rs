@@ -13,7 +13,7 @@ use quic_handoff_cluster::{
     Cluster, Member, ResourceUsage, SERVER_NAME, VethNetwork, measure_process_usage,
     spawn_dependent_process,
 };
-use quic_handoff_config::{ReplyMode, SiteFiles};
+use quic_handoff_config::{ReplyMode, SiteFiles, TransportConfig};
 use quic_handoff_load::{GeneratorOptions, TlsOptions, Workload};
 use serde::Serialize;
 use tempfile::TempDir;
@@ -175,6 +175,15 @@ impl ServerUsage {
 
 impl Server {
     pub fn start(options: ServerOptions, scenario: &Scenario) -> Result<Self> {
+        Self::start_with_transport(options, scenario, TransportConfig::default())
+    }
+
+    /// `transport` applies only to a node.
+    pub fn start_with_transport(
+        options: ServerOptions,
+        scenario: &Scenario,
+        transport: TransportConfig,
+    ) -> Result<Self> {
         let directory = crate::create_directory()?;
         let mode = match options.kind {
             ServerKind::Quinn | ServerKind::QuinnAckFrequency => {
@@ -192,6 +201,7 @@ impl Server {
         };
         let mut layout = site.generate_layout(directory.path(), 1)?;
         layout.nodes[0].application.name = scenario.workload.get_application_name().into();
+        layout.nodes[0].transport = transport;
         // quinn has no such limit.
         layout.nodes[0].limits.max_handshakes_per_second = 1_000_000;
         let cluster = Cluster::launch(layout)?;

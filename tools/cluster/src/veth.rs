@@ -102,6 +102,11 @@ impl VethNetwork {
         [10, 9, 0, 10 + index as u8].into()
     }
 
+    /// A process in a member's namespace.
+    pub fn get_member_pid(&self, index: usize) -> u32 {
+        self.0[index].pid()
+    }
+
     /// Runs a shell script in a member's namespace.
     pub fn run_script(&self, index: usize, script: &str) -> Result<()> {
         self.0[index].run_script(script)
