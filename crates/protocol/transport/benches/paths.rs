@@ -52,6 +52,16 @@ fn main() {
             "aggregation, 1% loss",
             PATH.with_pauses(19, 20).with_loss(1.0),
         ),
+        ("stalls up to 5 ms", PATH.with_server_stalls(5)),
+        ("stalls up to 20 ms", PATH.with_server_stalls(20)),
+        (
+            "stalls, 1% loss",
+            PATH.with_server_stalls(20).with_loss(1.0),
+        ),
+        (
+            "stalls, 6-packet queue",
+            PATH.with_server_stalls(5).with_packet_queue(6),
+        ),
         ("300 Mbit/s, 1 ms", Path::new(300.0, 1).with_queue(5)),
     ] {
         for controller in [Bbr, Cubic] {

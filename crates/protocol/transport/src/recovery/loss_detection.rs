@@ -256,7 +256,9 @@ impl Recovery {
         sink: &mut impl FnMut(Space, SentFrame, Outcome),
     ) {
         self.application.received.handle_timeout(now);
-        self.pacer.handle_timeout(now);
+        if self.pacer.deadline() <= now {
+            self.pacer.handle_timeout(now, self.get_pacing_rate());
+        }
         loop {
             let (deadline, space, timer) = self.find_loss_timer(is_amplification_blocked);
             if deadline > now || deadline == Instant::NEVER {

@@ -19,6 +19,8 @@ pub struct Rate {
     pub micros: u64,
     /// The bucket holds at least this many bytes, which is one packet or more.
     pub min_burst_size: u32,
+    /// The bucket also keeps the tokens that a late timer has left unused, for up to this time.
+    pub max_late_micros: u64,
 }
 
 impl Rate {
@@ -50,6 +52,9 @@ impl Pacer {
     /// Whether `size` bytes may be sent now. If not, it sets the deadline.
     #[inline]
     pub fn check_send(&mut self, now: Instant, size: u16, rate: Rate) -> bool {
+        if self.deadline <= now {
+            self.handle_timeout(now, rate);
+        }
         let tokens = self.count_tokens(now, rate);
         if tokens != self.tokens || tokens >= rate.min_burst_size {
             self.tokens = tokens;
@@ -71,8 +76,13 @@ impl Pacer {
             deadline: _,
         } = *self;
         let earned = measure_age(refilled_at, now).saturating_mul(rate.bytes) / rate.micros;
-        let total = earned.saturating_add(tokens.into());
-        total.min(rate.compute_burst_size()) as u32
+        let (tokens, capacity) = (u64::from(tokens), rate.compute_burst_size());
+        // The surplus of a late timer is for a backlog, and lapses if there is none.
+        let surplus = match rate.max_late_micros {
+            0 => 0,
+            _ => tokens.saturating_sub(earned),
+        };
+        earned.saturating_add(tokens).min(capacity.max(surplus)) as u32
     }
 
     pub fn is_full(&self, now: Instant, rate: Rate) -> bool {
@@ -93,9 +103,15 @@ impl Pacer {
         self.deadline
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) {
-        if self.deadline <= now {
-            self.deadline = Instant::NEVER;
+    /// Ends the wait, once `now` has reached the deadline.
+    pub fn handle_timeout(&mut self, now: Instant, rate: Rate) {
+        let late_micros = measure_age(self.deadline, now).min(rate.max_late_micros);
+        if late_micros > 0 {
+            let late_tokens =
+                (late_micros.saturating_mul(rate.bytes) / rate.micros).min(MAX_BURST_BYTES);
+            self.tokens = self.count_tokens(self.deadline, rate) + late_tokens as u32;
+            self.refilled_at = now;
         }
+        self.deadline = Instant::NEVER;
     }
 }

@@ -37,6 +37,8 @@ pub struct Path {
     /// Both directions deliver nothing for `pause` of each `pause_interval`, and then catch up.
     pub pause: Duration,
     pub pause_interval: Duration,
+    /// The server stops for a random time up to this, for a third of the time, as on a busy machine.
+    pub max_stall: Duration,
 }
 
 impl Path {
@@ -52,6 +54,7 @@ impl Path {
             late_delay: Duration::ZERO,
             pause: Duration::ZERO,
             pause_interval: Duration::from_secs(1),
+            max_stall: Duration::ZERO,
         }
     }
 
@@ -85,6 +88,11 @@ impl Path {
         self
     }
 
+    pub fn with_server_stalls(mut self, max_millis: u64) -> Self {
+        self.max_stall = Duration::from_millis(max_millis);
+        self
+    }
+
     fn compute_transmission_time(&self, byte_count: usize) -> Duration {
         Duration::from_secs_f64(byte_count as f64 * 8e-6 / self.mbit_s)
     }
@@ -105,6 +113,17 @@ struct Bottleneck {
 }
 
 impl Bottleneck {
+    fn draw_stall(&mut self, pair: &mut Pair) {
+        let max_stall = self.path.max_stall;
+        if !max_stall.is_zero()
+            && pair.link.paused_until <= pair.elapsed
+            && (self.random).random_bool(TIME_SLICE.div_duration_f64(max_stall))
+        {
+            pair.pauses_server = true;
+            pair.link.paused_until = pair.elapsed + max_stall.mul_f64(self.random.random());
+        }
+    }
+
     fn shape_datagram(&mut self, now: Duration, datagram: &mut Datagram) -> Option<Duration> {
         let path = &self.path;
         if datagram.is_to_server {
@@ -218,6 +237,7 @@ impl Network {
                 (self.bottleneck.borrow_mut().random).random_range(0..self.flows.len());
             for index in (first_index..self.flows.len()).chain(0..first_index) {
                 let flow = &mut self.flows[index];
+                self.bottleneck.borrow_mut().draw_stall(&mut flow.pair);
                 byte_counts[index] += flow.run_until(self.elapsed);
                 let rtts = std::iter::from_fn(|| flow.read_datagram_rtt());
                 datagram_rtts.extend(rtts.filter(|_| index == 0));

@@ -97,6 +97,7 @@ fn bbr_fills_a_path_with_random_loss_pauses_or_a_small_queue() {
         (PATH.with_pauses(100, 1000), 0.8),
         (PATH.with_pauses(19, 20).with_loss(1.0), 0.85),
         (PATH.with_packet_queue(6), 0.75),
+        (PATH.with_server_stalls(20).with_loss(1.0), 0.8),
         (Path::new(20.0, 150), 0.85),
     ] {
         check_share(&mut start_download(path, Bbr), min_share);

@@ -213,6 +213,7 @@ impl Recovery {
             },
             micros: self.rtt.smoothed_micros().into(),
             min_burst_size: INITIAL_WINDOW,
+            max_late_micros: 0,
         }
     }
 }

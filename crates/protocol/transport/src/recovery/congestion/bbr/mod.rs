@@ -43,6 +43,9 @@ const PROBE_FEEDBACK_ROUND_COUNT: u8 = 2;
 const MIN_RTT_LIFETIME: Duration = Duration::from_secs(10);
 /// BBR.ProbeRTTDuration.
 const PROBE_RTT_DURATION: Duration = Duration::from_millis(200);
+/// The pacer makes up for a timer that is this late. Otherwise a busy machine would send below the
+/// rate, and measure that as a slower path in each cycle.
+const MAX_LATE_MICROS: u64 = 20_000;
 /// The model is discarded once the connection has not needed it for this long.
 const IDLE_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -140,6 +143,7 @@ impl Bbr {
         (bytes > 0 && !self.is_in_startup()).then_some(Rate {
             bytes,
             micros: 1_000_000,
+            max_late_micros: MAX_LATE_MICROS,
             // Messages leave at once, but a backlog gets no burst that would undo a low gain.
             min_burst_size: match self.is_blocked {
                 true => 2 * u32::from(mtu),
