@@ -36,3 +36,6 @@ room's worker for about 0.8 s.
 While the host stole 5 to 9 of the 16 cores, the room did not gather in 5 s in most runs, with either build. In two runs of the new one, joins failed
 for over a minute, and 1,110 and 1,242 clients were lost; the one such run of the old one lost none. The workers were 10% busy. In shorter runs in that state the room's
 node aborted over 1,000 outgoing connection handoffs, which suggests moves of the whole room for unconfirmed joiners. The cause is not established.
+
+Stopping each process at random for half of the time, 80 ms on average, lost no client: the new build gathered in 5.1 and 3.0 s without a failed join, and
+the old one in 7.7 and 7.6 s with 61 and 147. Each run moved or froze the whole room at least once. Returning only the silent joiner is the next thing to try.
