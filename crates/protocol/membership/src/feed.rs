@@ -45,21 +45,35 @@ pub(super) struct Subscription {
 pub(super) struct Follower {
     cursor: u64,
     answer_count: u8,
+    sent_number: u64,
 }
 
 impl Follower {
-    pub(super) fn new(cursor: u64) -> Self {
-        let answer_count = 0;
+    /// `previous` is the same follower before the heartbeat that has named `cursor`.
+    pub(super) fn new(cursor: u64, previous: Option<&Self>) -> Self {
         Self {
             cursor,
-            answer_count,
+            answer_count: 0,
+            sent_number: previous.map_or(cursor, |it| it.sent_number),
         }
     }
 
-    /// The cursor that the next heartbeat answers, unless it is out of date.
-    pub(super) fn take_cursor(&mut self) -> Option<u64> {
+    /// The cursor that the next heartbeat answers, unless it is out of date, and the number up to
+    /// which the changes were sent before. A congested link gets only the first page of those again.
+    pub(super) fn start_answer(&mut self, latest_number: u64) -> Option<(u64, u64)> {
         self.answer_count = self.answer_count.saturating_add(1);
-        (self.answer_count <= MAX_ANSWER_COUNT).then_some(self.cursor)
+        (self.answer_count <= MAX_ANSWER_COUNT).then(|| {
+            (
+                self.cursor,
+                std::mem::replace(&mut self.sent_number, latest_number),
+            )
+        })
+    }
+}
+
+impl ChangeLog {
+    pub(super) fn latest_number(&self) -> u64 {
+        self.latest_number
     }
 }
 
@@ -140,8 +154,9 @@ impl Membership {
         }
     }
 
-    /// The records that list the changes after `cursor`. Each is useful without the others.
-    pub(super) fn encode_pages(&self, cursor: u64) -> Vec<Vec<u8>> {
+    /// The records that list the changes after `cursor`, each with its last number. Each is useful
+    /// without the others.
+    pub(super) fn encode_pages(&self, cursor: u64) -> Vec<(u64, Vec<u8>)> {
         let latest_number = self.change_log.latest_number;
         let mut changes = (self.change_log.addresses).range(cursor.saturating_add(1)..);
         let (mut records, mut start) = (Vec::new(), cursor);
@@ -171,7 +186,7 @@ impl Membership {
                 }),
                 ..Heartbeat::default()
             };
-            records.push(heartbeat.encode_to_vec());
+            records.push((end, heartbeat.encode_to_vec()));
             start = end;
         }
         records

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 
 use prost::Message;
 use quic_handoff_routing::{
-    Channel, Destination, Incarnation, OpenError, RecordKind, Role, decode_address, encode_address,
+    Channel, Destination, Incarnation, MemberState, OpenError, RecordKind, Role, decode_address,
+    encode_address,
 };
 use quic_handoff_types::Instant;
 
@@ -16,13 +17,17 @@ use super::{JoinStatus, MemberInfo, Membership};
 
 /// The most members that are tracked. Their list fits in one record.
 const MAX_PEERS: usize = 1400;
+/// In a large site, a monitored peer gets the whole announcement at one of this many ticks.
+const FULL_HEARTBEAT_TICKS: u32 = 10;
 /// The most suspects in one heartbeat.
 const MAX_SUSPECTS: usize = 24;
 /// The fewest ticks between two requests for a member list.
 const MEMBER_REQUEST_INTERVAL_TICKS: u64 = 3;
-/// A list that names no new process delays the next request by one tick for this many entries.
+/// Unless a list names a new process, the next request is one tick later for this many entries.
 /// During a rollout digests differ all the time, only because a change is still in flight.
 const KNOWN_MEMBERS_PER_TICK: usize = 25;
+/// Under congestion they differ because of false alarms, and a long list would rarely arrive whole.
+const CONGESTED_REQUEST_DELAY_FACTOR: usize = 10;
 
 /// A heartbeat that the next flush sends.
 #[derive(Default)]
@@ -57,6 +62,7 @@ impl Membership {
         if matches!(self.join_status, JoinStatus::Duplicate { .. }) {
             return Ok(());
         }
+        let (skipped_count, _) = self.receiver.count_gaps();
         let (mut records, is_discovery) = match self.receiver.open(now, datagram) {
             Ok(records) => (records, false),
             Err(OpenError::NotAuthentic) => (self.discovery_receiver.open(now, datagram)?, true),
@@ -79,12 +85,19 @@ impl Membership {
             }
             let mut heartbeat = Heartbeat::decode(&*payload).map_err(|_| OpenError::Malformed)?;
             let announcement = heartbeat.sender.take().ok_or(OpenError::Malformed)?;
-            let state_version = announcement.state_version;
-            let info = announcement.into_info().ok_or(OpenError::Malformed)?;
+            let mut state_version = announcement.state_version;
+            let mut info = announcement.into_info().ok_or(OpenError::Malformed)?;
             if info.endpoint.site_address == self.local.endpoint.site_address
                 || self.reject_dead_sender(now, &info)
             {
                 continue;
+            }
+            if heartbeat.is_brief {
+                let peer = self.peers.get(&info.endpoint.site_address);
+                let Some(peer) = peer.filter(|it| it.info.endpoint == info.endpoint) else {
+                    continue;
+                };
+                (info, state_version) = (peer.info.clone(), peer.state_version);
             }
             self.record_sender_key(&info, key_id);
             if is_discovery {
@@ -95,6 +108,7 @@ impl Membership {
                 let request = self.requests.entry(info.endpoint.site_address).or_default();
                 request.acknowledged_mtu = request.acknowledged_mtu.max(heartbeat.probed_mtu);
             } else {
+                self.record_arrival(&info, self.receiver.count_gaps().0 > skipped_count);
                 self.handle_heartbeat(now, info, state_version, heartbeat);
             }
         }
@@ -127,6 +141,21 @@ impl Membership {
         }
     }
 
+    /// Adds a heartbeat to the estimates of the loss. With `follows_gap`, a datagram before it is missing.
+    fn record_arrival(&mut self, sender: &MemberInfo, follows_gap: bool) {
+        let peer = (self.peers.get_mut(&sender.endpoint.site_address)).filter(|it| it.is_heard());
+        let is_disturbed = peer.is_some_and(|peer| {
+            let is_disturbed = follows_gap || peer.is_late();
+            // The few heartbeats of an unmonitored peer would keep an old loss for minutes.
+            match peer.interval_ticks() {
+                1 => peer.loss.record_link_sample(is_disturbed),
+                _ => peer.loss = Default::default(),
+            }
+            is_disturbed
+        });
+        self.network.record_heartbeat(is_disturbed);
+    }
+
     fn handle_heartbeat(
         &mut self,
         now: Instant,
@@ -134,7 +163,8 @@ impl Membership {
         state_version: u32,
         heartbeat: Heartbeat,
     ) {
-        let follows_local_pause = self.was_tick_late || self.is_tick_late(now);
+        let follows_local_pause =
+            self.was_tick_late || self.is_tick_late(now) || self.network.is_isolated();
         let address = info.endpoint.site_address;
         // A member list lacks the silent nodes.
         if heartbeat.requests_silent_nodes || heartbeat.requests_members {
@@ -158,9 +188,11 @@ impl Membership {
             follows_local_pause,
         );
         peer.record_announcement(info, state_version);
+        peer.reads_brief = heartbeat.reads_brief;
         peer.registry_digest = heartbeat.registry_digest;
         (peer.link_check).record_acknowledgment(heartbeat.acknowledged_mtu);
-        peer.follower = heartbeat.feed_cursor.map(Follower::new);
+        peer.follower =
+            (heartbeat.feed_cursor).map(|cursor| Follower::new(cursor, peer.follower.as_ref()));
         if peer.follower.is_some()
             || is_follower && peer.info.is_publisher() && peer.interval_ticks() == 1
         {
@@ -179,7 +211,15 @@ impl Membership {
                 || !self.has_member_list
                 || awaits_listing);
         if requests_members {
-            self.next_member_request_tick = self.tick_count + MEMBER_REQUEST_INTERVAL_TICKS;
+            let factor = if self.network.is_congested() {
+                CONGESTED_REQUEST_DELAY_FACTOR
+            } else {
+                1
+            };
+            let known_count = self.peers.len() * usize::from(self.has_member_list);
+            let delay_ticks = (known_count * factor / KNOWN_MEMBERS_PER_TICK) as u64;
+            self.next_member_request_tick =
+                self.tick_count + MEMBER_REQUEST_INTERVAL_TICKS + delay_ticks;
         }
         if heartbeat.requests_reply
             || heartbeat.requests_members
@@ -202,7 +242,6 @@ impl Membership {
 
     fn handle_member_list(&mut self, now: Instant, members: Vec<Announcement>) {
         self.has_member_list |= !members.is_empty();
-        let mut delay_ticks = members.len() / KNOWN_MEMBERS_PER_TICK;
         let listings: Vec<_> = (members.iter().filter(|it| it.state_version > 0))
             .filter_map(|it| Some((it.clone().into_info()?, it.state_version)))
             .collect();
@@ -226,8 +265,9 @@ impl Membership {
                 }
             } else if let Some(peer) = self.admit_peer(&info, false) {
                 peer.resume_probing();
-                if !peer.is_heard() {
-                    delay_ticks = 0;
+                if !peer.is_heard() && !self.network.is_congested() {
+                    let next_tick = self.tick_count + MEMBER_REQUEST_INTERVAL_TICKS;
+                    self.next_member_request_tick = self.next_member_request_tick.min(next_tick);
                 }
             }
         }
@@ -241,7 +281,6 @@ impl Membership {
                 self.is_table_stale |= peer.summarize() != summary;
             }
         }
-        self.next_member_request_tick += delay_ticks as u64;
     }
 
     /// Probes the suspects, and returns those that are known to be alive.
@@ -329,6 +368,8 @@ impl Membership {
             return;
         }
         let mut heartbeat = self.build_heartbeat();
+        // The form of the local announcement that `heartbeat` does not have.
+        let mut other_sender = Some(Announcement::from_contact(&self.local));
         let mut pages_by_cursor = BTreeMap::new();
         for (address, request) in std::mem::take(&mut self.requests) {
             if request.includes_discovery {
@@ -342,9 +383,13 @@ impl Membership {
             let schedule = self.peers.get(&address).map(|peer| {
                 let (incarnation, ticks) =
                     (peer.info.endpoint.incarnation, self.select_interval(peer));
-                (ticks, self.compute_heartbeat_delay(incarnation, ticks))
+                (
+                    ticks,
+                    self.compute_heartbeat_delay(incarnation, ticks),
+                    ticks == 1 && self.may_be_brief(peer),
+                )
             });
-            let Some((peer, (interval_ticks, delay_ticks))) =
+            let Some((peer, (interval_ticks, delay_ticks, is_brief))) =
                 self.peers.get_mut(&address).zip(schedule)
             else {
                 continue;
@@ -355,11 +400,14 @@ impl Membership {
                 SuspectSelection::All => &self.suspects,
             };
             heartbeat.suspects = suspects.iter().copied().map(encode_address).collect();
+            if std::mem::replace(&mut heartbeat.is_brief, is_brief) != is_brief {
+                std::mem::swap(&mut heartbeat.sender, &mut other_sender);
+            }
             heartbeat.interval_ticks = interval_ticks;
             if peer.is_heard() {
                 peer.ticks_until_heartbeat = delay_ticks;
             }
-            heartbeat.hears_receiver = peer.is_heard();
+            heartbeat.hears_receiver = peer.is_heard() && !self.network.is_isolation_confirmed();
             heartbeat.applied_version = peer.applied_version;
             heartbeat.requests_reply = request.requests_reply;
             heartbeat.requests_members = request.requests_members;
@@ -369,15 +417,34 @@ impl Membership {
             let subscription = (self.subscription).filter(|it| it.publisher == peer.info.endpoint);
             heartbeat.feed_cursor = subscription.map(|it| it.cursor);
             let destination = peer.info.endpoint.get_destination(0, Channel::Control);
-            let cursor = peer.follower.as_mut().and_then(Follower::take_cursor);
+            let is_congested = self.network.get_link_state(&peer.loss).is_congested();
+            let latest_number = self.change_log.latest_number();
+            let answer = (peer.follower.as_mut()).and_then(|it| it.start_answer(latest_number));
             self.push_heartbeat(&destination, &heartbeat);
-            if let Some(cursor) = cursor {
+            if let Some((cursor, sent_number)) = answer {
                 let pages = pages_by_cursor.entry(cursor);
-                for page in pages.or_insert_with(|| self.encode_pages(cursor)) {
-                    self.sender.push(&destination, RecordKind::Membership, page);
+                let pages = pages.or_insert_with(|| self.encode_pages(cursor));
+                for (index, (end, page)) in pages.iter().enumerate() {
+                    if !is_congested || index == 0 || *end > sent_number {
+                        self.sender.push(&destination, RecordKind::Membership, page);
+                    }
                 }
             }
         }
+    }
+
+    /// Whether a heartbeat to the monitored `peer` can omit the announcement, which is most of its length.
+    /// A peer that drains needs the current load.
+    fn may_be_brief(&self, peer: &Peer) -> bool {
+        self.is_large_site()
+            && peer.reads_brief
+            && peer.is_reachable()
+            && peer.info.state == MemberState::Serving
+            && peer.acknowledged_version == self.state_version.max(1)
+            && self.local.forwarder_macs.is_none()
+            && self.tick_count >= self.full_heartbeat_end
+            && self.compute_heartbeat_delay(peer.info.endpoint.incarnation, FULL_HEARTBEAT_TICKS)
+                > 1
     }
 
     /// The ticks until the next heartbeat to `peer`. Each pair has its own phase, so a broadcast
@@ -403,6 +470,7 @@ impl Membership {
     fn build_heartbeat(&self) -> Heartbeat {
         Heartbeat {
             sender: Some(Announcement::new(&self.local, self.state_version)),
+            reads_brief: true,
             member_digest: self.member_digest,
             registry_digest: Some(self.registry_digest),
             ..Heartbeat::default()

@@ -6,6 +6,7 @@
 //! to all members at once, except that the nodes of a large site get both from a feed.
 
 mod confirmer;
+mod congestion;
 mod death;
 mod feed;
 mod foreign_keys;
@@ -20,6 +21,7 @@ mod peer;
 mod port_probe;
 mod publication;
 mod relays;
+mod schedule;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -31,10 +33,11 @@ use quic_handoff_routing::{
 };
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, timing};
 
+use congestion::{Budget, NetworkState};
 use death::Deaths;
 pub use death::{Departure, QueryProgress, SurvivorQuery};
 use feed::{ChangeLog, MAX_NOTIFIED_PEERS, Subscription};
-use heartbeat::{Request, SuspectSelection};
+use heartbeat::Request;
 pub use join::KnownMembers;
 pub use member::{JoinStatus, MemberInfo};
 
@@ -46,18 +49,8 @@ const TICK: Duration = timing::HEARTBEAT_INTERVAL;
 /// A tick that is this late shows a local pause, in which other members may have stopped hearing
 /// the local one.
 const MIN_PAUSE: Duration = TICK.saturating_mul(3);
-/// Up to this many other nodes are all monitored.
-const MAX_FULLY_MONITORED_NODES: usize = 8;
-/// In a larger site, a node monitors this many neighbours on each side.
-const RING_NEIGHBOUR_COUNT: usize = 2;
-/// The heartbeats for each tick that the unmonitored peers share.
-const UNMONITORED_HEARTBEATS_PER_TICK: usize = 4;
-/// The heartbeats for each tick that a node's routers share. Up to this many are all monitored.
-const ROUTER_HEARTBEATS_PER_TICK: usize = 8;
 /// How many ticks repeat a state change before a node stops waiting for unmonitored nodes.
 const ANNOUNCEMENT_REPEAT_TICKS: u64 = 2;
-/// The shortest heartbeat interval for a peer that has long been silent.
-const SILENT_PEER_INTERVAL_TICKS: u32 = 10;
 
 /// The parameters of [`Membership`].
 #[derive(Clone, Debug)]
@@ -136,6 +129,15 @@ pub struct Membership {
     routers: Vec<SocketAddr>,
     /// The ticks between the heartbeats of a router and a node that is not its ring neighbour.
     router_interval: u32,
+    /// Up to this tick no heartbeat is brief, because a value that routers use has changed.
+    full_heartbeat_end: u64,
+    network: NetworkState,
+    /// The unmonitored peers that waited for a probe at the latest tick.
+    overdue_peer_count: usize,
+    suspicion_budget: Budget,
+    overload_budget: Budget,
+    /// Whether the latest `state_version` was announced with an overload.
+    is_overload_announced: bool,
     routing_lag: Duration,
     is_table_stale: bool,
     /// The tick at which a router last looked for overdue nodes.
@@ -149,7 +151,8 @@ pub struct Membership {
     site_mtu: usize,
     /// The peers and MTUs that the next flush probes.
     due_probes: Vec<(SocketAddr, usize)>,
-    unanswered_discoveries: BTreeMap<SocketAddr, u32>,
+    /// The count for each announced address, and whether it was logged.
+    unanswered_discoveries: BTreeMap<SocketAddr, (u32, bool)>,
 }
 
 impl Membership {
@@ -192,6 +195,12 @@ impl Membership {
             new_suspects: Vec::new(),
             routers: Vec::new(),
             router_interval: 1,
+            full_heartbeat_end: 0,
+            network: NetworkState::default(),
+            overdue_peer_count: 0,
+            suspicion_budget: Budget::default(),
+            overload_budget: Budget::default(),
+            is_overload_announced: false,
             announcement_tick: 0,
             unapplied_tick: 0,
             notifies_followers: false,
@@ -240,6 +249,12 @@ impl Membership {
         !self.routers.is_empty()
     }
 
+    /// Whether the heartbeats of all of several members have stopped at once. They stay in the table
+    /// for longer, because the local link is the likelier cause.
+    pub fn is_isolated(&self) -> bool {
+        self.network.is_isolation_confirmed()
+    }
+
     /// The latest table that [`poll_table`](Self::poll_table) returned.
     pub fn table(&self) -> &Arc<MemberTable> {
         &self.table
@@ -266,10 +281,11 @@ impl Membership {
     /// Announces `capacity` like a change of state. A router's changes often, so in a large site it
     /// waits for the next heartbeats.
     pub fn set_capacity(&mut self, capacity: u32) {
-        if std::mem::replace(&mut self.local.capacity, capacity) != capacity
-            && (self.local.role != Role::Router || self.peers.len() <= MAX_NOTIFIED_PEERS)
-        {
-            self.announce_change();
+        if std::mem::replace(&mut self.local.capacity, capacity) != capacity {
+            self.send_full_heartbeats();
+            if self.local.role != Role::Router || !self.is_large_site() {
+                self.announce_change();
+            }
         }
     }
 
@@ -291,10 +307,15 @@ impl Membership {
         self.local.forwarder_macs = Some(macs);
     }
 
-    /// Sets the fingerprints that later heartbeats carry.
+    /// Sets the fingerprints that later heartbeats carry. Those are rare in a large site, so there it
+    /// announces them like a change of state.
     pub fn set_keyring_fingerprints(&mut self, fingerprints: KeyringFingerprints) {
-        self.is_table_stale |= self.local.keyring_fingerprints != fingerprints;
-        self.local.keyring_fingerprints = fingerprints;
+        if std::mem::replace(&mut self.local.keyring_fingerprints, fingerprints) != fingerprints {
+            self.is_table_stale = true;
+            if self.is_large_site() {
+                self.announce_change();
+            }
+        }
     }
 
     /// Replaces the site keys.
@@ -413,6 +434,14 @@ impl Membership {
         self.counters = counters;
     }
 
+    fn send_full_heartbeats(&mut self) {
+        self.full_heartbeat_end = self.tick_count + 1 + ANNOUNCEMENT_REPEAT_TICKS;
+    }
+
+    fn is_large_site(&self) -> bool {
+        self.peers.len() > MAX_NOTIFIED_PEERS
+    }
+
     fn is_tick_late(&self, now: Instant) -> bool {
         now >= self.next_tick + MIN_PAUSE
     }
@@ -446,109 +475,6 @@ impl Membership {
                 peer.expect_heartbeat();
                 // A follower acknowledges only on request.
                 self.requests.entry(address).or_default().requests_reply |= peer.info.is_follower();
-            }
-        }
-    }
-
-    fn advance_peers(&mut self) {
-        self.new_suspects.clear();
-        let silent_interval = self.unmonitored_interval().max(SILENT_PEER_INTERVAL_TICKS);
-        for (&address, peer) in &mut self.peers {
-            let summary = peer.summarize();
-            peer.advance_tick();
-            self.is_table_stale |= peer.summarize() != summary;
-            if peer.is_new_monitored_suspect()
-                || (self.router_interval > 1 && peer.is_new_suspect_router())
-            {
-                self.new_suspects.push(address);
-            }
-            // A router that gets a heartbeat at every tick needs no repetition.
-            let lacks_state = (peer.info.role != Role::Router || peer.interval_ticks() > 1)
-                && peer.is_heard()
-                && (self.notifies_followers || !peer.shares_feed(&self.local))
-                && peer.acknowledged_version != self.state_version;
-            let is_probe = peer.needs_probe() || lacks_state;
-            if is_probe || peer.ticks_until_heartbeat == 0 {
-                let request = self.requests.entry(address).or_default();
-                request.requests_reply |= is_probe || !peer.is_heard();
-                request.includes_discovery |= peer.may_have_restarted();
-                // Each receiver probes each suspect, so only a bounded number of peers are told.
-                let is_scheduled = peer.ticks_until_heartbeat == 0 && peer.is_heard();
-                if is_scheduled && (peer.is_monitored || peer.info.role != Role::Router) {
-                    request.suspects = SuspectSelection::All;
-                }
-                peer.ticks_until_heartbeat = silent_interval;
-            }
-        }
-        self.peers.retain(|_, peer| !peer.is_expired());
-        if !self.new_suspects.is_empty() && self.local.role != Role::Router && !self.has_follower()
-        {
-            let mut suspects = self.new_suspects.iter();
-            let names_router = suspects.any(|it| self.peers[it].info.role == Role::Router);
-            let is_told = |peer: &Peer| {
-                peer.is_reachable() && (names_router || !peer.shares_feed(&self.local))
-            };
-            for (&address, _) in self.peers.iter().filter(|(_, peer)| is_told(peer)) {
-                let request = self.requests.entry(address).or_default();
-                request.suspects = request.suspects.max(SuspectSelection::New);
-            }
-        }
-    }
-
-    fn unmonitored_interval(&self) -> u32 {
-        self.peers
-            .len()
-            .div_ceil(UNMONITORED_HEARTBEATS_PER_TICK)
-            .max(2) as u32
-    }
-
-    /// The ticks until the local member's next heartbeat to `peer`.
-    fn select_interval(&self, peer: &Peer) -> u32 {
-        match (self.local.role, peer.info.role) {
-            // The router decides, so that both directions of the link are tested equally often.
-            (Role::Node(_), Role::Router) => peer.interval_ticks(),
-            _ if peer.is_monitored || peer.follower.is_some() || self.is_following(peer) => 1,
-            _ if self.local.is_follower() && peer.info.is_publisher() => peer.interval_ticks(),
-            (Role::Router, Role::Node(_)) => self.router_interval,
-            _ => self.unmonitored_interval(),
-        }
-    }
-
-    /// Chooses the peers that get a heartbeat at every tick. The ring is ordered by incarnation,
-    /// which is random, so the nodes of one rack are not each other's only monitors.
-    fn select_monitored_peers(&mut self) {
-        let local = self.local.endpoint.incarnation.0;
-        let ring_distance = |peer: &Peer| peer.info.endpoint.incarnation.0.wrapping_sub(local);
-        let mut distances: Vec<_> = self
-            .peers
-            .values()
-            .filter(|peer| peer.is_heard() && peer.info.role != Role::Router)
-            .map(ring_distance)
-            .collect();
-        let heard_count = self.peers.values().filter(|peer| peer.is_heard()).count();
-        let is_router = self.local.role == Role::Router;
-        let router_count = heard_count - distances.len() + usize::from(is_router);
-        self.router_interval = router_count.div_ceil(ROUTER_HEARTBEATS_PER_TICK).max(1) as u32;
-        let has_few_routers = self.router_interval == 1;
-        let monitors_all = match is_router {
-            true => has_few_routers,
-            false => self.has_follower(),
-        };
-        let unmonitored_distances = if monitors_all || distances.len() <= MAX_FULLY_MONITORED_NODES
-        {
-            0..0
-        } else {
-            let end_index = distances.len() - RING_NEIGHBOUR_COUNT;
-            let start = *distances.select_nth_unstable(RING_NEIGHBOUR_COUNT).1;
-            start..*distances.select_nth_unstable(end_index).1
-        };
-        for peer in self.peers.values_mut() {
-            peer.is_monitored = match peer.info.role {
-                Role::Router => has_few_routers,
-                Role::Node(_) => !unmonitored_distances.contains(&ring_distance(peer)),
-            };
-            if peer.is_monitored && peer.is_heard() {
-                peer.ticks_until_heartbeat = peer.ticks_until_heartbeat.min(1);
             }
         }
     }

@@ -8,17 +8,25 @@ use prost::Message;
 use quic_handoff_routing::{Channel, GsoBatch, RecordKind, Role, SITE_MTU_RANGE};
 use quic_handoff_types::Instant;
 
+use super::congestion::LinkState;
 use super::message::{Announcement, Heartbeat};
-use super::{MemberInfo, Membership};
+use super::{MemberInfo, Membership, Peer};
 
 /// Common link MTUs, which are probed together when `site.mtu` has gone unanswered.
 const FALLBACK_MTUS: [usize; 12] = [
     8900, 4000, 1500, 1492, 1480, 1460, 1450, 1420, 1400, 1380, 1340, 1280,
 ];
-/// From this tick of a round on, the largest answered probe is the link's MTU.
-const RESULT_TICKS: u32 = 5;
+/// Those are sent at this many ticks, once the smallest has been answered. The largest answered probe is
+/// then the link's MTU.
+const FALLBACK_TICKS: u32 = 2;
+/// On a congested link, `site.mtu` must first go unanswered for this many steps of the failure detector.
+const CONGESTED_STEP_COUNT: f32 = 4.0;
+/// Those probes are this many times as far apart. With more than this loss rate, none is sent.
+const CONGESTED_PROBE_TICKS: usize = 2;
+const MAX_PROBED_LOSS_RATE: f32 = 0.25;
 /// After this many ticks, or this many discovery messages, silence is a fault and not a delay.
 const SILENCE_TICKS: u32 = 20;
+const CONGESTED_SILENCE_FACTOR: u32 = 5;
 /// A narrow link is probed again after this many ticks, in case it was repaired or only lossy.
 const ROUND_TICKS: u32 = 100;
 /// In a larger site the links take turns. Probes from every member at once would cause the loss
@@ -27,6 +35,8 @@ const LINKS_PER_TICK: usize = 32;
 /// Up to this many peers, each tick verifies the MTU of one link again. With more, fewer ticks do.
 const MAX_FREQUENT_RECHECK_PEERS: usize = 8;
 const INFREQUENT_RECHECK_TICKS: u64 = 3;
+/// In a large site, the rechecks average about this many bytes at each tick.
+const RECHECK_BYTES_PER_TICK: usize = 400;
 /// The most announced addresses whose unanswered discovery messages are counted.
 const MAX_UNANSWERED_ADDRESSES: usize = 64;
 
@@ -36,6 +46,8 @@ pub(super) struct LinkCheck {
     /// Whether a heartbeat has crossed the link. Until then it is not probed.
     pub has_heartbeat: bool,
     round_ticks: u32,
+    /// The ticks of this round since the first answer.
+    answered_ticks: u32,
     /// The latest tick at which a link that carried `site.mtu` began another round.
     recheck_tick: u64,
     /// The largest probe that the peer has acknowledged in this round.
@@ -44,6 +56,7 @@ pub(super) struct LinkCheck {
     pub mtu_limit: Option<usize>,
     /// How long the peer has been heard without hearing the local member.
     pub one_way_ticks: u32,
+    has_logged_one_way: bool,
     has_compared_addresses: bool,
 }
 
@@ -52,35 +65,55 @@ impl LinkCheck {
         self.acknowledged_mtu = self.acknowledged_mtu.max(mtu as usize);
     }
 
+    fn is_unverified(&self, site_mtu: usize) -> bool {
+        self.acknowledged_mtu < site_mtu || self.mtu_limit.is_some()
+    }
+
     /// Runs one tick of a working link, and passes each MTU to probe to `probe`.
-    fn advance_round(&mut self, site_mtu: usize, probe: impl FnMut(usize)) {
+    fn advance_round(&mut self, site_mtu: usize, link: LinkState, mut probe: impl FnMut(usize)) {
         if self.acknowledged_mtu >= site_mtu {
             self.mtu_limit = None;
             return;
         }
+        let is_congested = link.is_congested();
         if self.round_ticks == ROUND_TICKS {
             self.restart_round();
         }
         self.round_ticks += 1;
-        let has_answer = self.acknowledged_mtu > 0;
-        if self.round_ticks
-            >= if has_answer {
-                RESULT_TICKS
-            } else {
-                SILENCE_TICKS
+        if self.acknowledged_mtu == 0 {
+            if self.round_ticks >= SILENCE_TICKS && !is_congested {
+                self.mtu_limit = Some(0);
+            } else if self.round_ticks.is_power_of_two() || is_congested {
+                probe(site_mtu);
+                let smallest = FALLBACK_MTUS
+                    .last()
+                    .filter(|&&mtu| self.round_ticks > 1 && mtu < site_mtu);
+                smallest.copied().into_iter().for_each(probe);
             }
-        {
+            return;
+        }
+        let step_count = self.round_ticks as f32 * link.compute_step_fraction(true);
+        if is_congested && step_count < CONGESTED_STEP_COUNT {
+            return probe(site_mtu);
+        }
+        self.answered_ticks += 1;
+        if self.answered_ticks > FALLBACK_TICKS {
             self.mtu_limit = Some(self.acknowledged_mtu);
             return;
         }
-        let fallbacks = FALLBACK_MTUS.into_iter().filter(|&mtu| {
-            self.round_ticks > 1 && (self.acknowledged_mtu + 1..site_mtu).contains(&mtu)
-        });
+        let fallbacks = FALLBACK_MTUS
+            .into_iter()
+            .filter(|&mtu| self.acknowledged_mtu < mtu && mtu < site_mtu);
         std::iter::once(site_mtu).chain(fallbacks).for_each(probe);
     }
 
     fn restart_round(&mut self) {
-        (self.round_ticks, self.acknowledged_mtu) = (0, 0);
+        (self.round_ticks, self.answered_ticks, self.acknowledged_mtu) = (0, 0, 0);
+    }
+
+    /// Whether a round waits for an answer.
+    fn is_probing(&self) -> bool {
+        self.round_ticks > 0 && self.acknowledged_mtu == 0 && self.mtu_limit.is_none()
     }
 }
 
@@ -88,10 +121,13 @@ impl Membership {
     /// Runs one tick of every link's checks.
     pub(super) fn check_links(&mut self) {
         self.start_mtu_recheck();
-        let turn_count = self.peers.len().div_ceil(LINKS_PER_TICK) as u64;
-        let turn = self.tick_count + self.local.endpoint.incarnation.0 % turn_count.max(1);
+        let turn_count = self.peers.len().div_ceil(LINKS_PER_TICK);
+        let turn = self
+            .tick_count
+            .wrapping_add(self.local.endpoint.incarnation.0);
         for (&address, peer) in &mut self.peers {
             let (is_reachable, is_heard) = (peer.is_reachable(), peer.is_heard());
+            let link = self.network.get_link_state(&peer.loss);
             let check = &mut peer.link_check;
             if !is_reachable {
                 // A link that has carried `site.mtu` is not probed again after each outage.
@@ -99,19 +135,32 @@ impl Membership {
                     check.restart_round();
                 }
                 check.one_way_ticks = check.one_way_ticks.saturating_add(1) * u32::from(is_heard);
-                if check.one_way_ticks == SILENCE_TICKS {
+                check.has_logged_one_way &= is_heard;
+                if is_silence_a_fault(check.one_way_ticks, link.is_congested())
+                    && !std::mem::replace(&mut check.has_logged_one_way, true)
+                {
                     log_unreachable_address(address);
                 }
                 continue;
             }
-            check.one_way_ticks = 0;
+            (check.one_way_ticks, check.has_logged_one_way) = (0, false);
             if !std::mem::replace(&mut check.has_compared_addresses, true) {
                 compare_service_addresses(&self.local, &peer.info);
             }
-            let has_turn = turn % turn_count == peer.info.endpoint.incarnation.0 % turn_count;
-            if has_turn && check.has_heartbeat {
+            let turn_count = match link.is_congested() {
+                true => turn_count * CONGESTED_PROBE_TICKS,
+                false => turn_count,
+            } as u64;
+            if check.has_heartbeat
+                && check.is_unverified(self.site_mtu)
+                && turn % turn_count == peer.info.endpoint.incarnation.0 % turn_count
+                && link.loss_rate <= MAX_PROBED_LOSS_RATE
+                && !self.network.is_isolated()
+            {
                 let previous_limit = check.mtu_limit;
-                check.advance_round(self.site_mtu, |mtu| self.due_probes.push((address, mtu)));
+                check.advance_round(self.site_mtu, link, |mtu| {
+                    self.due_probes.push((address, mtu))
+                });
                 if check.mtu_limit != previous_limit {
                     self.is_table_stale = true;
                     log_mtu_limit(address, self.site_mtu, check.mtu_limit);
@@ -123,8 +172,18 @@ impl Membership {
     /// Starts a round on the link whose MTU was verified longest ago, because that may have decreased.
     /// Only a peer that sends at every tick shows in time that its silence has another cause.
     fn start_mtu_recheck(&mut self) {
-        if self.peers.len() > MAX_FREQUENT_RECHECK_PEERS
-            && !self.tick_count.is_multiple_of(INFREQUENT_RECHECK_TICKS)
+        let interval_ticks = match self.peers.len() {
+            _ if self.is_large_site() => (self.site_mtu / RECHECK_BYTES_PER_TICK) as u64,
+            ..=MAX_FREQUENT_RECHECK_PEERS => 1,
+            _ => INFREQUENT_RECHECK_TICKS,
+        };
+        // The answers of a peer that is heard on time are lost, or wait in a queue.
+        let awaits_answer = |peer: &Peer| {
+            peer.link_check.is_probing() && peer.interval_ticks() == 1 && peer.is_confirmable()
+        };
+        if !self.tick_count.is_multiple_of(interval_ticks)
+            || self.network.is_congested()
+            || self.peers.values().any(awaits_answer)
         {
             return;
         }
@@ -155,9 +214,11 @@ impl Membership {
         if self.unanswered_discoveries.len() == MAX_UNANSWERED_ADDRESSES {
             self.unanswered_discoveries.clear();
         }
-        let count = self.unanswered_discoveries.entry(address).or_default();
+        let (count, has_logged) = self.unanswered_discoveries.entry(address).or_default();
         *count = count.saturating_add(1);
-        if *count == SILENCE_TICKS {
+        if is_silence_a_fault(*count, self.network.is_congested())
+            && !std::mem::replace(has_logged, true)
+        {
             log_unreachable_address(address);
         }
     }
@@ -173,7 +234,8 @@ impl Membership {
                 probed_mtu: mtu as u32,
                 ..Heartbeat::default()
             };
-            let destination = peer.info.endpoint.get_destination(0, Channel::Control);
+            // Another worker index gives probes their own sequence numbers, so a gap is no loss.
+            let destination = peer.info.endpoint.get_destination(1, Channel::Control);
             self.sender.set_mtu_limit(Some(mtu));
             (self.sender).push(&destination, RecordKind::Membership, &probe.encode_to_vec());
             self.sender.pad_datagrams();
@@ -181,6 +243,17 @@ impl Membership {
         }
         self.sender.set_mtu_limit(self.table.mtu_limit());
     }
+}
+
+/// Whether `count` ticks or discovery messages without an answer show a firewall or a wrong address.
+fn is_silence_a_fault(count: u32, is_congested: bool) -> bool {
+    count
+        >= SILENCE_TICKS
+            * if is_congested {
+                CONGESTED_SILENCE_FACTOR
+            } else {
+                1
+            }
 }
 
 fn log_unreachable_address(site_address: SocketAddr) {

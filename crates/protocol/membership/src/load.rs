@@ -20,10 +20,23 @@ const WEIGHT_SHIFT_HYSTERESIS: f64 = 0.8;
 impl Membership {
     /// Sets the measured load that later heartbeats carry, and the node's weight for new
     /// handshakes. An overload is announced at once, so that a draining node can take connections
-    /// back.
+    /// back. In a large site, an overload that keeps changing reaches only such nodes at once.
     pub fn set_measured_load(&mut self, load: NodeLoad) {
         let previous = self.local.measured_load.replace(load);
         if load.is_overloaded != previous.is_some_and(|load| load.is_overloaded) {
+            let is_leaving = |state| matches!(state, MemberState::Draining | MemberState::Drained);
+            for (&address, peer) in &self.peers {
+                if peer.is_heard() && is_leaving(peer.info.state) {
+                    self.requests.entry(address).or_default();
+                }
+            }
+        }
+        // The feeds send each change twice.
+        let peer_count = self.peers.len();
+        if load.is_overloaded != self.is_overload_announced
+            && (!self.is_large_site() || self.overload_budget.try_spend(2 * peer_count, peer_count))
+        {
+            self.is_overload_announced = load.is_overloaded;
             self.announce_change();
         }
         let unavailable = load.total.saturating_sub(load.spare);
@@ -34,6 +47,7 @@ impl Membership {
         if (ideal_shift - f64::from(self.local.weight_shift)).abs() > WEIGHT_SHIFT_HYSTERESIS {
             self.local.weight_shift = ideal_shift.round() as u8;
             self.is_table_stale = true;
+            self.send_full_heartbeats();
         }
     }
 

@@ -56,6 +56,12 @@ pub(super) struct Heartbeat {
     /// Asks for those of them that the receiver does not hear.
     #[prost(bool, tag = "71")]
     pub requests_silent_nodes: bool,
+    /// Whether the sender understands `is_brief`. Release 0.1.1 does not.
+    #[prost(bool, tag = "11")]
+    pub reads_brief: bool,
+    /// Whether `sender` only names the process, whose latest announcement still holds.
+    #[prost(bool, tag = "12")]
+    pub is_brief: bool,
 }
 
 /// The nodes whose latest change has a number above `start`, up to and including `end`.

@@ -1,7 +1,8 @@
 //! The failure detector's state for one other member.
 //!
 //! Silence is counted in local ticks, not in elapsed time. A member that was itself paused or
-//! starved of CPU has run no ticks, so it does not declare the others dead.
+//! starved of CPU has run no ticks, so it does not declare the others dead. On a congested link, an overdue
+//! tick takes several real ones.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use quic_handoff_types::mutation::Mutation;
 
 use super::MemberInfo;
 use super::confirmer::Confirmer;
+use super::congestion::{LinkState, LossEstimate};
 use super::feed::Follower;
 use super::link_check::LinkCheck;
 use super::relays::CutLinks;
@@ -69,6 +71,15 @@ pub(super) struct Peer {
     pub follower: Option<Follower>,
     /// Whether the feed that the local node follows lists the peer as live.
     pub is_live_in_feed: bool,
+    /// Whether its release reads brief heartbeats.
+    pub reads_brief: bool,
+    pub loss: LossEstimate,
+    /// The part of the next overdue tick that has passed.
+    step_progress: f32,
+    /// Whether another member or a drain has asked about the peer since its latest heartbeat.
+    is_reply_expected: bool,
+    /// Whether the other members were told of its current silence.
+    is_reported: bool,
     /// The peer's heartbeat interval.
     interval_ticks: u32,
     /// Ticks since the peer's next heartbeat was due. Negative before that.
@@ -118,6 +129,11 @@ impl Peer {
             death_notice_ticks: None,
             follower: None,
             is_live_in_feed: false,
+            reads_brief: false,
+            loss: LossEstimate::default(),
+            step_progress: 0.0,
+            is_reply_expected: false,
+            is_reported: false,
             interval_ticks: 1,
             overdue_ticks: 0,
             silent_ticks: None,
@@ -127,7 +143,7 @@ impl Peer {
         }
     }
 
-    /// With `follows_local_pause`, a false `hears_local` is probably the effect of that pause.
+    /// With `follows_local_pause`, a false `hears_local` is probably the effect of that pause or isolation.
     pub(super) fn record_heartbeat(
         &mut self,
         interval_ticks: u32,
@@ -136,7 +152,8 @@ impl Peer {
     ) {
         // A link that has failed in one direction gives no earlier warning, so the other members
         // have not been asked yet.
-        if self.is_reachable() && !hears_local {
+        let has_stopped_hearing = self.is_reachable() && !hears_local;
+        if has_stopped_hearing {
             self.record_confirmation();
             if follows_local_pause {
                 self.grace_ticks_left = RESUME_GRACE_TICKS;
@@ -147,6 +164,17 @@ impl Peer {
         self.silent_ticks = Some(0);
         self.hears_local = hears_local;
         self.link_check.has_heartbeat = true;
+        (self.is_reply_expected, self.is_reported) = (false, false);
+        if has_stopped_hearing {
+            self.expect_heartbeat();
+        }
+    }
+
+    /// Whether a heartbeat that arrives now has missed more than one tick, but no failure was declared.
+    pub(super) fn is_late(&self) -> bool {
+        self.is_heard()
+            && (self.overdue_ticks > SUSPECT_TICKS
+                || self.interval_ticks == 1 && self.silent_ticks > Some(2))
     }
 
     /// Takes the link to work until the peer's first heartbeat is overdue, as if it had just been
@@ -168,6 +196,7 @@ impl Peer {
     /// not probed.
     pub(super) fn record_reported_silence(&mut self) {
         if self.interval_ticks > 1 {
+            self.is_reply_expected = true;
             self.overdue_ticks = self.overdue_ticks.max(match self.info.state {
                 MemberState::Drained => PROBE_LIMIT_TICKS,
                 _ => SUSPECT_TICKS,
@@ -192,17 +221,32 @@ impl Peer {
         self.confirmation_ticks_left = CONFIRMATION_TICKS;
     }
 
-    pub(super) fn advance_tick(&mut self) {
-        self.overdue_ticks += 1;
+    /// Returns whether the timeouts have advanced too. Without `has_turn`, the peer is not probed in
+    /// this tick, so they do not.
+    pub(super) fn advance_tick(&mut self, link: LinkState, has_turn: bool) -> bool {
         self.silent_ticks = self.silent_ticks.map(|ticks| ticks + 1);
-        self.confirmation_ticks_left = self.confirmation_ticks_left.saturating_sub(1);
-        self.grace_ticks_left = self.grace_ticks_left.saturating_sub(1);
         self.ticks_until_heartbeat = self.ticks_until_heartbeat.saturating_sub(1);
+        let is_probed = self.interval_ticks > 1;
+        // The probes of an unmonitored peer start on time. Only their answers are evidence.
+        let is_early = self.overdue_ticks < if is_probed { PROBE_TICKS } else { 0 };
+        let is_confirmed = self.confirmation_ticks_left > 0;
+        if has_turn && (!is_early || is_confirmed) {
+            self.step_progress += link.compute_step_fraction(is_probed);
+        }
+        let has_stepped = self.step_progress >= 1.0;
+        self.step_progress = self.step_progress.fract() * f32::from(!is_early || is_confirmed);
+        self.overdue_ticks += i32::from(has_stepped || is_early);
+        if has_stepped {
+            self.confirmation_ticks_left = self.confirmation_ticks_left.saturating_sub(1);
+            self.grace_ticks_left = self.grace_ticks_left.saturating_sub(1);
+        }
+        has_stepped
     }
 
     /// Expects a heartbeat now, from a peer that otherwise sends them infrequently.
     pub(super) fn expect_reply(&mut self) {
         if self.interval_ticks > 1 {
+            self.is_reply_expected = true;
             self.overdue_ticks = self.overdue_ticks.max(PROBE_TICKS);
         }
     }
@@ -210,6 +254,7 @@ impl Peer {
     /// Makes the next tick probe a peer that otherwise sends heartbeats infrequently.
     pub(super) fn expect_heartbeat(&mut self) {
         if self.interval_ticks > 1 {
+            self.is_reply_expected = true;
             self.overdue_ticks = self.overdue_ticks.max(PROBE_TICKS - 1);
         }
     }
@@ -279,15 +324,27 @@ impl Peer {
         self.is_reachable() && self.silent_ticks.is_some_and(|ticks| ticks <= 1)
     }
 
-    pub(super) fn needs_probe(&self) -> bool {
+    /// Whether only the peer's own infrequent heartbeat is missing, which is no reason to hurry.
+    pub(super) fn awaits_routine_probe(&self) -> bool {
+        self.interval_ticks > 1
+            && !self.is_reply_expected
+            && (0..FAILURE_TICKS).contains(&self.overdue_ticks)
+    }
+
+    pub(super) fn count_overdue_ticks(&self) -> u32 {
+        self.overdue_ticks.max(0) as u32
+    }
+
+    pub(super) fn needs_probe(&self, has_stepped: bool) -> bool {
         // Every member of a large site probes a suspect, so most stop once it has failed.
         let end_tick = if self.interval_ticks > 1 {
             FAILURE_TICKS
         } else {
             PROBE_LIMIT_TICKS
         };
-        (PROBE_TICKS..end_tick).contains(&self.overdue_ticks)
-            || self.overdue_ticks == FAILURE_TICKS + 1
+        let is_probed = (PROBE_TICKS..end_tick).contains(&self.overdue_ticks)
+            || self.overdue_ticks == FAILURE_TICKS + 1;
+        is_probed && (has_stepped || self.overdue_ticks < FAILURE_TICKS)
     }
 
     /// Whether the process at the peer's address may have been replaced.
@@ -309,12 +366,20 @@ impl Peer {
             && (is_silent || is_one_way || (self.is_live() && !self.is_reachable()))
     }
 
-    /// True for one tick, when a peer that sends at every tick has become suspect.
-    pub(super) fn is_new_monitored_suspect(&self) -> bool {
-        self.is_heard()
-            && self.interval_ticks == 1
-            && self.overdue_ticks == SUSPECT_TICKS
-            && self.is_suspect()
+    /// True once for each silence of a peer that sends at every tick, when the other members should be
+    /// told. Each of them then sends probes, so under congestion that waits until the failure is near.
+    pub(super) fn poll_new_suspicion(&mut self, link: LinkState, includes_routers: bool) -> bool {
+        let is_router = self.info.role == Role::Router;
+        let first_tick = match (link.is_congested(), is_router) {
+            (true, _) => FAILURE_TICKS - 2,
+            (false, true) => ROUTER_FAILOVER_TICKS,
+            (false, false) => SUSPECT_TICKS,
+        };
+        self.interval_ticks == 1
+            && self.overdue_ticks >= first_tick
+            && self.is_heard()
+            && (includes_routers || !is_router)
+            && !std::mem::replace(&mut self.is_reported, true)
     }
 
     /// Whether the peer is a router that should send at every tick, and has just fallen silent.
@@ -322,11 +387,6 @@ impl Peer {
         self.info.role == Role::Router
             && self.interval_ticks == 1
             && (ROUTER_FAILOVER_TICKS..FAILURE_TICKS).contains(&self.overdue_ticks)
-    }
-
-    /// True for the first tick of [`Self::is_suspect_router`].
-    pub(super) fn is_new_suspect_router(&self) -> bool {
-        self.is_heard() && self.is_suspect_router() && self.overdue_ticks == ROUTER_FAILOVER_TICKS
     }
 
     /// The heartbeat interval that the peer has announced.

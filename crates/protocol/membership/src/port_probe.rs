@@ -18,6 +18,7 @@ use super::{MemberInfo, Membership, TICK};
 
 /// A port is blocked if no further answer arrives for this long. A paused member is unreachable earlier.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONGESTED_EXTENSION: Duration = Duration::from_secs(10);
 /// The most probes of one port in each round. Their answers fit in a socket buffer of the default size.
 const MAX_PROBES_PER_ROUND: usize = 128;
 /// After this many ticks, the members that have not answered count as unreachable.
@@ -29,6 +30,8 @@ pub struct PortCheck {
     probes: Vec<Probe>,
     round_time: Instant,
     deadline: Option<Instant>,
+    /// The time of the rounds under congestion, which prove nothing.
+    extension: Duration,
 }
 
 struct Probe {
@@ -107,7 +110,10 @@ impl PortCheck {
             return None;
         }
         // After a pause of this process, one more round gets its answers.
-        if self.round_time >= *self.deadline.get_or_insert(now + ANSWER_TIMEOUT) {
+        if membership.network.is_congested() {
+            self.extension += TICK.min(MAX_CONGESTED_EXTENSION - self.extension);
+        }
+        if self.round_time >= *self.deadline.get_or_insert(now + ANSWER_TIMEOUT) + self.extension {
             return Some(Err(blocked_port));
         }
         self.round_time = now + TICK;

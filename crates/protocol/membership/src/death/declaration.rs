@@ -39,16 +39,17 @@ impl Membership {
             .filter(|it| is_covered(it.server_id, &it.endpoint))
             .filter(|it| live.is_empty() || is_replaced(it, &live))
             .collect();
-        if processes.is_empty() && !live.is_empty() {
+        let is_isolated = self.is_isolated() && self.local.role != Role::Node(server_id);
+        if processes.is_empty() && !live.is_empty() && !is_isolated {
             return Err(format!(
                 "node {server_id} is not dead: it answers heartbeats, or did within the last second"
             ));
         }
         let incarnations: Vec<_> = processes.iter().map(Process::incarnation).collect();
-        if processes.is_empty() {
+        if processes.is_empty() && live.is_empty() {
             return Ok(incarnations);
         }
-        if self.is_cut_off_from_routers() {
+        if is_isolated || self.is_cut_off_from_routers() {
             return Err(format!(
                 "the node that was asked receives no heartbeat from any router or other node, so its own link may be cut while node {server_id} is alive"
             ));

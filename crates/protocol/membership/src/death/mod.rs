@@ -160,7 +160,13 @@ impl Membership {
         let processes = self.deaths.registry.iter().copied();
         let processes: Vec<_> = processes.filter(|it| self.is_silent(it)).collect();
         if !processes.is_empty() {
-            let peers = self.peers.values().filter(|peer| peer.is_heard());
+            // In a large site, the neighbours pass them on.
+            let is_told = |peer: &&Peer| peer.is_monitored || !self.is_large_site();
+            let peers = self
+                .peers
+                .values()
+                .filter(|peer| peer.is_heard())
+                .filter(is_told);
             let message = Message::new(Kind::Notice, Incarnation::UNKNOWN, &processes, now);
             (self.deaths.outbox).push((peers.map(|peer| peer.info.endpoint).collect(), message));
         }

@@ -1,6 +1,7 @@
 //! Tests of the public API.
 
 mod altered_heartbeats;
+mod congestion;
 mod cut_links;
 mod deaths;
 mod join_validation;

@@ -27,6 +27,7 @@ pub struct VirtualSite {
     /// The members with a lower index are the seeds of those that start later.
     pub seed_count: usize,
     pub now: Instant,
+    site_mtu: usize,
     random: Random,
     pub in_flight: VecDeque<(usize, Vec<u8>)>,
     /// The sender of each datagram of `in_flight`, unless a test has changed that.
@@ -40,6 +41,15 @@ pub fn get_address(index: usize) -> SocketAddr {
 impl VirtualSite {
     /// Starts nodes whose server IDs are their indexes, and then routers. Member 0 is the seed.
     pub fn start(node_count: usize, router_count: usize, routing_lag: Duration) -> Self {
+        Self::start_with_mtu(node_count, router_count, routing_lag, 1500)
+    }
+
+    pub fn start_with_mtu(
+        node_count: usize,
+        router_count: usize,
+        routing_lag: Duration,
+        site_mtu: usize,
+    ) -> Self {
         let mut site = Self {
             members: Vec::new(),
             stopped: HashSet::new(),
@@ -47,6 +57,7 @@ impl VirtualSite {
             loss_rate: 0.0,
             max_datagram_length: usize::MAX,
             routing_lag,
+            site_mtu,
             seed_count: 1,
             now: Instant::default(),
             random: create_random(1),
@@ -95,7 +106,7 @@ impl VirtualSite {
             ),
             seeds: (0..self.seed_count).map(get_address).collect(),
             keyring: create_site_keyring(0, &[]),
-            site_mtu: 1500,
+            site_mtu: self.site_mtu,
             routing_lag: if role == Role::Router {
                 self.routing_lag
             } else {

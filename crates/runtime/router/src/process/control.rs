@@ -127,8 +127,9 @@ impl<'a> ControlThread<'a> {
                 wakers.iter().for_each(Waker::wake);
             }
             // The machine stays ready while another process takes this one's place.
-            let is_ready =
-                self.has_node() && (!self.stop_timer.is_stopping() || self.shared.is_replaced());
+            let is_ready = self.has_node()
+                && !self.membership.is_isolated()
+                && (!self.stop_timer.is_stopping() || self.shared.is_replaced());
             self.shared.is_ready.store(is_ready, Ordering::Relaxed);
         }
     }
