@@ -205,6 +205,19 @@ impl SiteView {
             && !self.has_peer_in_state(MemberState::Serving)
     }
 
+    /// Whether a serving node of this machine receives on the same service addresses. The kernel then
+    /// sends this node packets until it exits, and afterwards sends them to that one.
+    pub(crate) fn shares_service_sockets(&self) -> bool {
+        let local = self.membership.local();
+        let local_ip = local.endpoint.site_address.ip();
+        self.iter_peers_in_state(MemberState::Serving).any(|node| {
+            let ip = node.endpoint.site_address.ip();
+            (ip == local_ip || ip.is_loopback() && local_ip.is_loopback())
+                && !local.service_addresses.is_empty()
+                && node.service_addresses == local.service_addresses
+        })
+    }
+
     pub(crate) fn has_peer_in_state(&self, state: MemberState) -> bool {
         self.iter_peers_in_state(state).next().is_some()
     }

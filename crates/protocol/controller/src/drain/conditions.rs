@@ -87,6 +87,7 @@ impl Drain {
             && self.stop_conditions.has_balancer_traffic
             && site.has_peer_in_state(MemberState::Serving)
             && (site.membership.table().get_upgrade_peer(site.server_id)).is_none()
+            && !site.shares_service_sockets()
     }
 
     /// Members pass no client packets through a drained node.

@@ -70,6 +70,17 @@ fn empty_node_forwards_until_the_balancer_has_removed_it_or_reports_the_timeout(
 }
 
 #[test]
+fn node_that_shares_its_service_sockets_waits_for_no_balancer() {
+    let mut site = Site::start(&[100, 0], |_, config| {
+        config.reply_mode = ReplyMode::Direct;
+        config.membership.local.service_addresses = vec![([192, 0, 2, 1], 443).into()];
+    });
+    let (interval, delay) = (Duration::from_millis(10), Duration::from_secs(100));
+    assert_eq!(shut_down_behind_balancer(&mut site, interval, delay), 3);
+    assert!(!site.nodes[0].controller.has_cut_off_clients());
+}
+
+#[test]
 fn only_node_does_not_wait_for_the_balancer_timeout() {
     let mut site = Site::start(&[100], |_, config| config.reply_mode = ReplyMode::Direct);
     let (interval, delay) = (Duration::from_millis(10), Duration::from_secs(100));
