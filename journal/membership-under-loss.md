@@ -40,7 +40,8 @@ The loss is the share of heartbeats that follow a gap in the sequence numbers, o
 - With one neighbour on each side, a node whose two neighbours and publisher had died stayed in the tables beyond 1.3 s. The first guess was a loss estimate that had not decayed.
   A suspicion now also names the next node on the ring.
 - A warning that was skipped under congestion at its one tick was never logged. It now only comes later.
-- A quarter of the idle CPU time is not reached by this. The profile of an idle node is flat, at about 80 µs for each wake-up with a cold cache, so only fewer datagrams help.
+- A quarter of the idle CPU time is not reached. 100 idle nodes and 20 routers on three shared cores used 2.19, 1.67 and 2.34 cores before, and 1.30, 1.30 and 1.23
+  after, alternately, while the host took 0.04 to 1.35 of the machine's 32. The profile of an idle node is flat, at about 80 µs for each wake-up with a cold cache, so only fewer datagrams help.
   Reading the socket only at ticks would do that, but would delay every acknowledgment of a state.
 
 ## The router
