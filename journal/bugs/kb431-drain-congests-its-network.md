@@ -9,4 +9,5 @@
 
 **Cost.** With over 8 routers, a firewall between one router and a node that gets no connections is found only if that pair is in the sample.
 
-**Test.** `stability::probes_of_a_drain_do_not_grow_with_the_number_of_routers`.
+**Tests.** `stability::drain_that_saturates_the_network_slows_down_and_loses_nothing` and
+`stability::probes_of_a_drain_do_not_grow_with_the_number_of_routers`.

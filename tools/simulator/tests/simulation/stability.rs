@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use quic_handoff_admin::DrainPhase;
 use quic_handoff_load::Workload;
 use quic_handoff_simulator::{
     Action, Bottleneck, Direction, Ingress, LinkConditions, Member, Outcome, Scenario,
@@ -234,6 +235,17 @@ fn traffic_returns_after_all_clients_have_acted_at_once() {
         Action::ActivateNewIdConfig(2),
     ];
     assert_eq!(run_faults(Ingress::Relay, MAX_RATIO, faults), [0; 5]);
+}
+
+#[test]
+fn drain_that_saturates_the_network_slows_down_and_loses_nothing() {
+    let mut scenario = create_site((5, 12, 2000), Bottleneck::Network, 100);
+    let outcome = run_recovering(
+        scenario.add_action(FAULT_TIME, Action::Terminate(2)),
+        MAX_RATIO,
+    );
+    assert_eq!(outcome.count_lost_connections(), 0);
+    assert_eq!(outcome.drains[0].progress.phase, DrainPhase::SafeToStop);
 }
 
 #[test]
