@@ -17,6 +17,22 @@ at its head, so a client waited twice. Dropped clients came back after 1, 3 and 
 
 Newest-first was not built: in a burst it makes the first client wait for the whole storm, and refuses only after the wait.
 
+## Real runs
+
+15,000 handshakes beside 2,250 players, mostly alternating with `ec965ed2`, on 16 cores that other programs also used. The nodes were 60 to 80% busy before, and under one core was stolen.
+
+| | Before, 5 runs | After, 7 runs |
+|---|---|---|
+| Failed | 0, 0, 319, 4,100, 0 (timeouts) | 3,239 (refusals), 0, 0, 0, 0, 0, 0 |
+| Seconds until all were connected | 6.1, 11.1, 5.8 | 6.6, 5.1, 5.2, 5.3, 6.3, 5.6 |
+| Forwarded packets | 26,000 to 39,000 | 30,414, and 0 to 4,400 |
+| Retries | 16,000 to 20,000 | 22,173, and 13,000 to 16,000 |
+| Players' largest delay in ms, in runs with at most 12 ms of generator lag | 41, 30 | 12 |
+
+In the other runs the players' generator was 126 to 1,349 ms late, which voids their delay. That includes six of the seven new runs, and the cause is unknown.
+In the run that failed, the router dropped 10,694 packets, and only 1,523 handshakes had started after 4.2 s.
+An earlier version on a host with 6 to 7 stolen cores also refused 26 and 446 of the players themselves, whose nodes were overloaded.
+
 ## Simulator
 
 `handshake_storms.rs`, with ten times the real costs. "After" still forwarded early (see Failures). Clients served, and in brackets those that timed out without an answer:
