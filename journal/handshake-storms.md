@@ -13,7 +13,7 @@ at its head, so a client waited twice. Dropped clients came back after 1, 3 and 
 | Time | 500 µs slices while client packets wait under 5 ms, and otherwise a twentieth. An overloaded worker uses it only for Retries, forwards and refusals |
 | Arrival | It starts at once, or gets one Retry. That proves the address, restarts the client's timers, and pins its retransmissions to this worker |
 | Backlog | First in, first out, 48 MiB, 9 s. After 9 s of backlog, new ones may wait only 2 s. Addresses with 1,000 connections go last |
-| Forecast | Position divided by the best start rate of the last 3 s. Over twice the remaining time: another node, once, or CONNECTION_REFUSED |
+| Forecast | Position divided by the best start rate of the last 3 s, [later 1.5 s](scheduling.md#handshakes). Over twice the remaining time: another node, once, or CONNECTION_REFUSED |
 
 Newest-first was not built: in a burst it makes the first client wait for the whole storm, and refuses only after the wait.
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_membership::MembershipConfig;
 use quic_handoff_types::ReplyMode;
+use quic_handoff_worker_messages::BalancingMode;
 
 use crate::capabilities::Capabilities;
 
@@ -18,8 +19,8 @@ pub struct ControllerConfig {
     pub reply_mode: ReplyMode,
     /// When a drain may start and end.
     pub policy: DrainPolicy,
-    /// Whether a node with enough workers moves connections between them.
-    pub balances_workers: bool,
+    /// When connections move between the node's workers.
+    pub balancing_mode: BalancingMode,
 }
 
 /// When a drain may start and end.

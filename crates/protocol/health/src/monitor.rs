@@ -120,6 +120,8 @@ pub struct HealthMonitor {
     confirmed: FxHashMap<ConnectionKey, ConfirmedMove>,
     /// The query of each connection in [`State::Recalled`].
     recalled: FxHashMap<ConnectionKey, QueryId>,
+    /// The connections that this drain has recalled from an overloaded target.
+    displaced_keys: FxHashSet<ConnectionKey>,
     probes: BTreeMap<ConnectionKey, ControlProbe>,
     probe_at: Instant,
     /// The clients that did not answer the source either, and whether another test may follow. One
@@ -141,6 +143,7 @@ impl HealthMonitor {
     pub fn start_drain(&mut self) {
         if !std::mem::replace(&mut self.is_drain_active, true) {
             self.confirmed.clear();
+            self.displaced_keys.clear();
             self.replaced_processes.clear();
             for stats in self.stats.values_mut() {
                 let mut fresh = TargetStats::default();
@@ -354,7 +357,8 @@ impl HealthMonitor {
         self.backoff_ends.clear();
     }
 
-    /// Asks `target` for the latest `count` confirmed connections back.
+    /// Asks `target` for the latest `count` confirmed connections back. A drain asks for each only
+    /// once: one that overloads a second target would overload any.
     pub fn recall_latest(&mut self, now: Instant, target: ServerId, count: usize) {
         self.needs_poll = true;
         self.query_confirmed(now, target, count, State::Recalled(Reason::Placement));
@@ -406,7 +410,9 @@ impl HealthMonitor {
     /// Follows the latest `count` confirmed connections on `target` again, in `state`.
     fn query_confirmed(&mut self, now: Instant, target: ServerId, count: usize, state: State) {
         let is_sample = matches!(state, State::Reconfirming { .. });
+        let is_displacement = state == State::Recalled(Reason::Placement);
         let mut chosen: Vec<_> = (self.confirmed.iter())
+            .filter(|(key, _)| !(is_displacement && self.displaced_keys.contains(key)))
             .filter(|(_, confirmed)| confirmed.target.worker.server_id == target)
             .filter(|(_, confirmed)| !(is_sample && confirmed.is_sampled))
             .map(|(key, confirmed)| (*key, *confirmed))
@@ -414,6 +420,9 @@ impl HealthMonitor {
         chosen
             .sort_unstable_by_key(|(key, confirmed)| (std::cmp::Reverse(confirmed.moved_at), *key));
         chosen.truncate(count);
+        if is_displacement {
+            self.displaced_keys.extend(chosen.iter().map(|it| it.0));
+        }
         chosen.sort_by_key(|(_, confirmed)| confirmed.target.worker);
         let stats = self.stats.entry(target).or_default();
         let groups = chosen.chunk_by(|(_, left), (_, right)| left.target == right.target);

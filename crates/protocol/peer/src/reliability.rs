@@ -20,6 +20,9 @@ const MAX_WINDOW_BYTES: usize = 64 << 20;
 const MIN_BYTES_PER_SECOND: f64 = 12.5e6;
 /// The queueing delay above which the window shrinks, unless a quarter of the round trip is more.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(2);
+/// A busy worker on either side delays some acknowledgements, but a queue on the path delays all. So
+/// the window stops growing at once, and shrinks after this long.
+const MIN_QUEUE_DURATION: Duration = Duration::from_millis(10);
 
 /// Which messages of one sequence are in flight or lost.
 pub struct Sender {
@@ -45,6 +48,7 @@ struct Sent {
 /// What one acknowledgement showed.
 #[derive(Clone, Copy)]
 pub struct Sample {
+    time: Instant,
     rtt: Duration,
     /// The size of the messages that it covered.
     pub acknowledged_bytes: usize,
@@ -134,6 +138,7 @@ impl Sender {
         self.lost.retain(|sent| !is_acknowledged(sent));
         let position = self.in_flight.iter().rposition(is_acknowledged)?;
         let mut sample = Sample {
+            time: now,
             rtt: now - self.in_flight[position].sent_at,
             acknowledged_bytes: 0,
             lost_bytes: 0,
@@ -215,11 +220,13 @@ impl ReceivedSet {
 }
 
 /// The bytes that a worker may have in flight to one node. It grows until the path is full, which
-/// is its bandwidth times its round trip, and shrinks as soon as a queue builds. So client packets
+/// is its bandwidth times its round trip, and shrinks while a queue stands. So client packets
 /// on the same link keep their share.
 pub struct Window {
     size: usize,
     min_size: usize,
+    /// Since when every acknowledgement has shown a queue.
+    queue_start: Option<Instant>,
     min_rtt: Duration,
 }
 
@@ -228,6 +235,7 @@ impl Default for Window {
         Self {
             size: 2 * MIN_WINDOW_BYTES,
             min_size: MIN_WINDOW_BYTES,
+            queue_start: None,
             min_rtt: Duration::MAX,
         }
     }
@@ -272,12 +280,44 @@ impl Window {
         self.min_rtt = self.min_rtt.min(sample.rtt);
         let mut size = self.size;
         if self.shows_queue(sample.rtt) {
-            size = size.saturating_sub(sample.acknowledged_bytes / 2);
-        } else if 2 * in_flight_bytes >= size {
-            size += sample.acknowledged_bytes / 2;
+            if sample.time - *self.queue_start.get_or_insert(sample.time) >= MIN_QUEUE_DURATION {
+                size = size.saturating_sub(sample.acknowledged_bytes / 2);
+            }
+        } else {
+            self.queue_start = None;
+            if 2 * in_flight_bytes >= size {
+                size += sample.acknowledged_bytes / 2;
+            }
         }
         // Random loss of a few percent leaves the window growing; an overflowing queue does not.
         self.size =
             (size.saturating_sub(4 * sample.lost_bytes)).clamp(self.min_size, MAX_WINDOW_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after a second of acknowledgements, of which one in `prompt_interval` shows no queue.
+    fn compute_window_size(prompt_interval: u64) -> usize {
+        let mut window = Window::default();
+        for index in 0..1_000 {
+            let rtt_ms = if index % prompt_interval == 0 { 1 } else { 5 };
+            let sample = Sample {
+                time: Instant::from_micros(1_000 * index),
+                rtt: Duration::from_millis(rtt_ms),
+                acknowledged_bytes: MIN_WINDOW_BYTES,
+                lost_bytes: 0,
+            };
+            window.record_sample(sample, window.get_size());
+        }
+        window.get_size()
+    }
+
+    #[test]
+    fn window_shrinks_for_a_standing_queue_and_not_for_a_busy_worker() {
+        assert_eq!(compute_window_size(1_000), MIN_WINDOW_BYTES);
+        assert!(compute_window_size(4) > 1 << 20);
     }
 }

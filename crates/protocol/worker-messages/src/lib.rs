@@ -1,10 +1,12 @@
 //! The messages between a node's controller and its workers: [`Command`] and [`Status`].
 
+mod balancing;
 mod command;
 mod probes;
 mod status;
 mod usage;
 
+pub use balancing::BalancingMode;
 pub use command::{
     Command, ConfirmationCommand, ConnectionCommand, DrainCommand, GroupCommand, JoinTarget,
     ProbeCommand, SiteCommand, WorkerLimits,
@@ -22,6 +24,3 @@ pub const REGISTRATION_DEPENDENCY: &str = "quic-handoff/enrollment";
 /// Why a worker does not meet [`REGISTRATION_DEPENDENCY`].
 pub const REGISTRATION_ERROR: &str = "it takes no groups until each silent node answers or is proven dead; \
     its log names them, for `declare-dead`";
-
-/// A node with fewer workers has little to gain, and moves no connection between them.
-pub const MIN_BALANCED_WORKER_COUNT: u8 = 8;

@@ -142,6 +142,8 @@ pub struct Counters {
     /// Datagrams dropped because a buffer was full, the hop limit was reached, or there was no
     /// route.
     pub dropped_packets: u64,
+    /// Client datagrams that an overloaded worker dropped from their connections' queues.
+    pub shed_packets: u64,
     /// Client datagrams that belong to no connection of this site.
     pub invalid_packets: u64,
     /// Client datagrams that a connection could not decrypt, or that were duplicates or too late.

@@ -30,6 +30,9 @@ pub trait Output {
     /// Follows the cryptography of a new handshake, for which a simulation charges CPU time.
     fn record_handshake(&mut self) {}
 
+    /// Reports that a client datagram leaves the worker's queue. A simulation charges its CPU time here.
+    fn start_queued_packet(&mut self, _datagram: &[u8]) {}
+
     /// Queues a datagram of connection `key`, from the service address of the destination's
     /// address family.
     fn send_to_client(

@@ -28,9 +28,10 @@ pub struct HandoffConfig {
     pub max_batch_connections: Option<usize>,
     /// The most snapshot bytes in one batch.
     pub max_batch_bytes: Option<usize>,
-    /// Whether a large node moves connections between its own workers by their load. That halves
-    /// the CPU time of a moderate load. It is off by default, because a sudden load then stalls
-    /// clients. Turn it on where the load changes gradually (`journal/worker-balancing.md`).
+    /// Unset, connections move off a worker with too much load. `false` keeps each on its worker.
+    /// `true` also concentrates those of a large node on few workers, which halves the CPU time of a
+    /// moderate load. That is off by default, because a sudden load then stalls clients. Turn it on
+    /// where the load changes gradually (`journal/worker-balancing.md`).
     pub balance_workers: Option<bool>,
 }
 

@@ -536,6 +536,7 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
                     "undeliverable",
                     sum(|status| status.counters.dropped_packets),
                 ),
+                ("overload", sum(|status| status.counters.shed_packets)),
                 (
                     "lookup",
                     sum(|status| status.ingress.lookups.dropped_packet_count),

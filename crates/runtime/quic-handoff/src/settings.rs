@@ -17,7 +17,7 @@ use quic_handoff_transport::{
 };
 use quic_handoff_types::{KeyringFingerprints, WorkerId};
 use quic_handoff_worker::WorkerConfig;
-use quic_handoff_worker_messages::{Command, WorkerLimits};
+use quic_handoff_worker_messages::{BalancingMode, Command, WorkerLimits};
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -163,7 +163,7 @@ impl Settings {
             capabilities,
             reply_mode: config.service.mode,
             policy: self.get_drain_policy(),
-            balances_workers: config.handoff.balance_workers == Some(true),
+            balancing_mode: select_balancing_mode(config),
         })
     }
 
@@ -389,4 +389,9 @@ fn apply_override<T>(setting: &mut T, value: Option<T>) {
     if let Some(value) = value {
         *setting = value;
     }
+}
+
+/// When connections move between the workers of a node with `config`.
+pub(crate) fn select_balancing_mode(config: &NodeConfig) -> BalancingMode {
+    BalancingMode::select(config.handoff.balance_workers, config.workers)
 }

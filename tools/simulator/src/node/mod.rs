@@ -22,7 +22,9 @@ use quic_handoff_routing::Incarnation;
 use quic_handoff_transport::ServerConfig;
 use quic_handoff_types::{Instant, ReplyMode, ServerId, WorkerId};
 use quic_handoff_worker::{NodeShared, Worker, WorkerConfig};
-use quic_handoff_worker_messages::{Command, ConnectionCommand, Status, WorkerLimits};
+use quic_handoff_worker_messages::{
+    BalancingMode, Command, ConnectionCommand, Status, WorkerLimits,
+};
 use rand::RngExt;
 
 pub(crate) use self::generations::MemoryStore;
@@ -100,6 +102,7 @@ impl NodeProcess {
             ..WorkerLimits::default()
         };
         let mut node = NodeShared::default();
+        node.balancing_mode = BalancingMode::select(Some(true), scenario.worker_count.into());
         if scenario.keeps_generations {
             let store = simulation.generation_stores.entry(server_id).or_default();
             node.generation_store = Some(store.clone());
@@ -134,7 +137,7 @@ impl NodeProcess {
             },
             reply_mode,
             policy: create_drain_policy(scenario),
-            balances_workers: true,
+            balancing_mode: node.balancing_mode,
         };
         let mut timer = Timer::new(Thread::Control(server_id));
         timer.wake_by(simulation.now, &mut simulation.queue);

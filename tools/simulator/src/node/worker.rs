@@ -29,7 +29,9 @@ const CLOCK_READ_COST: Duration = Duration::from_micros(15);
 const BYTES_PER_MICROSECOND: usize = 200;
 /// The most client datagrams in one pass of the event loop.
 const BATCH_SIZE: usize = 64;
-/// The same while [`Worker::needs_short_slices`].
+/// While [`Worker::is_queueing_input`], a pass reads further ones for this long.
+const MAX_QUEUEING_TIME: Duration = Duration::from_millis(1);
+/// The most while [`Worker::needs_short_slices`].
 const SHORT_BATCH_SIZE: usize = 8;
 
 pub(crate) enum WorkerInput {
@@ -156,9 +158,12 @@ impl WorkerThread {
                 true => SHORT_BATCH_SIZE,
                 false => BATCH_SIZE,
             };
-            let batch_size = self.client_inputs.len().min(max_size);
-            for input in self.client_inputs.drain(..batch_size) {
+            let (end_time, mut count) = (output.time + MAX_QUEUEING_TIME, 0);
+            while (count < max_size || self.worker.is_queueing_input() && output.time < end_time)
+                && let Some(input) = self.client_inputs.pop_front()
+            {
                 handle_input(&mut self.worker, input, &mut output);
+                count += 1;
             }
             (self.worker).poll(output.get_local_time(), false, &mut output)
         });
@@ -228,15 +233,23 @@ fn handle_input(
     input: WorkerInput,
     output: &mut ThreadOutput,
 ) {
-    let now = output.get_local_time();
+    let (now, queued_count) = (output.get_local_time(), worker.count_queued_packets());
+    // The rest of a queued packet's time is spent in its connection's turn.
+    let spend_time = |worker: &Worker<_>, output: &mut ThreadOutput, bytes: &[u8]| match worker
+        .count_queued_packets()
+        > queued_count
+    {
+        true => output.spend_cpu_time(compute_datagram_cost(bytes)),
+        false => output.spend_datagram_time(bytes),
+    };
     match input {
         WorkerInput::Site(channel, mut bytes) => {
             worker.handle_site_datagram(now, channel, &mut bytes, output);
-            output.spend_datagram_time(&bytes);
+            spend_time(worker, output, &bytes);
         }
         WorkerInput::Service(address, mut bytes) => {
             worker.handle_service_datagram(now, address, Ecn::NotEct, &mut bytes, output);
-            output.spend_datagram_time(&bytes);
+            spend_time(worker, output, &bytes);
         }
         WorkerInput::Command(command) => worker.handle_command(now, command),
         WorkerInput::RequestStatus => {}
@@ -358,6 +371,10 @@ impl Output for ThreadOutput<'_, '_> {
 
     fn read_meter_clock(&mut self) -> Instant {
         Instant::default() + self.cpu_time
+    }
+
+    fn start_queued_packet(&mut self, datagram: &[u8]) {
+        self.spend_datagram_time(datagram);
     }
 
     fn read_clock(&mut self) -> Instant {

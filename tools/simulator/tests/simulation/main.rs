@@ -29,6 +29,7 @@ mod regressions;
 mod room_recalls;
 mod rooms;
 mod routers;
+mod scheduling;
 mod seeds;
 mod sources;
 mod stability;

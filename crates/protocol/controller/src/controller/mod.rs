@@ -15,7 +15,7 @@ use quic_handoff_routing::{GsoBatch, Incarnation, MemberState, OpenError, SiteKe
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, ReplyMode, ServerId};
 use quic_handoff_worker_messages::{
-    Command, ConnectionCommand, MIN_BALANCED_WORKER_COUNT, SiteCommand, Status,
+    BalancingMode, Command, ConnectionCommand, SiteCommand, Status,
 };
 use rand::RngExt;
 use zeroize::Zeroizing;
@@ -62,8 +62,9 @@ pub struct Controller {
     groups: Option<GroupSite>,
     /// The key of the link between this node's own workers, until they have it.
     local_key: Option<Zeroizing<[u8; 32]>>,
-    /// Whether connections move between the node's workers, for joins or for balancing.
-    needs_local_link: bool,
+    /// Whether connections must move between the node's workers while it is cordoned too: for joins,
+    /// or because they are concentrated.
+    depends_on_local_moves: bool,
 }
 
 impl Controller {
@@ -72,11 +73,10 @@ impl Controller {
     /// # Panics
     /// If the configured role is not that of a node.
     pub fn new(config: ControllerConfig, now: Instant, random: &mut Random) -> Self {
-        let needs_local_link = config.capabilities.uses_groups
-            || config.balances_workers
-                && config.membership.local.endpoint.worker_count >= MIN_BALANCED_WORKER_COUNT;
+        let (uses_groups, mode) = (config.capabilities.uses_groups, config.balancing_mode);
+        let needs_local_link = uses_groups || mode != BalancingMode::Off;
         Self {
-            needs_local_link,
+            depends_on_local_moves: uses_groups || mode == BalancingMode::Concentration,
             local_key: needs_local_link.then(|| Zeroizing::new(random.random())),
             groups: GroupSite::new(&config),
 
@@ -516,7 +516,9 @@ impl Controller {
         let acceptance = match (self.site.state(), self.is_in_standby()) {
             (MemberState::Serving, false) if can_serve => Acceptance::All,
             (MemberState::Serving, true) if can_serve => Acceptance::Standby,
-            (MemberState::Cordoned, false) if self.needs_local_link => Acceptance::HandoffsOnly,
+            (MemberState::Cordoned, false) if self.depends_on_local_moves => {
+                Acceptance::HandoffsOnly
+            }
             _ => Acceptance::Nothing,
         };
         if std::mem::replace(&mut self.acceptance, acceptance) != acceptance {

@@ -110,7 +110,7 @@ impl Site {
                     ),
                     capabilities: Capabilities::new(&Descriptor::new("probe", b"probe/1")),
                     reply_mode: ReplyMode::Relay,
-                    balances_workers: false,
+                    balancing_mode: Default::default(),
                     policy: DrainPolicy {
                         min_serving_nodes: 1,
                         balancer_quiet_period: Duration::from_secs(1),

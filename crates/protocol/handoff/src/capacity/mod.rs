@@ -21,6 +21,10 @@ const INITIAL_UNMEASURED_LIMIT: f64 = 0.1;
 /// A worker that stays behind while its load is this part of the CPU time that it can get is
 /// overloaded. With less, fewer connections would hardly help it.
 const MIN_OVERLOAD_UTILIZATION: f64 = 0.5;
+/// A worker with more load gives connections to the others of its node.
+const RELIEF_UTILIZATION: f64 = MAX_UTILIZATION.midpoint(SATURATED_UTILIZATION);
+/// A worker whose queued packets shrink to this part within a sample is catching up.
+const MAX_RECOVERY_RATIO: f64 = 0.9;
 /// With this load, one sample in which the worker is behind shows an overload.
 const SATURATED_UTILIZATION: f64 = 0.95;
 /// The most of a core that one connection counts for, so that any connection fits an idle worker.
@@ -90,6 +94,8 @@ pub struct LoadSample {
     pub connection_count: usize,
     /// Whether the worker was then at its connection limit.
     pub is_full: bool,
+    /// The client packets that then waited for their connections' turns.
+    pub queued_packet_count: usize,
 }
 
 /// What one connection uses of its worker.
@@ -139,6 +145,7 @@ pub struct Capacity {
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
     has_caught_up: bool,
+    needs_relief: bool,
     /// Whether the load without its uploads is under [`MIN_OVERLOAD_UTILIZATION`] of the whole load.
     has_room_without_uploads: bool,
 }
@@ -169,6 +176,7 @@ impl Capacity {
             next_grant_at: Instant::default(),
             input_watermark: None,
             has_caught_up: true,
+            needs_relief: false,
             has_room_without_uploads: false,
         }
     }
@@ -193,6 +201,12 @@ impl Capacity {
     /// Whether the worker is behind because of the load of its connections.
     pub fn is_overloaded(&self) -> bool {
         self.load.is_overloaded
+    }
+
+    /// Whether the worker is overloaded, or nearly so.
+    #[inline]
+    pub fn needs_relief(&self) -> bool {
+        self.needs_relief
     }
 
     /// The load of the whole node.
@@ -263,9 +277,12 @@ impl Capacity {
         let utilization = counted_cores / (1.0 - withheld_fraction);
         self.load.is_overloaded = match records.iter().filter(|it| it.was_behind).count() {
             0 => false,
+            _ if !self.load.is_overloaded && self.is_catching_up() => false,
             count if count < records.len() => utilization > SATURATED_UTILIZATION,
             _ => utilization > MIN_OVERLOAD_UTILIZATION,
         };
+
+        self.needs_relief = self.load.is_overloaded || utilization > RELIEF_UTILIZATION;
 
         // An arrival is missing from the part of the window that came before it.
         let mut elapsed_seconds = 0.0;
@@ -276,6 +293,13 @@ impl Capacity {
             self.unmeasured += record.arrived.scale(fraction);
             elapsed_seconds += seconds;
         }
+    }
+
+    /// The backlog of an arrival or of a pause keeps a worker behind and busy for a while, but shrinks.
+    fn is_catching_up(&self) -> bool {
+        let mut counts = (self.records.iter().rev()).map(|it| it.sample.queued_packet_count as f64);
+        (counts.next().zip(counts.next()))
+            .is_some_and(|(latest, previous)| latest < MAX_RECOVERY_RATIO * previous)
     }
 
     fn update_smoothed_cpu(&mut self, arrived_cpu: u64, elapsed: Duration) {

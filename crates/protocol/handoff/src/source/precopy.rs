@@ -76,9 +76,11 @@ pub(super) struct Precopy {
 
 /// What the copies may send in one poll.
 struct Budget {
-    /// Bytes before the worker returns to its client packets.
+    /// Bytes before the transmit queue is measured again.
     remaining_bytes: usize,
     is_queue_long: bool,
+    /// When the worker returns to its client packets.
+    deadline: Instant,
 }
 
 /// The state of a copy after a poll.
@@ -98,7 +100,23 @@ impl Budget {
         Self {
             remaining_bytes: remaining_bytes.max(1),
             is_queue_long: remaining_bytes < share / 2,
+            deadline: context.now + context.shared.config.batch_cpu_time,
         }
+    }
+
+    /// Whether another chunk may be sent. A budget that is spent is renewed if time remains, and the
+    /// link has taken the previous chunks.
+    fn allows_chunk<H: SourceHost>(&mut self, context: &mut Context<'_, H>) -> bool {
+        if self.remaining_bytes == 0
+            && !self.is_queue_long
+            && context.refresh_clock() < self.deadline
+        {
+            context.host.flush_messages();
+            let renewed = Self::measure(context);
+            self.is_queue_long = renewed.is_queue_long;
+            self.remaining_bytes = renewed.remaining_bytes * usize::from(!renewed.is_queue_long);
+        }
+        self.remaining_bytes > 0
     }
 }
 
@@ -263,7 +281,7 @@ impl Precopy {
             } else {
                 path.next_chunk_at.max(self.pass_start.0)
             };
-            if now < self.read_at || budget.remaining_bytes == 0 || can_freeze {
+            if now < self.read_at || can_freeze || !budget.allows_chunk(context) {
                 break;
             }
             let (length, is_short_pass) = match self.send_next_chunk(context) {

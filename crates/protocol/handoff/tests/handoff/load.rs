@@ -368,3 +368,21 @@ fn pace_backs_off_before_a_slow_path_queues_for_long() {
     assert!(median_freeze_micros < 8_000, "{median_freeze_micros}");
     assert!(elapsed < milliseconds(4_000), "{elapsed:?}");
 }
+
+#[test]
+fn busy_worker_whose_backlog_shrinks_is_not_overloaded() {
+    for (counts, expected) in [([900, 700, 500], false), ([500, 700, 900], true)] {
+        let mut site = LoadedSite::new(&[&[0.0]]);
+        let handoff = &mut site.network.get_process(0, 0).stack.handoff;
+        handoff.set_input_watermark(Default::default());
+        for queued_packet_count in counts {
+            handoff.capacity_mut().record_sample(LoadSample {
+                duration: milliseconds(125),
+                cpu_time: milliseconds(125),
+                queued_packet_count,
+                ..LoadSample::default()
+            });
+        }
+        assert_eq!(handoff.capacity_mut().is_overloaded(), expected);
+    }
+}

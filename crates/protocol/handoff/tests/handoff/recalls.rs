@@ -78,3 +78,20 @@ fn returned_client_confirms_a_target_only_if_it_has_that_targets_last_packet() {
         assert_eq!((report.late_count, report.failed_count), expected);
     }
 }
+
+#[test]
+fn drain_recalls_a_connection_from_an_overloaded_target_only_once() {
+    let mut network = create_drained_network();
+    for expected_count in [CONNECTION_COUNT, 0] {
+        let now = network.now;
+        for process in network.iter_node(0) {
+            process.stack.handoff.set_targets(&[]);
+            (process.stack.health).recall_latest(now, ServerId(1), CONNECTION_COUNT);
+        }
+        network.run_for(Duration::from_millis(500));
+        assert_eq!(network.count_running(0), expected_count);
+        network.start_drain(0, &[1]);
+        network.run_for(Duration::from_secs(1));
+        assert_eq!(network.count_running(1), CONNECTION_COUNT);
+    }
+}

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use quic_handoff_types::Instant;
 
-const INTERVAL: Duration = Duration::from_secs(1);
+/// After a burst of starts, the rate stays high for up to four intervals. A client with a timeout of 5 s
+/// may have waited before that, and must still get its refusal.
+const INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct StartRate {
     started_at: Instant,

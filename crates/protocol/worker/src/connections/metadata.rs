@@ -5,6 +5,7 @@ use std::time::Duration;
 use quic_handoff_application::{CloseReason, Shutdown};
 use quic_handoff_types::{ConnectionKey, Instant, StreamId};
 
+use super::fair_queue::Flow;
 use crate::egress::ReplyRoute;
 use crate::load::Account;
 
@@ -29,6 +30,8 @@ pub(crate) struct Metadata {
     pub(super) is_input_discarded: bool,
     pub(super) close_state: Option<Box<CloseState>>,
     pub(crate) account: Account,
+    /// Allocated when the connection first waits in the fair queue.
+    pub(super) flow: Option<Box<Flow>>,
     pub(crate) reply_route: ReplyRoute,
 }
 
@@ -79,8 +82,14 @@ impl Metadata {
             is_input_discarded: false,
             close_state: None,
             account: Account::default(),
+            flow: None,
             reply_route: ReplyRoute::default(),
         }
+    }
+
+    /// Whether the connection waits for a turn, and so may have output.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.is_scheduled || self.flow.as_ref().is_some_and(|flow| flow.is_waiting())
     }
 
     /// The connection's age at `instant`.

@@ -4,6 +4,7 @@
 mod access;
 mod chunked_vec;
 mod closing;
+mod fair_queue;
 mod handle;
 mod issuer;
 mod metadata;
@@ -30,6 +31,7 @@ use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, Random, TimerWh
 use quic_handoff_worker_messages::{Counters, WorkerLimits};
 
 pub(crate) use self::access::Access;
+use self::fair_queue::FairQueue;
 use self::issuer::Issuer;
 pub(crate) use self::metadata::Metadata;
 pub(crate) use self::prefetch::{PREFETCH_GROUP_SIZE, PrefetchGroup};
@@ -66,6 +68,7 @@ pub(crate) struct Core<A: Application> {
     /// An empty list, which keeps its allocation for [`Self::handle_timeouts`].
     expired_slots: Vec<Slot>,
     pub(crate) run_queue: RunQueue,
+    pub(crate) fair_queue: FairQueue,
     pub(crate) transport: TransportResources,
     pub(crate) egress: Egress,
     pub(crate) hold_budget: HoldBudget,
@@ -110,6 +113,7 @@ impl<A: Application> Core<A> {
             table: ConnectionTable::new(config.limits),
             timers: TimerWheel::new(now),
             run_queue: Default::default(),
+            fair_queue: Default::default(),
             transport: TransportResources {
                 config: config.transport,
                 issuer: Issuer(IdIssuer::new(config.id_keyring, id, config.incarnation)),
@@ -135,11 +139,14 @@ impl<A: Application> Core<A> {
     pub(crate) fn handle_timeouts(&mut self, now: Instant, output: &mut impl Output) {
         let mut expired_slots = std::mem::take(&mut self.expired_slots);
         self.timers.expire(now, &mut expired_slots);
+        if self.fair_queue.is_active() {
+            (expired_slots.drain(..)).for_each(|slot| self.request_turn(now, slot));
+        }
         for slots in expired_slots.chunks(PREFETCH_GROUP_SIZE) {
             self.prefetch_connections(slots, false);
             for &slot in slots {
                 self.meter.start_measurement(output);
-                self.handle_timeout(now, slot);
+                self.handle_timeout(now, now, slot);
                 self.charge_connection(slot, None, output);
             }
         }

@@ -52,7 +52,7 @@ impl<A: Application> Core<A> {
             return;
         }
         if matches!(entry.phase, Phase::Running(_, ApplicationSession::Closed))
-            && self.is_node_drained()
+            && self.get_node_state() == Some(MemberState::Drained)
         {
             // It would repeat its CONNECTION_CLOSE, although the node may be safe to stop.
             self.counters.discarded_packets += 1;
@@ -89,22 +89,20 @@ impl<A: Application> Core<A> {
         self.schedule(slot);
     }
 
-    #[cold]
-    fn is_node_drained(&self) -> bool {
-        let local = self.egress.members().get_node(self.id.server_id);
-        local.is_some_and(|node| node.state == MemberState::Drained)
+    pub(crate) fn get_node_state(&self) -> Option<MemberState> {
+        Some(self.egress.members().get_node(self.id.server_id)?.state)
     }
 
-    /// Fires the transport's and the application's timers of `slot`, if they are due.
-    pub(super) fn handle_timeout(&mut self, now: Instant, slot: Slot) {
+    /// Fires the transport's and the application's timers of `slot`, if they were due at `due_time`.
+    pub(super) fn handle_timeout(&mut self, now: Instant, due_time: Instant, slot: Slot) {
         self.isolate_panic(now, slot, |core| {
             let Some((metadata, connection, _)) = core.table.get_running(slot) else {
                 return;
             };
-            if connection.next_timeout() <= now {
+            if connection.next_timeout() <= due_time {
                 connection.handle_timeout(&mut core.transport.build_context(now));
             }
-            if metadata.application_timer <= now {
+            if metadata.application_timer <= due_time {
                 metadata.application_timer = Instant::NEVER;
                 core.call_application(now, slot, |application, state, handle| {
                     application.handle_event(state, handle, Event::Timer);
@@ -153,7 +151,11 @@ impl<A: Application> Core<A> {
                 return;
             }
             if let Some(slot) = self.run_queue.pop(&mut self.table) {
+                let start_time = (self.fair_queue.is_active()).then(|| output.read_meter_clock());
                 self.process_connection(now, slot, output);
+                if let Some(start_time) = start_time {
+                    self.finish_turn(now, slot, start_time, output);
+                }
             }
         }
         self.run_queue.is_blocked = false;
@@ -259,7 +261,7 @@ impl<A: Application> Core<A> {
         tracing::error!(connection = %metadata.key, "closing the connection after a panic");
         if matches!(session, ApplicationSession::Closed) {
             // Closing it panicked too.
-            self.table.remove(slot);
+            self.remove_ended(slot);
             return;
         }
         connection.abort(now, TransportError::new(ErrorCode::INTERNAL_ERROR, "panic"));
@@ -332,7 +334,7 @@ impl<A: Application> Core<A> {
         if let Some(Entry {
             metadata,
             phase: Phase::Running(connection, _),
-        }) = self.table.remove(slot)
+        }) = self.remove_ended(slot)
         {
             let response = connection.get_client_response(now);
             if metadata.epoch > 0 && response.is_closed_by_server && !response.is_confirmed {
@@ -340,6 +342,14 @@ impl<A: Application> Core<A> {
             }
             connection.release(&mut self.transport.buffers);
         }
+    }
+
+    /// Removes a connection that has ended, and discards the packets that are queued for it.
+    fn remove_ended(&mut self, slot: Slot) -> Option<Entry<A::State>> {
+        let mut entry = self.table.remove(slot)?;
+        let packets = self.fair_queue.remove_connection(&mut entry.metadata);
+        self.counters.discarded_packets += packets.len() as u64;
+        Some(entry)
     }
 
     pub(super) fn end_session(&mut self, slot: Slot, reason: CloseReason) {

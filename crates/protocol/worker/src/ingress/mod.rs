@@ -45,6 +45,9 @@ impl<A: Application> Ingress<'_, A> {
             None => (self.core.table.resets).find_slot(packet.arrival.client_address, packet.bytes),
         };
         match slot {
+            Some(slot) if self.core.needs_turn(slot) => {
+                (self.core).queue_packet(now, slot, HeldPacket::new(now, &packet));
+            }
             Some(slot) if !self.core.has_target_left(slot) => {
                 let length = packet.bytes.len();
                 self.core.meter.start_measurement(output);

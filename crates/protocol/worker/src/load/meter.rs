@@ -35,6 +35,11 @@ const BYTES_PER_PACKET_COST: f64 = 3_000.0;
 const MIN_UPLOAD_SHARE: f64 = 0.005;
 /// A timer can be this late, and a measurement this long, without an interruption of the thread.
 const MAX_ORDINARY_DELAY: Duration = Duration::from_millis(2);
+/// A thread is starved if its work takes this many times its CPU time in two consecutive samples. A
+/// pause is in only one.
+const STARVATION_FACTOR: u32 = 3;
+/// It stays so for this long, because a sample in which it has little work shows nothing.
+const STARVATION_HOLD_TIME: Duration = Duration::from_secs(2);
 
 /// What one connection has used recently. Its times are those of [`Meter::served_time`].
 #[derive(Clone, Copy)]
@@ -129,6 +134,8 @@ pub(crate) struct Meter {
     served_time: Instant,
     core_share: CoreShare,
     load_floor: LoadFloor,
+    was_sample_starved: bool,
+    starvation_end: Instant,
     totals: Totals,
     iteration: Iteration,
     /// In a timed iteration, the thread's CPU time at its start.
@@ -153,6 +160,8 @@ impl Meter {
             served_time: now,
             core_share: CoreShare::default(),
             load_floor: LoadFloor::default(),
+            was_sample_starved: false,
+            starvation_end: Instant::default(),
             totals: Totals::default(),
             iteration: Iteration::default(),
             iteration_start_cpu: None,
@@ -162,6 +171,18 @@ impl Meter {
             packet_nanos: 0.0,
             cpu_scale_sums: (0.0, 0.0),
         }
+    }
+
+    /// Whether the thread keeps getting only a small part of the time in which it has work.
+    #[inline]
+    pub(crate) fn is_starved(&self) -> bool {
+        self.sample_start < self.starvation_end
+    }
+
+    /// The same, or it was so in the latest sample.
+    #[inline]
+    pub(crate) fn may_be_starved(&self) -> bool {
+        self.was_sample_starved || self.is_starved()
     }
 
     /// Starts the time of the next connection's work.
@@ -308,6 +329,10 @@ impl Meter {
             runnable_time: totals.runnable_time,
             waits,
         };
+        let is_starved = schedule.cpu_time * STARVATION_FACTOR < schedule.runnable_time;
+        if std::mem::replace(&mut self.was_sample_starved, is_starved) && is_starved {
+            self.starvation_end = now + STARVATION_HOLD_TIME;
+        }
         let fixed_nanos = (intercept * COLD_CACHE_FACTOR).min(MAX_FIXED_NANOS);
         let load_nanos =
             (busy_time.as_nanos() as f64 - fixed_nanos * totals.iteration_count).max(0.0);

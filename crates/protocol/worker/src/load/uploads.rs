@@ -24,7 +24,7 @@ impl UploadDetector {
     }
 
     #[inline]
-    pub(super) fn is_uploading(self) -> bool {
+    pub(crate) fn is_uploading(self) -> bool {
         self.score >= MIN_UPLOAD_SCORE
     }
 }

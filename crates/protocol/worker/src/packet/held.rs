@@ -31,6 +31,16 @@ impl HeldPacket {
         size_of::<Self>() + self.bytes.len()
     }
 
+    /// When the copy was made, or last read.
+    pub(crate) fn updated_at(&self) -> Instant {
+        self.updated_at
+    }
+
+    /// When the datagram reached the first node that has held it.
+    pub(crate) fn compute_arrival_time(&self) -> Instant {
+        self.updated_at - self.arrival.held_for
+    }
+
     /// The datagram, with its holding time counted up to `now`.
     pub(crate) fn as_packet(&mut self, now: Instant) -> Packet<'_> {
         self.arrival.held_for += now - std::mem::replace(&mut self.updated_at, now);

@@ -274,9 +274,8 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
                 application.activate(state, handle);
             });
         });
-        for mut packet in self.core.hold_budget.release(held) {
-            self.core.deliver_packet(now, slot, packet.as_packet(now));
-        }
+        let packets = self.core.hold_budget.release(held);
+        self.core.deliver_held_packets(now, slot, packets);
         self.core.schedule(slot);
     }
 }

@@ -31,7 +31,7 @@ impl<A: Application> Transfers<A> {
         slot: Slot,
         output: &mut impl Output,
     ) -> Result<(FrozenConnection<A::State>, SavedState), Refusal> {
-        if (core.table.get(slot)).is_some_and(|entry| entry.metadata.is_scheduled) {
+        if (core.table.get(slot)).is_some_and(|entry| entry.metadata.is_waiting()) {
             core.serve_connection(now, slot, output);
         }
         let running = core.table.get_running(slot);
@@ -40,7 +40,7 @@ impl<A: Application> Transfers<A> {
             .or_else(|| self.save_state(core, now, slot));
         let saved_state = saved_state.ok_or(Refusal::ApplicationDelayed)?;
         let Some(Entry {
-            metadata,
+            mut metadata,
             phase: Phase::Running(connection, session),
         }) = core.table.remove(slot)
         else {
@@ -57,12 +57,18 @@ impl<A: Application> Transfers<A> {
             unreachable!("slot {slot} was handshaking, or could freeze");
         };
         core.timers.set(slot, Instant::NEVER);
+        let mut held = HeldPackets::default();
+        for packet in core.fair_queue.remove_connection(&mut metadata) {
+            let is_held = core.hold_budget.hold(&mut held, packet);
+            core.counters.held_packets += u64::from(is_held);
+            core.counters.dropped_packets += u64::from(!is_held);
+        }
         core.table.suspend(
             now,
             metadata.key,
             metadata.epoch,
             Owner::Local,
-            HeldPackets::default(),
+            held,
             frozen.get_id_config(),
         );
         let frozen = FrozenConnection {

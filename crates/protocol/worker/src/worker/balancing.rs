@@ -8,33 +8,27 @@
 use std::time::Duration;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{Candidate, LoadSample, MoveReason, SourceHost};
+use quic_handoff_handoff::LoadSample;
 use quic_handoff_routing::MemberState;
-use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant};
 
 use super::Worker;
-use crate::connections::{ApplicationSession, Phase, Slot};
+use crate::connections::Slot;
 use crate::load::{Move, SATURATED_CORES, ShareTable};
 use crate::output::Output;
 
 /// A worker is saturated if it uses more than [`SATURATED_CORES`] in each such window,
-const SATURATION_WINDOW: Duration = Duration::from_millis(4);
+pub(super) const SATURATION_WINDOW: Duration = Duration::from_millis(4);
 /// for longer than a burst of arriving handoffs or the backlog of a short interruption lasts.
 const MIN_SATURATED_TIME: Duration = SATURATION_WINDOW.saturating_mul(3);
 /// A worker that shares its core is saturated when its packets wait longer than this.
 const MAX_INPUT_DELAY: Duration = MIN_SATURATED_TIME.saturating_mul(2);
-/// A larger connection stays, because saving it delays every other connection of both workers.
-const MAX_SNAPSHOT_SIZE: usize = 32 << 10;
 /// A younger connection may end before it repays a move that only saves CPU time.
 const MIN_AGE: Duration = Duration::from_secs(1);
-/// A drain recalls a connection only from the worker that it gave it to. It may do so while its node
-/// is draining, or for this long after its latest handoff if it has a limit.
-const MIN_TIME_SINCE_ARRIVAL: Duration = Duration::from_secs(15);
 
 /// One worker's part in the balancing of its node.
 pub(crate) struct Balancer {
     shares: ShareTable,
-    is_steered_by_id: bool,
     has_new_sample: bool,
     /// The start of the current [`SATURATION_WINDOW`], and the thread's CPU time then.
     window_start: (Instant, Duration),
@@ -47,11 +41,10 @@ pub(crate) struct Balancer {
 }
 
 impl Balancer {
-    pub(super) fn new(shares: ShareTable, worker_count: u8, is_steered_by_id: bool) -> Self {
+    pub(super) fn new(shares: ShareTable, worker_count: u8) -> Self {
         shares.set_worker_count(worker_count);
         Self {
             shares,
-            is_steered_by_id,
             has_new_sample: false,
             window_start: Default::default(),
             idle_at: Instant::default(),
@@ -102,7 +95,8 @@ impl<A: Application> Worker<A> {
             balancer.finish_window(now, output.read_cpu_time().unwrap_or_default(), input_delay);
         }
         if (balancer.has_new_sample || balancer.should_spread)
-            && (self.admission.is_accepting || self.is_cordoned())
+            && (self.admission.is_accepting
+                || self.core.get_node_state() == Some(MemberState::Cordoned))
             && !self.protocols.handoff.is_moving_connections()
             && let Some(mut balancer) = self.balancer.take()
         {
@@ -110,11 +104,6 @@ impl<A: Application> Worker<A> {
             balancer.should_spread &= self.protocols.handoff.is_moving_connections();
             self.balancer = Some(balancer);
         }
-    }
-
-    fn is_cordoned(&self) -> bool {
-        let node = self.core.egress.members().get_node(self.core.id.server_id);
-        node.is_some_and(|node| node.state == MemberState::Cordoned)
     }
 
     fn start_moves(&mut self, balancer: &mut Balancer, now: Instant, output: &mut impl Output) {
@@ -131,14 +120,7 @@ impl<A: Application> Worker<A> {
         }
         for planned in moves {
             let mut selected = self.select_connections(balancer, now, planned);
-            let target = WorkerId {
-                index: planned.target_index as u8,
-                ..self.core.id
-            };
-            let (protocols, host) = &mut self.borrow_protocols(now, output);
-            selected.retain(|&(key, _)| {
-                matches!(host.check_candidate(key), Candidate::Movable { snapshot_size } | Candidate::Busy { snapshot_size } if snapshot_size <= MAX_SNAPSHOT_SIZE)
-            });
+            selected.retain(|&(key, _)| self.is_cheap_to_move(now, key, output));
             let (keys, loads): (Vec<_>, Vec<_>) = selected.into_iter().unzip();
             (balancer.shares).record_move(
                 index,
@@ -146,7 +128,7 @@ impl<A: Application> Worker<A> {
                 keys.len(),
                 loads.iter().sum(),
             );
-            protocols.move_connections(now, MoveReason::Balance, target, &keys, host);
+            self.move_to_worker(now, planned.target_index, &keys, output);
         }
     }
 
@@ -158,9 +140,7 @@ impl<A: Application> Worker<A> {
         planned: Move,
     ) -> Vec<(ConnectionKey, f64)> {
         let (mut keys, mut total_cores) = (Vec::new(), 0.0);
-        let arrival_time = self.protocols.handoff.statistics().remote_activation_time;
-        let may_get_recall = arrival_time.is_some_and(|it| now < it + MIN_TIME_SINCE_ARRIVAL)
-            || self.core.egress.is_any_node_draining();
+        let may_move = self.build_move_filter(now);
         let (table, first_slot) = (&self.core.table, balancer.next_slot);
         let entries = (table.iter().skip_while(|it| it.0 < first_slot))
             .chain(table.iter().take_while(|it| it.0 < first_slot));
@@ -169,23 +149,11 @@ impl<A: Application> Worker<A> {
                 break;
             }
             balancer.next_slot = slot + 1;
-            let Phase::Running(connection, ApplicationSession::Established(_)) = &entry.phase
-            else {
-                continue;
-            };
             let metadata = &entry.metadata;
             let cores = self.core.meter.compute_usage(now, metadata.account).cores;
-            // The kernel chooses a service socket by the client's address, wherever the connection is.
-            let follows_id = || {
-                let ingress = (metadata.reply_route).get_ingress(connection.client_address());
-                balancer.is_steered_by_id || ingress.is_some()
-            };
             if total_cores + cores <= planned.max_cores
                 && (planned.is_relief || metadata.compute_age(now) >= MIN_AGE)
-                && !(may_get_recall && self.transfers.owner_history.has_other_owner(metadata.key))
-                && follows_id()
-                && (metadata.epoch == 0 || connection.get_client_response(now).is_confirmed)
-                && !connection.is_rotating_connection_ids()
+                && may_move(entry)
             {
                 keys.push((metadata.key, cores));
                 total_cores += cores;

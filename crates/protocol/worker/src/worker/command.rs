@@ -15,9 +15,11 @@ use super::Worker;
 use crate::connections::{ApplicationSession, Entry, Phase, Slot};
 
 impl<A: Application> Worker<A> {
-    /// Reports that all client datagrams that arrived before `watermark` have been handled. A worker
-    /// that falls behind its sockets delays handoffs and new handshakes.
+    /// Reports that all client datagrams that arrived before `watermark` have been passed in. A worker
+    /// that falls behind its packets delays handoffs and new handshakes.
     pub fn set_input_watermark(&mut self, watermark: Instant) {
+        self.socket_watermark = watermark;
+        let watermark = (self.core.fair_queue).compute_watermark(watermark, &self.core.table);
         self.protocols.handoff.set_input_watermark(watermark);
     }
 

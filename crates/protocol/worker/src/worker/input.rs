@@ -15,6 +15,18 @@ use crate::output::Output;
 use crate::packet::{Arrival, Packet, PacketOrigin};
 
 impl<A: Application> Worker<A> {
+    /// Whether the worker is behind, and so only queues client packets until [`poll`](Self::poll).
+    /// Its owner should then empty the sockets before each poll.
+    #[inline]
+    pub fn is_queueing_input(&self) -> bool {
+        self.core.fair_queue.is_active()
+    }
+
+    /// The client packets that wait for a turn of their connection.
+    pub fn count_queued_packets(&self) -> usize {
+        self.core.fair_queue.count_packets()
+    }
+
     /// Handles a datagram from the worker's socket for `channel`.
     pub fn handle_site_datagram(
         &mut self,
@@ -227,7 +239,9 @@ impl<A: Application> Worker<A> {
             let slots: PrefetchGroup<_> = (group.iter())
                 .filter_map(|(_, id)| self.core.table.find_by_key(id.as_ref()?.key))
                 .collect();
-            self.core.prefetch_connections(&slots, true);
+            if !self.is_queueing_input() {
+                self.core.prefetch_connections(&slots, true);
+            }
             for (item, id) in group.drain(..) {
                 handle_item(self, item, id);
             }

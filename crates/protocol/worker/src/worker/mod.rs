@@ -4,6 +4,8 @@ mod balancing;
 mod command;
 mod handoff_wait;
 mod input;
+mod local_moves;
+mod relief;
 mod shared;
 mod status;
 
@@ -19,6 +21,7 @@ use rand::SeedableRng;
 
 use self::balancing::Balancer;
 use self::handoff_wait::HandoffWait;
+use self::relief::Relief;
 pub use self::shared::NodeShared;
 pub use self::status::ConnectionSummary;
 use crate::admission::Admission;
@@ -51,9 +54,12 @@ pub struct Worker<A: Application> {
     drain_close_count: u64,
     usage: Usage,
     balancer: Option<Balancer>,
+    relief: Option<Relief>,
+    is_steered_by_id: bool,
     has_service_traffic: bool,
     last_service_packet: Option<Instant>,
     last_tunnel_packet: Option<Instant>,
+    socket_watermark: Instant,
 }
 
 impl<A: Application> Worker<A> {
@@ -116,9 +122,12 @@ impl<A: Application> Worker<A> {
             usage: Usage::default(),
             undelivered: Default::default(),
             balancer: None,
+            relief: None,
+            is_steered_by_id: false,
             has_service_traffic: false,
             last_service_packet: None,
             last_tunnel_packet: None,
+            socket_watermark: Instant::NEVER,
             handoff_wait: HandoffWait::default(),
         }
     }
@@ -158,9 +167,16 @@ impl<A: Application> Worker<A> {
             .record_iteration(time.end);
         let core = &mut self.core;
         let state = (core.table.len(), core.run_queue.is_blocked);
-        if let Some(sample) = core.meter.finish_iteration(time, deadline, state, output) {
+        let sample = (core.meter).finish_iteration(time.clone(), deadline, state, output);
+        (core.fair_queue).finish_iteration(
+            time,
+            self.socket_watermark,
+            core.meter.may_be_starved(),
+        );
+        if let Some(sample) = sample {
             let sample = LoadSample {
                 is_full: self.admission.count_free_slots(&self.core) == 0,
+                queued_packet_count: self.count_queued_packets(),
                 ..sample
             };
             self.protocols.handoff.capacity_mut().record_sample(sample);
@@ -193,6 +209,7 @@ impl<A: Application> Worker<A> {
     ) -> Instant {
         (self.core.egress).refill_budget(now, self.core.table.len());
         self.balance_workers(now, output);
+        self.relieve_worker(now, output);
         self.poll_handoffs(now, output);
         let (capacity, locator) = (self.protocols.handoff.capacity(), &self.protocols.locator);
         self.admission
@@ -205,11 +222,15 @@ impl<A: Application> Worker<A> {
         self.registrations.poll(now, &core.table, &mut core.egress);
         core.handle_timeouts(now, output);
         core.schedule_admitted_probes();
+        let max_turn_count = match core.fair_queue.is_active() {
+            true => core.start_slice(now, self.protocols.next_timeout() <= now, output),
+            false => core.get_max_turn_count(),
+        };
         let application_deadline = core.poll_application(now, is_descriptor_readable);
         let event_count = core.event_count;
         self.poll_groups(now, output);
         let core = &mut self.core;
-        core.serve_scheduled(now, core.get_max_turn_count(), output);
+        core.serve_scheduled(now, max_turn_count, output);
         if !core.changed_preparations.is_empty()
             || self.transfers.preparations.next_timeout() <= now
         {
@@ -220,7 +241,7 @@ impl<A: Application> Worker<A> {
         core.flush_application();
         (core.egress).flush_due(now, self.receiver.congestion_mut(), output);
         // An event that came after the application's poll may have given it more work.
-        if core.event_count != event_count {
+        if core.event_count != event_count || !core.fair_queue.is_empty() {
             return now;
         }
         let next_turn = if core.run_queue.is_empty() {

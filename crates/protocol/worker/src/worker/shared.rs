@@ -6,10 +6,11 @@ use quic_handoff_application::Application;
 use quic_handoff_handoff::LoadBoard;
 use quic_handoff_locator::WorkerIndex;
 use quic_handoff_routing::GenerationStore;
-use quic_handoff_worker_messages::MIN_BALANCED_WORKER_COUNT;
+use quic_handoff_worker_messages::BalancingMode;
 
 use super::Worker;
-use super::balancing::Balancer;
+use super::balancing::{Balancer, SATURATION_WINDOW};
+use super::relief::Relief;
 use crate::connections::AddressCounts;
 use crate::load::ShareTable;
 
@@ -22,8 +23,8 @@ pub struct NodeShared {
     pub generation_store: Option<Arc<dyn GenerationStore>>,
     /// Whether packets for the service address reach the worker that their connection ID names.
     pub is_steered_by_id: bool,
-    /// Whether connections stay on their workers, whatever the load.
-    pub is_balancing_disabled: bool,
+    /// When connections move between the workers.
+    pub balancing_mode: BalancingMode,
     shares: ShareTable,
     worker_index: WorkerIndex,
     address_counts: Arc<AddressCounts>,
@@ -49,16 +50,18 @@ impl<A: Application> Worker<A> {
         if let Some(store) = &node.generation_store {
             self.core.transport.issuer.0.attach_store(store.clone());
         }
-        // Groups choose the workers of their members.
-        if self.admission.worker_count >= MIN_BALANCED_WORKER_COUNT
-            && !node.is_balancing_disabled
-            && !self.core.application.uses_groups()
-        {
-            self.balancer = Some(Balancer::new(
-                node.shares.clone(),
-                self.admission.worker_count,
-                node.is_steered_by_id,
-            ));
+        self.is_steered_by_id = node.is_steered_by_id;
+        match node.balancing_mode {
+            BalancingMode::Off => {}
+            // Groups choose the workers of their members.
+            _ if self.core.application.uses_groups() => {}
+            BalancingMode::Relief => self.relief = Some(Relief::default()),
+            BalancingMode::Concentration => {
+                // Saturation is checked between iterations, so they must be shorter than its window.
+                self.core.fair_queue.max_unqueued_delay = SATURATION_WINDOW / 2;
+                let worker_count = self.admission.worker_count;
+                self.balancer = Some(Balancer::new(node.shares.clone(), worker_count));
+            }
         }
         self
     }

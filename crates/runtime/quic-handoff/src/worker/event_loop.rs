@@ -31,6 +31,10 @@ const RECEIVE_SLOT_COUNT: usize = 32;
 const SLICE_LENGTH: usize = 16 << 10;
 /// The same during a handoff, which waits for the end of a slice three times.
 const HANDOFF_SLICE_LENGTH: usize = 2 << 10;
+/// The same while the worker only queues client packets.
+const QUEUEING_SLICE_LENGTH: usize = 128 << 10;
+/// How long it then reads before it serves them. A flood leaves a third of the time for that.
+const MAX_QUEUEING_TIME: Duration = Duration::from_millis(1);
 /// After this time, the rest of a batch waits for the next iteration. A starved worker needs seconds
 /// for 2 MB, in which it would take no command and report no status.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(20);
@@ -127,9 +131,7 @@ impl<A: Application> EventLoop<A> {
                 // Held packets follow a COMMIT, and their replies then share packets with the new IDs.
                 is_readable[TUNNEL] = reads_input;
             }
-            self.receive_client_packets(&is_readable[..socket_count])?;
-            self.receive_local_packets()?;
-            self.receive_steered_packets()?;
+            self.receive_input(&is_readable[..socket_count])?;
             if self.worker.needs_peer_messages(read_clock()) {
                 receive_peer_messages(
                     &mut self.worker,
@@ -291,6 +293,23 @@ impl<A: Application> EventLoop<A> {
         })
     }
 
+    /// Handles one batch from each source of client packets. A worker that queues them gets further
+    /// batches, so that it can choose between all packets that wait.
+    fn receive_input(&mut self, is_readable: &[bool]) -> io::Result<()> {
+        let end_time = (self.worker.is_queueing_input()).then(|| read_clock() + MAX_QUEUEING_TIME);
+        loop {
+            self.receive_client_packets(is_readable)?;
+            self.receive_local_packets()?;
+            self.receive_steered_packets()?;
+            if end_time.is_none_or(|time| read_clock() >= time)
+                || self.resume_position.is_some()
+                || !self.input_delay.take_backlog()
+            {
+                return Ok(());
+            }
+        }
+    }
+
     /// Handles one batch from each readable socket, or continues where [`MAX_BATCH_TIME`] ended that.
     fn receive_client_packets(&mut self, is_readable: &[bool]) -> io::Result<()> {
         let mut first_index = TUNNEL;
@@ -312,6 +331,10 @@ impl<A: Application> EventLoop<A> {
 
     /// Handles the datagrams of `client_batch` from `start` on. `index` is that of their socket.
     fn handle_client_batch(&mut self, index: usize, start: usize) -> io::Result<()> {
+        let timeout = match self.worker.is_queueing_input() {
+            true => MAX_QUEUEING_TIME,
+            false => MAX_BATCH_TIME,
+        };
         let handled_count = handle_client_packets(
             &mut self.worker,
             &mut self.sockets,
@@ -322,7 +345,7 @@ impl<A: Application> EventLoop<A> {
                 Source::Balancer
             },
             self.client_batch.iter_mut().skip(start),
-            MAX_BATCH_TIME,
+            timeout,
         )?;
         self.resume_position = handled_count.map(|count| (index, start + count));
         Ok(())
@@ -425,7 +448,9 @@ fn handle_client_packets<'a>(
     let (start_time, mut count) = (read_clock(), 0);
     let mut now = start_time;
     while now - start_time < timeout {
-        let max_length = if worker.is_handoff_in_progress() || worker.needs_short_slices(now) {
+        let max_length = if worker.is_queueing_input() {
+            QUEUEING_SLICE_LENGTH
+        } else if worker.is_handoff_in_progress() || worker.needs_short_slices(now) {
             HANDOFF_SLICE_LENGTH
         } else {
             SLICE_LENGTH
@@ -449,7 +474,9 @@ fn handle_client_packets<'a>(
             return Ok(None);
         }
         receive_peer_messages(worker, sockets, handoff_batch)?;
-        worker.poll(read_clock(), false, sockets);
+        if !worker.is_queueing_input() {
+            worker.poll(read_clock(), false, sockets);
+        }
         sockets.flush();
         now = read_clock();
     }

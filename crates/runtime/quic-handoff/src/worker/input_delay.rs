@@ -23,6 +23,11 @@ impl InputDelay {
         self.has_backlog |= is_full;
     }
 
+    /// Returns whether the pass may have left client packets, which the caller then reads at once.
+    pub(super) fn take_backlog(&mut self) -> bool {
+        std::mem::take(&mut self.has_backlog)
+    }
+
     /// Records an iteration of `duration`, which had handled its packets after `input_time`.
     /// Returns whether client packets may still wait, in a socket or in a batch that has yielded.
     pub(super) fn finish_iteration(

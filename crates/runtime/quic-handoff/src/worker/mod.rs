@@ -92,7 +92,7 @@ impl WorkerThreads {
     ) -> Result<(Self, ApplicationInfo), Error> {
         let create_application = Arc::new(create_application);
         let mut workers = Self::default();
-        workers.node.is_balancing_disabled = config.handoff.balance_workers != Some(true);
+        workers.node.balancing_mode = crate::settings::select_balancing_mode(config);
         let board = workers.node.load_board.clone();
         workers.machine_monitor = Some(machine::start_machine_monitor(config, board)?);
         let packing = machine::Packing::default();

@@ -1,0 +1,146 @@
+//! Moves connections off a worker with too much load, to the worker of its node that has most room.
+//!
+//! A hash places connections, so a few busy ones can saturate one worker while another idles. A worker
+//! gives connections away above 90% of its core and takes them below 85%, so none goes back and forth.
+
+use std::time::Duration;
+
+use quic_handoff_application::Application;
+use quic_handoff_types::{ConnectionKey, Instant, timing};
+
+use super::Worker;
+use crate::output::Output;
+
+/// The time after which the loads show a round's moves.
+const ROUND_INTERVAL: Duration = timing::LOAD_WINDOW.saturating_add(timing::LOAD_SAMPLE_INTERVAL);
+/// The pause after a round that visited every connection, and found none to move.
+const RETRY_INTERVAL: Duration = ROUND_INTERVAL.saturating_mul(2);
+/// A connection's cost is known once it has run on its worker for this long.
+const MIN_MEASURED_TIME: Duration = timing::LOAD_WINDOW;
+/// A worker with less of a core to spare gets nothing.
+const MIN_SPARE_CORES: f64 = 0.1;
+/// What a saturated worker uses beyond the load at which one has nothing to spare.
+const EXCESS_CORES: f64 = 0.15;
+/// The most connections that a round considers, which are the most expensive ones.
+const MAX_ROUND_COUNT: usize = 512;
+/// The connections in flight at once, which is about what a target grants.
+const BATCH_SIZE: usize = 48;
+
+/// One worker's current round of moves.
+#[derive(Default)]
+pub(super) struct Relief {
+    target_index: usize,
+    /// The connections that have yet to move, the most expensive last.
+    keys: Vec<ConnectionKey>,
+    next_round_at: Instant,
+}
+
+impl<A: Application> Worker<A> {
+    #[inline]
+    pub(super) fn relieve_worker(&mut self, now: Instant, output: &mut impl Output) {
+        let handoff = &self.protocols.handoff;
+        if let Some(mut relief) = self.relief.take_if(|relief| {
+            (!relief.keys.is_empty()
+                || handoff.capacity().needs_relief() && now >= relief.next_round_at)
+                && !handoff.is_moving_connections()
+        }) {
+            self.advance_round(&mut relief, now, output);
+            self.relief = Some(relief);
+        }
+    }
+
+    #[cold]
+    fn advance_round(&mut self, relief: &mut Relief, now: Instant, output: &mut impl Output) {
+        if !self.admission.is_accepting {
+            relief.keys.clear();
+            relief.next_round_at = now + ROUND_INTERVAL;
+            return;
+        }
+        if relief.keys.is_empty() {
+            let Some((index, spare_cores)) = self.find_relief_target() else {
+                relief.next_round_at = now + timing::LOAD_SAMPLE_INTERVAL;
+                return;
+            };
+            let mut candidates = self.list_relief_candidates(now, spare_cores);
+            candidates.retain(|&(key, _)| self.is_cheap_to_move(now, key, output));
+            relief.keys = select_connections(&candidates, spare_cores);
+            (relief.target_index, relief.next_round_at) = (index, now + RETRY_INTERVAL);
+        }
+        let keys = (relief.keys).split_off(relief.keys.len().saturating_sub(BATCH_SIZE));
+        if !keys.is_empty() {
+            self.move_to_worker(now, relief.target_index, &keys, output);
+            relief.next_round_at = now + ROUND_INTERVAL;
+        }
+    }
+
+    /// The index of the other worker with most to spare, and that share of a core.
+    fn find_relief_target(&self) -> Option<(usize, f64)> {
+        let spares = self.protocols.handoff.capacity().list_worker_spares();
+        let (index, spare) = (spares.into_iter().enumerate())
+            .filter(|&(index, _)| index != usize::from(self.core.id.index))
+            .max_by_key(|&(_, spare)| spare)?;
+        let spare_cores = f64::from(spare) / f64::from(u8::MAX);
+        (spare_cores >= MIN_SPARE_CORES).then_some((index, spare_cores))
+    }
+
+    /// The most expensive connections of up to `max_cores` that may move, in descending order of cost.
+    fn list_relief_candidates(&self, now: Instant, max_cores: f64) -> Vec<(ConnectionKey, f64)> {
+        let (mut candidates, may_move) = (Vec::new(), self.build_move_filter(now));
+        let mut min_cores = 0.0;
+        let keep_most_expensive = |candidates: &mut Vec<(ConnectionKey, f64)>| {
+            candidates.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
+            candidates.truncate(MAX_ROUND_COUNT);
+        };
+        for (_, entry) in self.core.table.iter() {
+            let metadata = &entry.metadata;
+            let usage = self.core.meter.compute_usage(now, metadata.account);
+            if usage.cores > min_cores
+                && usage.cores <= max_cores
+                && now >= metadata.cooldown_end + MIN_MEASURED_TIME
+                && may_move(entry)
+            {
+                candidates.push((metadata.key, usage.cores));
+            }
+            if candidates.len() == 2 * MAX_ROUND_COUNT {
+                keep_most_expensive(&mut candidates);
+                min_cores = candidates[MAX_ROUND_COUNT - 1].1;
+            }
+        }
+        keep_most_expensive(&mut candidates);
+        candidates
+    }
+}
+
+/// Those of `candidates` that fit `spare_cores`, and bring the two workers' loads closer. It reverses
+/// their order.
+fn select_connections(candidates: &[(ConnectionKey, f64)], spare_cores: f64) -> Vec<ConnectionKey> {
+    let (mut keys, mut total_cores) = (Vec::new(), 0.0);
+    for &(key, cores) in candidates {
+        let difference = spare_cores + EXCESS_CORES - 2.0 * total_cores;
+        if total_cores + cores <= spare_cores && cores < difference {
+            keys.push(key);
+            total_cores += cores;
+        }
+    }
+    keys.reverse();
+    keys
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_selected(costs: &[f64], spare_cores: f64) -> usize {
+        let key = ConnectionKey::from_bits(1);
+        let candidates: Vec<_> = costs.iter().map(|&cores| (key, cores)).collect();
+        select_connections(&candidates, spare_cores).len()
+    }
+
+    #[test]
+    fn round_evens_out_the_loads_within_the_spare_of_its_target() {
+        assert_eq!(count_selected(&[0.3, 0.3, 0.3, 0.01], 0.45), 1);
+        assert_eq!(count_selected(&[0.3, 0.3, 0.3], 0.2), 0);
+        assert_eq!(count_selected(&[0.01; 100], 0.845), 50);
+        assert_eq!(count_selected(&[0.01; 100], 0.105), 10);
+    }
+}

@@ -1,0 +1,74 @@
+# Scheduling a worker's time by connection
+
+## Problem
+
+A worker had two queues, both FIFO: the kernel's 16 MiB receive buffer, and its run queue. Whoever saturated it delayed everybody.
+Players waited 3.3 s beside 400 downloads, 3.9 s beside a few hot connections, and 6 s at twice the capacity.
+
+## Design
+
+A worker that keeps up is unchanged. One that is 5 ms behind copies its packets into a queue for each connection
+(`connections/fair_queue`), and alternates between emptying its sockets and slices of 0.5 ms. A packet's wait is added to its
+`held_for`, so RTT samples exclude it, and a timer fires only if it was due before the connection's next packet arrived.
+
+## Options
+
+Real runs are single runs on a shared machine, where workers often got 60 to 85% of their cores. "Overload" is 400 players at 30 Hz, who
+need 76% of a core, and 300 clients at 100 Hz, with a 40 µs application. "Uniform" is the simulator's tests with identical clients.
+
+| Order of turns | Overload: players' mean and largest delay | Uniform | |
+|---|---|---|---|
+| FIFO | 4,900 and 5,900 ms | Within 300 ms | |
+| Equal shares, as in FQ-CoDel | Not built: an equal share is 26 messages a second, and players send 30 | | |
+| Earliest deadline, 250 ms later for each doubling of the demand | 170 and 1,500 ms | 570 to 1,400 ms | Noise in the demand becomes delay |
+| Turns weighted by the demand squared, also times their cost | 190 and 880 ms | 430 ms | A few similar clients carry the whole backlog |
+| Round robin within a factor of the usual demand, and heavy ones skip rounds | 13 and 58 ms for 3 s, then 220 and 920 | 730 ms | See the first wrong guess |
+| The same by the peak demand of 10 s | 20 to 29 and 55 to 133 ms, and 360 in the first second | 370 to 870 ms | |
+| **Also an eighth of the time for the oldest turn, and demands less one standard deviation** | See the results | Within 300 ms | Kept |
+
+## Wrong guesses
+
+- **Offered load identifies who causes an overload.** Congestion control slows a client that waits to the rate of the players. Only its peak shows it.
+- **Short turns are fair.** With one packet a turn, each gets its own reply, and a worker at 105% in batches was at 168%. A turn now lasts up to 8 times its output.
+- **Dropping old packets helps everybody.** Of identical stream clients, some then timed out, probably because the kept packet needed no ACK. Only heavy connections lose packets.
+- **It helps a starved thread.** With 15% of a core and a target without replies, up to 41 of 50 clients timed out, and none with FIFO. The backlog
+  follows a connection, enlarges its snapshot, and makes its return too slow. One return at a time left up to 10. Such a thread now keeps FIFO.
+  With 3% of a core, however, the queue and dropping at the freeze let SIGTERM close nothing, so that is worth another attempt.
+- **The packets' waits can replace the input delay.** The old estimate, the time since the socket was empty, stops credit earlier. Up to 20 ms of it still count.
+
+The threshold of 5 ms is not sharp. At 2 to 4 ms, a target that is five times slower stalled a simulated client for 319 to 328 ms. At 4 and 5 ms,
+a fourfold load on concentrated workers stalled one for 101 to 104 ms, so those use 2 ms.
+
+## Copies
+
+With the queue alone, the drain of 400 downloads still timed out at 13 s. A copy of 1.8 MB took 17 ms with a window above 1 MB, and 256 ms with one of
+32 KiB, to which any scheduling delay of 2 ms shrank it. The window now shrinks only if every acknowledgement of 10 ms is late, and a copy sends for
+300 µs instead of 32 KiB in each poll. With both the drain took 3.2 s. They were not measured apart.
+
+## Relief
+
+Concentration stays off ([worker-balancing.md](worker-balancing.md)), because it makes sudden loads worse. Relief has no such cost: a worker above 90% gives its
+most expensive connections to one that stays below 85%. It uses the capacity model's loads, and the target's credit settles races.
+
+## Handshakes
+
+A handshake skips the queue. In 1 of 24 simulated crashes at peak, and none with FIFO, 67 clients with a timeout of 5 s got their refusal too late: a burst of starts
+kept the forecast high for up to 4 s. It now uses 1.5 s of rates. With 2.25 s, 30 still timed out. [A shorter rate](handshake-storms.md) serves a few percent fewer beyond capacity.
+
+## Results
+
+Single real runs, of builds before the last changes of the policy. Steal was under 1.6 of 16 cores, and the generator's lag at most 24 ms.
+
+| Case | Before | After |
+|---|---|---|
+| Players beside 400 downloads: largest delay before and during the drain | 382 and 935 ms | 22 and 32 ms |
+| That drain | Timed out at 13 s | 3.2 s |
+| Overload: players' largest delay; recovery | 5,942 ms; 7 s | 360 ms in the first second, then 133; under 1 s |
+| Eight hot connections on four workers, with 88% load reported | Not repeated | 14 to 39 ms after the moves. One connection found no room in the drain until its traffic ended |
+| The same while the workers got about a third of their cores | Not repeated | 5.9 s, and the drain was refused |
+
+In the simulator, players beside twice the capacity wait up to 311 ms in the first round, against 2,411 ms with FIFO.
+
+## Not done
+
+Downloads do not move between workers, because their snapshots exceed 32 KiB. Identical clients that all surge get round robin, and no shedding below the memory limits.
