@@ -62,7 +62,7 @@ spec:
       initContainers:
         # Linux caps a socket's buffers at about 200 kB by default, which a pause of 100 ms overflows.
         - name: raise-buffer-limits
-          image: quic-handoff:0.1.1
+          image: quic-handoff:0.2.0
           command:
             - sh
             - -ec
@@ -70,7 +70,7 @@ spec:
           securityContext: { runAsUser: 0, privileged: true }
       containers:
         - name: node
-          image: quic-handoff:0.1.1
+          image: quic-handoff:0.2.0
           args: [node, --config, /etc/quic-handoff/node.toml, --log-format, json]
           env:
             - { name: STATE_DIRECTORY, value: /var/lib/quic-handoff-node }
