@@ -1,5 +1,8 @@
 //! Upgrades in place from the previous release, and rollbacks to it.
 
+use std::fs::Permissions;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::PathBuf;
 use std::process::Command;
 
 use super::failures::INTERIM_START;
@@ -52,4 +55,47 @@ fn rollout_stops_if_the_old_process_dies_in_a_rollback() {
     site.site.nodes[0].kill().unwrap();
     site.site.routers[0].start().unwrap();
     (rollout.wait_for_outcome()).expect_failure(1, &["old process ended"]);
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn version_differs_from_that_of_the_previous_release() {
+    let read_version = |binary| {
+        Command::new(binary)
+            .arg("--version")
+            .output()
+            .unwrap()
+            .stdout
+    };
+    assert_ne!(
+        read_version(get_binary()),
+        read_version(build_previous_release())
+    );
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn resumed_rollout_fails_if_its_command_now_installs_another_release() {
+    let old_binary = build_previous_release();
+    let mut site = UpgradableSite::start(2, |options| options.binary = old_binary.clone());
+    let directory = site.site.directory().to_owned();
+    let (program, link) = (directory.join("program"), directory.join("release"));
+    let script = format!(
+        "#!/bin/sh\ncd {directory:?}\ntest ! -e broken-$QUIC_HANDOFF_SERVER_ID && exec {link:?} \"$@\""
+    );
+    std::fs::write(&program, script).unwrap();
+    std::fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+    let mut run_rollout = |binary: PathBuf, option: Option<&str>| {
+        let _ = std::fs::remove_file(&link);
+        symlink(binary, &link).unwrap();
+        let mut rollout = site.create_rollout_command(&program, "");
+        rollout.args(option);
+        site.run_upgrade(rollout)
+    };
+    std::fs::write(directory.join("broken-2"), "").unwrap();
+    run_rollout(get_binary(), None).expect_failure(1, &["node 1: serving again"]);
+    std::fs::remove_file(directory.join("broken-2")).unwrap();
+    run_rollout(old_binary.clone(), None).expect_failure(1, &["--from-start"]);
+    let outcome = run_rollout(old_binary, Some("--from-start")).expect_success();
+    assert_eq!(outcome.parse_json()["patched"].as_array().unwrap().len(), 2);
 }
