@@ -1,0 +1,92 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the code of its time;
+[the manual](../README.md#documentation) describes the present. [`bugs/`](bugs/) has a record for each numbered bug.
+
+## The handoff
+
+- [Ownership protocol](ownership-protocol.md)
+- [Two parties or an arbiter](arbiter-comparison.md)
+- [Peer link](peer-link.md)
+- [Confirming a handoff](confirmation.md)
+- [Moving open handshakes](moving-handshakes.md)
+- [A freeze that does not depend on the connection's size](large-snapshots.md)
+- [Snapshot size](snapshot-size.md)
+- [Forwarded packets](forwarded-packets.md)
+- [A backed-up transmit queue](transmit-queue.md)
+- [Secrets in a drained node's memory](secrets-in-memory.md)
+- [The cost of new connection IDs after a handoff](id-rotation-cost.md)
+- [Finishing an application's calls before a freeze](prepare-freeze.md)
+
+## The drain
+
+- [Where a drain's time goes](where-the-time-goes.md)
+- [The pace of a drain](drain-pace.md)
+- [The stall of a drain](drain-stall.md)
+- [Placement by cost](placement.md)
+- [The admin API, and when a drain may start and end](control-plane.md)
+- [The structure of the control plane](control-plane-structure.md)
+- [Mechanisms that existed more than once](shared-mechanisms.md)
+- [Datagrams lost on separate machines](datagram-losses.md)
+- [What the fixes since f22cd66 cost the reference drain](cost-of-the-fixes.md)
+
+## Overload and large sites
+
+- [A site that lost packets for a second never recovered](overload-collapse.md)
+- [Membership under loss](membership-under-loss.md)
+- [Handshake storms](handshake-storms.md)
+- [Thousands of joins of one room](join-storm.md)
+- [Balancing a node's workers by default](worker-balancing.md)
+- [400 nodes on one machine](large-sites.md)
+- [Costs that grew with the site](site-size-costs.md)
+- [Patching 40 machines, and an hour of drains](fleet-rollout.md)
+- [Resources that run out](exhausted-resources.md)
+
+## The transport
+
+- [Writing our own QUIC transport](own-transport.md)
+- [Congestion control on mobile and Wi-Fi paths](congestion-control.md)
+- [When datagrams expire](datagram-expiry.md)
+- [Stream buffers and loss recovery that can move](buffers-and-recovery.md)
+- [Asking clients for fewer ACKs](ack-frequency.md)
+- [A lost Finished after a late answer](lost-finished.md)
+- [Connections that outages ended](outages.md)
+- [Review of the transport against the RFCs](rfc-review.md)
+- [The transport's CPU time and memory](transport-speed.md)
+
+## Routing and packet I/O
+
+- [Connection ID layout](connection-id-layout.md)
+- [Replies behind NAT, and checks of the site's links](reply-routing.md)
+- [Resetting a crashed node's clients](crash-resets.md)
+- [The steady-state data path](data-path.md)
+- [Packet I/O](packet-io.md)
+- [The fast path](fast-path.md)
+- [Batches without timed waits](wake-ups.md)
+
+## Applications
+
+- [The application API](application-api.md)
+- [Groups: rooms that move whole, and one room for each name](groups.md)
+- [HTTP/3](http3.md)
+- [The gateway's link](gateway-link.md)
+- [The gateway's speed](gateway-speed.md)
+
+## Operations
+
+- [What a rollout checks, and what stops it](rollout.md)
+- [Upgrading a node in place](in-place-upgrade.md)
+- [Upgrading a connector](connector-handover.md)
+- [Safe defaults for the units and for Kubernetes](deployment-safety.md)
+- [Defaults that could lose connections](safe-defaults.md)
+
+## Tests and measurements
+
+- [Deterministic simulation](simulation.md)
+- [Fault campaign on real processes](fault-campaign.md)
+- [The independent check](independent-check.md)
+- [The interoperability suite](interop-suite.md)
+- [The load generator](load-generator.md)
+- [The baseline](baseline.md)
+- [Evidence of release 8a0f9d9](evidence-of-8a0f9d9.md)
+- [Figures up to `f22cd66`](evidence-of-f22cd66.md)
