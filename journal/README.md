@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Membership under loss](membership-under-loss.md)
 - [Handshake storms](handshake-storms.md)
 - [Thousands of joins of one room](join-storm.md)
+- [Scheduling a worker's time by connection](scheduling.md)
 - [Balancing a node's workers by default](worker-balancing.md)
 - [400 nodes on one machine](large-sites.md)
 - [Costs that grew with the site](site-size-costs.md)
