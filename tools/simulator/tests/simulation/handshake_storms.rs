@@ -103,6 +103,11 @@ fn slow_node_forwards_its_excess_of_a_storm() {
 #[test]
 fn excess_of_a_storm_is_refused_and_the_rest_is_served() {
     let (served_count, timeout_count) = run_storm(3_000, [20, 20, 20]);
-    assert!(served_count >= 1_700, "{served_count}");
+    assert!(served_count >= 2_000, "{served_count}");
     assert_eq!(timeout_count, 0);
+}
+
+#[test]
+fn storm_that_fits_the_cpu_time_is_served_completely() {
+    assert_eq!(run_storm(1_800, [20, 20, 20]), (1_800, 0));
 }
