@@ -32,7 +32,7 @@ read nothing. And 128 stalled downloads held 16 MiB on the node and again on the
 
 ## Speed
 
-[`measure.py`](../experiments/http3-proxy/measure.py) runs each proxy on one core: the node and the connector share it. The backend is nginx on two other cores, and returns each request's
+[`compare_proxies.py`](../experiments/http3-proxy/compare_proxies.py) runs each proxy on one core: the node and the connector share it. The backend is nginx on two other cores, and returns each request's
 path, which the generator checks. A request has 9 fields. The loops are closed, so the generator has no lag; it used at most 1.7 of its 4 cores.
 The peers are Debian's nginx 1.26.3, with `quic_gso` and 2,048 kept connections, and Caddy 2.11.2. The machine is an AMD EPYC VM, whose cores other work shared.
 

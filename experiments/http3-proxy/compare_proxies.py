@@ -1,6 +1,6 @@
 """Compares HTTP/3 proxies on one core, in front of the same HTTP/1.1 server.
 
-Usage: measure.py --nginx PATH --caddy PATH --load PATH QUIC_HANDOFF...
+Usage: compare_proxies.py --nginx PATH --caddy PATH --load PATH QUIC_HANDOFF...
 
 It needs an nginx with HTTP/3, at least 4 cores, and the generator of
 `cargo build --release -p quic-handoff-gateway-tools --example http3_load`.
