@@ -134,7 +134,7 @@ fn datagram_above_the_mtu_is_no_send_error() {
     assert_eq!(
         (
             queue.counters().oversize_drops,
-            queue.counters().count_drops()
+            queue.counters().error_drops
         ),
         (1, 0)
     );
