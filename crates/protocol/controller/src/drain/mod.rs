@@ -127,6 +127,8 @@ impl Drain {
             self.kind = DrainKind::Shutdown { balancer_deadline };
             self.stop_conditions.is_shutdown = true;
             self.close_policy = self.close_policy.max(ClosePolicy::AtDeadline);
+            // The selection of targets reads the options.
+            self.options.on_timeout = TimeoutAction::Close;
             self.options.targets.clear();
             self.deadline = deadline;
         }
