@@ -29,6 +29,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Mechanisms that existed more than once](shared-mechanisms.md)
 - [Datagrams lost on separate machines](datagram-losses.md)
 - [What the fixes since f22cd66 cost the reference drain](cost-of-the-fixes.md)
+- [What 0.2.0's changes cost and gain](cost-of-0.2.0.md)
 
 ## Overload and large sites
 

@@ -63,7 +63,7 @@ Single real runs, of builds before the last changes of the policy. Steal was und
 |---|---|---|
 | Players beside 400 downloads: largest delay before and during the drain | 382 and 935 ms | 22 and 32 ms |
 | That drain | Timed out at 13 s | 3.2 s |
-| Overload: players' largest delay; recovery | 5,942 ms; 7 s | 360 ms in the first second, then 133; under 1 s |
+| Overload: players' largest delay; recovery | 5,942 ms; 7 s | 360 ms in the first second, then 133; under 300 ms within 1 s. [Later runs](cost-of-0.2.0.md) needed 5 to 6 s to reach 20 ms |
 | Eight hot connections on four workers, with 88% load reported | Not repeated | 14 to 39 ms after the moves. One connection found no room in the drain until its traffic ended |
 | The same while the workers got about a third of their cores | Not repeated | 5.9 s, and the drain was refused |
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 SAMPLE_RATE_HZ = 499
-LOG_FILTER = "info,quic_handoff_node::worker::host=debug"
+LOG_FILTER = "info,quic_handoff_worker::transfer=debug"
 # The first pattern that matches a sample's call stack decides. All others are computing.
 ACTIVITIES = {
     "sending": re.compile(r"sys_sendm?m(sg)?|sys_sendto"),
