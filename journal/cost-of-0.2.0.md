@@ -82,5 +82,4 @@ The players' delay keeps rising for 3 to 4 s after the overload's scheduled end,
 
 Three drains do not replace the 20 that the stall's definition pools, and traffic ran for 1 s after the kill instead of 5 s.
 
-There is no new profile of [where the time goes](where-the-time-goes.md). On `2db0e0ba`, `experiments/drain-time/measure.py` found no activations in the logs and failed, because its
-`LOG_FILTER` named a module that had moved. On `0e361c63`, under the profiler, the last connection ran on its target after 798, 662 and 814 ms, and the source was safe to stop after 867, 931 and 928 ms.
+[Where the time goes](where-the-time-goes.md) has a profile of a later commit on a noisy host. On `0e361c63`, under the profiler, the last connection ran on its target after 798, 662 and 814 ms, and the source was safe to stop after 867, 931 and 928 ms.

@@ -39,3 +39,6 @@ node aborted over 1,000 outgoing connection handoffs, which suggests moves of th
 
 Stopping each process at random for half of the time, 80 ms on average, lost no client: the new build gathered in 5.1 and 3.0 s without a failed join, and
 the old one in 7.7 and 7.6 s with 61 and 147. Each run moved or froze the whole room at least once. Returning only the silent joiner is the next thing to try.
+
+Ten runs of `7e48214d` lost no client and failed no join. With up to 2.1 of 16 cores stolen, seven gathered in 1.6 to 1.9 s, with a longest delay of 65 to 107 ms.
+With 3.8 to 5.0 stolen, three took 2.2 to 2.6 s, with 202, 304 and 704 ms. The generator lagged by up to 13 and 95 ms.

@@ -49,3 +49,18 @@ More source workers, or an earlier bypass of the source, are the things to try. 
 
 Beyond this load, the known hard cases are faults at peak load ([KB341](bugs/kb341-trials-at-full-peak.md)), a saturated router in a site of 400 ([KB344](bugs/kb344-router-outage-fails-healthy-target.md))
 and [the fleet](fleet-rollout.md).
+
+## After the split into crates, BBR and the fair queue
+
+One run of `7e48214d` by the same method, on 32 AMD EPYC vCPUs. **The host took 4.35 cores**, and the generator lagged by up to 19 ms. Without the profiler, a quiet
+machine needs [0.83 to 0.95 s](cost-of-0.2.0.md). Nothing was lost.
+
+| Measure | Result |
+|---|---|
+| Safe to stop, and the limit | 1,162 ms. The limit is still 520 ms |
+| Each of 15,213 connections runs on its target: half, 90%, last | 593, 859, 954 ms |
+| Each of 4 source workers has committed its last; each of 3 targets has activated its last | 904, 954, 954 ms; 950, 954, 954 ms |
+| Long tail | 95 ms to the last connection, and 208 ms more until safe to stop |
+| A client's delay: median, 99th percentile | 2.5 ms, 13.7 ms |
+| Cores until 90%: computing, sending, receiving, waiting for a core | The source's 4 workers 2.48, 0.48, 0.18, 0.08. The targets' 6 workers 2.62, 0.61, 0.20, 0.02. The router's 7 workers 0.72, 4.16, 0.66, 0.01. The rest of the time they slept |
+| Why the last were last | No straggler: the source's workers had 3,757 to 3,890 connections. The pace and the checks that follow the last move have not changed |
