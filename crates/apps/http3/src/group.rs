@@ -11,6 +11,7 @@ use crate::{LayerState, Session};
 
 pub(crate) struct LayerGroup<State>(pub(crate) Box<dyn Group<State>>);
 
+#[deny(clippy::missing_trait_methods)]
 impl<State, R, E: Session> Group<LayerState<State, R, E>> for LayerGroup<State> {
     fn join(
         &mut self,
@@ -68,6 +69,7 @@ impl<State, R, E: Session> Group<LayerState<State, R, E>> for LayerGroup<State> 
 
 struct MemberSessions<'a, State, R, E>(&'a mut dyn Members<LayerState<State, R, E>>);
 
+#[deny(clippy::missing_trait_methods)]
 impl<State, R, E: Session> Members<State> for MemberSessions<'_, State, R, E> {
     fn name(&self) -> &str {
         self.0.name()

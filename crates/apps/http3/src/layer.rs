@@ -1,12 +1,9 @@
 //! Forwards each method of [`Application`] to the wrapped application and to the service.
 
-use std::os::fd::BorrowedFd;
-use std::time::Duration;
-
 use h3::error::Code;
 use quic_handoff_application::{
-    Application, Bytes, Connection, ConnectionKey, Connections, Delivery, Descriptor, Event, Group,
-    Instant, MessageId, Metrics, Notice, Removal, RestoreError, SettingsReloader, WorkerId,
+    Application, Bytes, Connection, ConnectionKey, Connections, Descriptor, Event, Group, Instant,
+    Notice, Removal, RestoreError, WorkerId, delegate_worker_methods,
 };
 
 use crate::group::LayerGroup;
@@ -14,8 +11,11 @@ use crate::state::Http3State;
 use crate::views::LayerConnections;
 use crate::{Endpoint, Http3, LayerState, PROTOCOL, Service, Session};
 
+#[deny(clippy::missing_trait_methods)]
 impl<A: Application, S: Service<A>, E: Session> Application for Http3<A, S, E> {
     type State = LayerState<A::State, S::State, E>;
+
+    delegate_worker_methods!(Self { application, .. } => application);
 
     fn describe(&self) -> Descriptor {
         let mut descriptor = self.application.describe();
@@ -132,10 +132,6 @@ impl<A: Application, S: Service<A>, E: Session> Application for Http3<A, S, E> {
                 .is_some_and(|state| service.is_input_backpressured(application, state))
     }
 
-    fn unread_input_timeout(&self) -> Duration {
-        self.application.unread_input_timeout()
-    }
-
     fn handle_commit(&mut self, key: ConnectionKey, target: WorkerId) {
         self.application.handle_commit(key, target);
         (self.service).handle_commit(&mut self.application, key, target);
@@ -155,42 +151,6 @@ impl<A: Application, S: Service<A>, E: Session> Application for Http3<A, S, E> {
 
     fn poll(&mut self, connections: &mut dyn Connections<Self::State>) -> Instant {
         (self.service).poll(&mut self.application, &mut LayerConnections(connections))
-    }
-
-    fn flush(&mut self) {
-        self.application.flush();
-    }
-
-    fn report_metrics(&self, metrics: &mut Metrics) {
-        self.application.report_metrics(metrics);
-    }
-
-    fn build_version(&self) -> Option<String> {
-        self.application.build_version()
-    }
-
-    fn is_idle(&self) -> bool {
-        self.application.is_idle()
-    }
-
-    fn list_dependencies(&self) -> Vec<String> {
-        self.application.list_dependencies()
-    }
-
-    fn check_dependency(&mut self, dependency: &str) -> Result<(), String> {
-        self.application.check_dependency(dependency)
-    }
-
-    fn checks_dependencies_in_restore(&self) -> bool {
-        self.application.checks_dependencies_in_restore()
-    }
-
-    fn settings_reloader(&self) -> Option<SettingsReloader> {
-        self.application.settings_reloader()
-    }
-
-    fn uses_groups(&self) -> bool {
-        self.application.uses_groups()
     }
 
     fn create_group(&mut self, name: &str) -> Result<Box<dyn Group<Self::State>>, String> {
@@ -225,22 +185,6 @@ impl<A: Application, S: Service<A>, E: Session> Application for Http3<A, S, E> {
         let _ = state.access(connection, |state, view| {
             self.application.handle_notice(state, view, notice)
         });
-    }
-
-    fn handle_delivery(&mut self, message_id: MessageId, delivery: Delivery) {
-        self.application.handle_delivery(message_id, delivery);
-    }
-
-    fn wake_descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.application.wake_descriptor()
-    }
-
-    fn next_batch_time(&self) -> Instant {
-        self.application.next_batch_time()
-    }
-
-    fn min_drain_duration(&self) -> Duration {
-        self.application.min_drain_duration()
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod application;
 mod connection;
+mod delegate;
 mod event;
 mod group;
 mod message;

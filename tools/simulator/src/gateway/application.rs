@@ -1,10 +1,8 @@
 //! Lets one type of worker run any built-in application.
 
-use std::time::Duration;
-
 use quic_handoff_application::{
     Application, Bytes, Connection, ConnectionKey, Connections, Descriptor, Event, Group, Instant,
-    Notice, Removal, RestoreError, Unavailable,
+    Notice, Removal, RestoreError, Unavailable, delegate_worker_methods,
 };
 use quic_handoff_gateway::Gateway;
 use quic_handoff_gateway::application::GatewayState;
@@ -37,6 +35,12 @@ macro_rules! dispatch {
 
 impl Application for NodeApplication {
     type State = State;
+
+    delegate_worker_methods!(
+        Self::Probe(probe) => probe,
+        Self::Gateway(gateway) => gateway,
+        Self::Rooms(matches) => matches,
+    );
 
     fn describe(&self) -> Descriptor {
         describe_application(self.uses_groups())
@@ -110,14 +114,6 @@ impl Application for NodeApplication {
         dispatch!(self, application, state => application.is_input_backpressured(state))
     }
 
-    fn unread_input_timeout(&self) -> Duration {
-        match self {
-            Self::Probe(probe) => probe.unread_input_timeout(),
-            Self::Gateway(gateway) => gateway.unread_input_timeout(),
-            Self::Rooms(rooms) => rooms.unread_input_timeout(),
-        }
-    }
-
     fn handle_commit(&mut self, key: ConnectionKey, target: quic_handoff_application::WorkerId) {
         if let Self::Gateway(gateway) = self {
             gateway.handle_commit(key, target);
@@ -126,10 +122,6 @@ impl Application for NodeApplication {
 
     fn remove(&mut self, key: ConnectionKey, state: State, removal: Removal) {
         dispatch!(self, application, state => application.remove(key, state, removal));
-    }
-
-    fn uses_groups(&self) -> bool {
-        matches!(self, Self::Rooms(_))
     }
 
     fn create_group(&mut self, _name: &str) -> Result<Box<dyn Group<State>>, String> {
