@@ -24,7 +24,7 @@ Figures are from `cargo bench -p quic-handoff-transport --bench paths`: a quinn 
 | 100 Mbit/s, 150 ms | 86-87 | 86-87 | 85-86 |
 | A pause of 100 ms in each second | 86-87 | 87 | 86-88 |
 | The 5 s after 20% loss | | 49-53 | 77-79 |
-| The 5 s after the rate falls to a third; median RTT | | 96; 121 ms | 96; 171 ms |
+| The 5 s after the rate falls to a third; median RTT | | 96; 121 ms | 93; 41 ms |
 
 Late packets gain from the thresholds and the undo, and the deep queue from HyStart++. CUBIC still fills that queue, only later.
 
@@ -60,6 +60,7 @@ records, so the model keeps 16 checkpoints for each round trip instead.
 | The pacer makes up for a timer that is up to 20 ms late | 74-77 if the server stalls for a third of the time | 92-93. With a 6-packet queue it costs: 50-55, from 69-73 |
 | A jump of the RTT that then stays constant replaces the minimum | 43 after the RTT quadruples. 74 of 350 game datagrams expired | 83-88. None expired |
 | A probe follows a Startup that a small queue has ended | 76-77 with 6 packets | 80-84 |
+| A round with a queue that delivers under half of the estimate advances the bandwidth filter ([KB610](bugs/kb610-bbr-keeps-old-rate.md)) | In the 15 s after a fall to 10, 3 and 1 Mbit/s on a queue of 1 s, median RTTs of 261, 795 and 1,027 ms, with up to 26% dropped. 918 ms for four flows on that queue | 49, 72 and 135 ms, with up to 11% dropped. 106 ms. It costs the 5 s after a fade of 3 s: 76-78, from 81-85. Four flows on a 160 ms queue split it 34 : 31 : 13 : 16, from 25 : 28 : 18 : 24 |
 | A falling window frees half of each ACK's bytes | Not measured. Datagrams would wait for PROBE_RTT's drain | |
 
 The first is [a patch](../experiments/bbr-draft-loss-rule.patch).
@@ -77,6 +78,6 @@ The first is [a patch](../experiments/bbr-draft-loss-rule.patch).
 ## Open
 
 - With real timers, a queue of 6 packets gives 62-71, where Linux's BBR gets 91. The bursts after late timers are the likely cause.
-- Four BBR flows that start 2 s apart on a queue of 1 s take each other's queue for the path. The median RTT is 0.9 s in the first minute.
+- Of four BBR flows that start 2 s apart on a deep queue, the last two get over twice the rate of the first two in the first minute.
 - A queue that other traffic builds slowly raises the minimum RTT only after 10 s. A sender with a model is held to its window meanwhile.
 - At 0.5 Mbit/s and 80 ms, datagrams beside a download take 216 ms at the median.

@@ -47,6 +47,10 @@ fn main() {
         ("marks after 5 ms", PATH.with_marking(5)),
         ("100 Mbit/s, 150 ms", Path::new(100.0, 150)),
         ("100 ms pause each 1 s", PATH.with_pauses(100, 1000)),
+        (
+            "700 ms pause each 3 s",
+            PATH.with_queue(1000).with_pauses(700, 3000),
+        ),
         ("aggregation of 20 ms", PATH.with_pauses(19, 20)),
         (
             "aggregation, 1% loss",
@@ -87,6 +91,23 @@ fn main() {
         }
     }
     for controller in [Bbr, Cubic] {
+        for mbit_s in [10.0, 3.0, 1.0] {
+            let name = format!("after a fall to {mbit_s} Mbit/s: {controller:?}");
+            print_row(&name, |seed| {
+                let mut network = Network::start_downloads(PATH, &[controller], seed);
+                network.run_for(Duration::from_secs(1 + seed));
+                network.set_path(Path::new(mbit_s, 40).with_queue(1000));
+                network.run_for(DURATION)
+            });
+        }
+        print_row(&format!("5 s after a fade: {controller:?}"), |seed| {
+            let mut network = Network::start_downloads(PATH, &[controller], seed);
+            network.run_for(Duration::from_secs(1 + seed));
+            network.set_path(Path::new(3.0, 40).with_queue(1000));
+            network.run_for(Duration::from_secs(3));
+            network.set_path(PATH.with_queue(100));
+            network.run_for(Duration::from_secs(5))
+        });
         print_row(
             &format!("5 s after 4 times the RTT: {controller:?}"),
             |seed| {

@@ -127,6 +127,28 @@ fn minimum_rtt_follows_a_longer_path_but_not_a_slower_one() {
     check_share(&mut network, 0.8);
 }
 
+#[test]
+fn bbr_drains_a_deep_queue_after_the_rate_falls() {
+    for mbit_s in [5.0, 2.0, 1.0] {
+        let mut network = start_download(PATH, Bbr);
+        network.run_for(2 * SECOND);
+        network.set_path(Path::new(mbit_s, 40).with_queue(1000));
+        network.run_for(4 * SECOND);
+        let report = network.run_for(8 * SECOND);
+        assert_eq!(report.overflow_fraction, 0.0, "{mbit_s} Mbit/s");
+        assert!(report.shares[0] > 0.85, "{:?}", report.shares);
+        let rtt = report.get_datagram_rtt(50);
+        assert!(rtt < 5 * PATH.rtt, "{rtt:?} at {mbit_s} Mbit/s");
+    }
+}
+
+#[test]
+fn bbr_keeps_its_bandwidth_through_long_pauses() {
+    let path = PATH.with_queue(1000).with_pauses(700, 3000);
+    let share = start_download(path, Bbr).run_for(12 * SECOND).shares[0];
+    assert!(share > 0.65, "goodput is {share:.2} of the rate");
+}
+
 /// The run includes two PROBE_RTT phases.
 #[test]
 fn datagrams_beside_a_download_wait_in_no_deep_queue() {

@@ -322,6 +322,9 @@ impl Bbr {
         if self.is_steady() && full_sample.is_some() && self.is_congested(ack) {
             self.lower_short_term_bounds(window);
         }
+        if full_sample.is_some() && self.has_path_slowed() {
+            self.advance_bandwidth_filter();
+        }
         self.mode_round_count = self.mode_round_count.saturating_add(1);
         match self.mode {
             Mode::Startup => {
@@ -347,12 +350,26 @@ impl Bbr {
             Mode::Drain | Mode::ProbeDown | Mode::ProbeCruise | Mode::ProbeRtt => {
                 self.is_probe_pending = false;
                 if self.mode != Mode::Drain && self.mode_round_count == 1 && full_sample.is_some() {
-                    self.max_bandwidths = [self.max_bandwidths[1], self.round.bandwidth];
+                    self.advance_bandwidth_filter();
                 }
             }
         }
         self.aggregation.start_round(self.is_in_startup());
         self.round = Round::new(ack.now);
+    }
+
+    /// Whether the round has had a standing queue, and still delivered under half of the estimate.
+    ///
+    /// The draft keeps the estimate for two probing cycles, which that queue lengthens to many seconds.
+    /// It overflows the queue meanwhile, and ProbeRtt's window is too large to drain it.
+    fn has_path_slowed(&self) -> bool {
+        self.round.has_queue(self.min_rtt_micros)
+            && self.round.bandwidth < self.get_max_bandwidth() / 2
+    }
+
+    /// A maximum expires with the second call, so one pause of the path lowers no estimate.
+    fn advance_bandwidth_filter(&mut self) {
+        self.max_bandwidths = [self.max_bandwidths[1], self.round.bandwidth];
     }
 
     fn lower_short_term_bounds(&mut self, window: u32) {
