@@ -92,6 +92,7 @@ impl<A: Application> Site<A> {
                     handoffs: true,
                 }),
                 Command::Site(SiteCommand::AddLink {
+                    protocol_version: quic_handoff_peer::PROTOCOL_VERSION,
                     peer: ServerId(3 - node.server_id.0),
                     worker_count: 1,
                     incarnation: Incarnation(u64::from(3 - node.server_id.0)),

@@ -29,6 +29,9 @@ pub struct Capabilities {
     /// Whether its application uses groups.
     #[serde(default)]
     pub uses_groups: bool,
+    /// Its [`quic_handoff_peer::PROTOCOL_VERSION`].
+    #[serde(default)]
+    pub protocol_version: u32,
 }
 
 impl Capabilities {
@@ -45,6 +48,7 @@ impl Capabilities {
             state_version: application.state_version,
             readable_state_versions: application.readable_state_versions.clone(),
             uses_groups: false,
+            protocol_version: quic_handoff_peer::PROTOCOL_VERSION,
         }
     }
 

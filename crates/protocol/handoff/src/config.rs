@@ -31,12 +31,12 @@ pub struct Config {
     pub max_offer_bytes: usize,
     /// The lower bound of the adaptive READY timeout.
     pub min_ready_timeout: Duration,
-    /// The upper bound of the adaptive READY timeout.
+    /// Its upper bound, unless two retry timeouts of the path are longer.
     pub max_ready_timeout: Duration,
     /// The longest freeze before an abort. A connection is frozen only if the predicted time is
     /// under two thirds of it.
     pub stall_budget: Duration,
-    /// How long a target waits for COMMIT before it releases the batch.
+    /// How long a target waits for COMMIT before it releases the batch, on a short path.
     pub commit_timeout: Duration,
     /// A source waits for DONE or RELEASE for the longest idle timeout in the batch, but at most
     /// this long. It then reports the batch as lost.
@@ -99,5 +99,5 @@ pub struct GroupPriority {
     pub excluded_targets: Vec<ServerId>,
 }
 
-/// How long credit stays reserved for a source that sends nothing.
+/// How long credit stays reserved for a source that sends nothing, on a short path.
 pub(crate) const RESERVATION_LIFETIME: Duration = Duration::from_millis(300);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_health::HealthMonitor;
 use quic_handoff_locator::OwnerCache;
-use quic_handoff_peer::{Links, Peer, Route};
+use quic_handoff_peer::{Peer, PeerChannel, Route};
 use quic_handoff_types::{Instant, Random, WorkerId};
 
 use crate::capacity::Capacity;
@@ -32,7 +32,7 @@ pub(crate) struct Context<'a, H> {
     pub host: &'a mut H,
     pub shared: &'a mut Shared,
     pub random: &'a mut Random,
-    pub links: &'a mut Links,
+    pub channel: &'a mut PeerChannel,
     pub owners: &'a mut OwnerCache,
     pub health: &'a mut HealthMonitor,
 }
@@ -54,11 +54,11 @@ impl<H: HandoffHost> Context<'_, H> {
     }
 
     pub fn send(&mut self, peer: Peer, route: Route, message: &Message<'_>) {
-        self.links.send(peer, route, message, self.host);
+        self.channel.send(peer, route, message, self.host);
     }
 
     /// Sends `message` by every route of repetition number `attempt`.
     pub fn send_attempt(&mut self, peer: Peer, attempt: u8, message: &Message<'_>) {
-        self.links.send_attempt(peer, attempt, message, self.host);
+        self.channel.send_attempt(peer, attempt, message, self.host);
     }
 }

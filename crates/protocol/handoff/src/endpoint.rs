@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_peer::Peer;
+use quic_handoff_peer::{Peer, StreamKind, StreamMessage};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
 use crate::capacity::{Capacity, LoadBoard};
@@ -182,14 +182,19 @@ pub(crate) fn handle_message<H: SourceHost + TargetHost>(
     peer: Peer,
     plaintext: &[u8],
 ) -> Option<()> {
+    if let Some(message) = StreamMessage::decode(StreamKind::Copy, plaintext) {
+        match message {
+            StreamMessage::Segment(chunk) => target.handle_chunk(context, &chunk),
+            StreamMessage::Ack(ack) => source.handle_chunk_ack(context, peer, &ack),
+        }
+        return Some(());
+    }
     match Message::decode(plaintext)? {
         Message::Request(request) => target.handle_request(context, peer, request),
         Message::Credit(credit) => source.handle_credit(context, peer, credit),
         Message::Fragment(fragment) => target.handle_fragment(context, &fragment, false),
         Message::Parity(parity) => target.handle_fragment(context, &parity, true),
         Message::FragmentAck(ack) => source.handle_fragment_ack(context, &ack),
-        Message::Chunk(chunk) => target.handle_chunk(context, &chunk),
-        Message::ChunkAck(ack) => source.handle_chunk_ack(context, peer, &ack),
         Message::Ready {
             preparation,
             attempt,

@@ -32,6 +32,7 @@ mod stack;
 mod statistics;
 mod step;
 mod target;
+mod timeouts;
 mod transfer;
 
 pub use capacity::{

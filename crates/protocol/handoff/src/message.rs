@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use quic_handoff_peer::{PAYLOAD_HEADER_SIZE, Payload, ReceivedSet};
+use quic_handoff_peer::{PAYLOAD_HEADER_SIZE, Payload, StreamAck};
 use quic_handoff_types::Cost;
 
 use crate::machine::{HandoffId, Nonce, Preparation};
@@ -17,9 +17,6 @@ const CREDIT_FLAGS: u8 = 1 | 1 << 4;
 /// The bytes before the data of a [`Message::Fragment`].
 pub(crate) const FRAGMENT_HEADER_SIZE: usize = PAYLOAD_HEADER_SIZE + 3 * 4;
 
-/// The bytes before the data of a [`Message::Chunk`].
-pub(crate) const CHUNK_HEADER_SIZE: usize = PAYLOAD_HEADER_SIZE + 4 + 1;
-
 /// A source's request for credit for one batch.
 #[derive(Clone, Copy)]
 pub(crate) struct Request {
@@ -29,7 +26,7 @@ pub(crate) struct Request {
     pub connection_count: u16,
     /// The estimated size of the OFFER, or 0 in a probe that reserves nothing.
     pub byte_count: u32,
-    /// When to repeat READY. Only the source measures the round-trip time.
+    /// The source's retry timeout, from which the target derives its own.
     pub repeat_interval: Duration,
     /// What the connections use.
     pub cost: Cost,
@@ -73,35 +70,6 @@ pub(crate) struct Fragment<'a> {
     pub data: &'a [u8],
 }
 
-/// A part of a copy that precedes a freeze. Only the host understands its data.
-#[derive(Clone, Copy)]
-pub(crate) struct Chunk<'a> {
-    pub handoff_id: HandoffId,
-    pub index: u32,
-    /// Whether the connection is frozen, so that no chunk follows.
-    pub is_last: bool,
-    pub data: &'a [u8],
-}
-
-/// Fragments or chunks below `first_missing` have arrived, and so has `first_missing + i` for each
-/// set bit `i` of `bitmap`.
-#[derive(Clone, Copy)]
-pub(crate) struct Ack<'a> {
-    pub handoff_id: HandoffId,
-    pub first_missing: u32,
-    pub bitmap: &'a [u8],
-}
-
-impl<'a> Ack<'a> {
-    pub fn new(handoff_id: HandoffId, received: &ReceivedSet, bitmap: &'a [u8]) -> Self {
-        Self {
-            handoff_id,
-            first_missing: received.first_missing() as u32,
-            bitmap,
-        }
-    }
-}
-
 /// The fields of COMMIT and DONE.
 #[derive(Clone, Copy)]
 pub(crate) struct Decision {
@@ -120,11 +88,9 @@ pub(crate) enum Message<'a> {
     Request(Request),
     Credit(Credit<'a>),
     Fragment(Fragment<'a>),
-    FragmentAck(Ack<'a>),
+    FragmentAck(StreamAck<'a>),
     /// The XOR of the fragments of parity group `index`.
     Parity(Fragment<'a>),
-    Chunk(Chunk<'a>),
-    ChunkAck(Ack<'a>),
     /// `results` has a byte for each offered connection: 0, or the code of its [`Refusal`].
     Ready {
         preparation: Preparation,
@@ -179,14 +145,7 @@ impl Payload for Message<'_> {
                 buffer.put_u32(fragment.index);
                 buffer.put_slice(fragment.data);
             }
-            Self::FragmentAck(ack) => put_ack(buffer, 4, ack),
-            Self::Chunk(chunk) => {
-                put_header(buffer, 20, chunk.handoff_id);
-                buffer.put_u32(chunk.index);
-                buffer.put_u8(chunk.is_last.into());
-                buffer.put_slice(chunk.data);
-            }
-            Self::ChunkAck(ack) => put_ack(buffer, 21, ack),
+            Self::FragmentAck(ack) => ack.encode(4, buffer),
             Self::Ready {
                 preparation,
                 attempt,
@@ -232,14 +191,7 @@ impl<'a> Message<'a> {
             }),
             3 => Self::Fragment(decode_fragment(handoff_id, bytes)?),
             22 => Self::Parity(decode_fragment(handoff_id, bytes)?),
-            4 => Self::FragmentAck(decode_ack(handoff_id, bytes)?),
-            20 => Self::Chunk(Chunk {
-                handoff_id,
-                index: bytes.try_get_u32().ok()?,
-                is_last: bytes.try_get_u8().ok()? != 0,
-                data: bytes,
-            }),
-            21 => Self::ChunkAck(decode_ack(handoff_id, bytes)?),
+            4 => Self::FragmentAck(StreamAck::decode(handoff_id.0, bytes)?),
             5..=8 => {
                 let nonce = Nonce(bytes.try_get_u128().ok()?);
                 let preparation = Preparation { handoff_id, nonce };
@@ -287,20 +239,6 @@ fn decode_fragment(handoff_id: HandoffId, mut bytes: &[u8]) -> Option<Fragment<'
         fragment_size: bytes.try_get_u32().ok()?,
         index: bytes.try_get_u32().ok()?,
         data: bytes,
-    })
-}
-
-fn put_ack(buffer: &mut Vec<u8>, message_type: u8, ack: Ack<'_>) {
-    put_header(buffer, message_type, ack.handoff_id);
-    buffer.put_u32(ack.first_missing);
-    buffer.put_slice(ack.bitmap);
-}
-
-fn decode_ack(handoff_id: HandoffId, mut bytes: &[u8]) -> Option<Ack<'_>> {
-    Some(Ack {
-        handoff_id,
-        first_missing: bytes.try_get_u32().ok()?,
-        bitmap: bytes,
     })
 }
 

@@ -5,7 +5,7 @@ use quic_handoff_health::{
     self as health, ConfirmationStatus, Departure, HealthMonitor, SourceLoad,
 };
 use quic_handoff_locator::{LocatorConfig, LocatorHost, OwnerLocator};
-use quic_handoff_peer::{Kind, Links, PAYLOAD_HEADER_SIZE, Protocol};
+use quic_handoff_peer::{Kind, Peer, PeerChannel, Protocol};
 use quic_handoff_types::{ConnectionKey, Instant, Random, SecretBytes, ServerId, WorkerId};
 
 use crate::config::Config;
@@ -24,8 +24,8 @@ const MIN_MESSAGE_SIZE: usize = 512;
 ///
 /// `P`, `F` and `R` are the host's types of a held client packet, a frozen connection and a prepared one.
 pub struct ProtocolStack<P, F = (), R = ()> {
-    /// The keys of the peer links.
-    pub links: Links,
+    /// The link keys and the path estimates.
+    pub channel: PeerChannel,
     /// Redirects and lookups.
     pub locator: OwnerLocator<P>,
     /// The clients' confirmations of their targets.
@@ -69,7 +69,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
             "max_message_size {max_message_size} must be at least {MIN_MESSAGE_SIZE}"
         );
         Self {
-            links: Links::new(local, max_message_size),
+            channel: PeerChannel::new(local, max_message_size),
             locator: OwnerLocator::new(local, worker_count, max_message_size, locator_config),
             health: HealthMonitor::default(),
             handoff: HandoffEndpoint::new(local, config),
@@ -81,13 +81,13 @@ impl<P, F, R> ProtocolStack<P, F, R> {
 
     /// Adds or replaces the link to `peer`, which a waiting drain then uses.
     pub fn add_link(&mut self, now: Instant, peer: ServerId, worker_count: u8, key: &[u8; 32]) {
-        self.links.add(now, peer, worker_count, key);
+        self.channel.add_link(now, peer, worker_count, key);
         self.handoff.needs_poll = true;
     }
 
     /// Starts no more handoffs to `peer`. Those in flight continue until the key expires.
     pub fn remove_link(&mut self, now: Instant, peer: ServerId) {
-        self.links.remove(now, peer);
+        self.channel.remove_link(now, peer);
         self.handoff.needs_poll = true;
     }
 
@@ -127,16 +127,16 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         self.handoff.needs_poll = true;
     }
 
-    /// Handles a peer message. `origin` must be authenticated as a member of the site. Returns the body
-    /// of an [`ApplicationMessage`](quic_handoff_peer::ApplicationMessage).
+    /// Handles a peer message. `origin` must be authenticated as a member of the site. Returns the
+    /// plaintext if its protocol runs outside this stack.
     pub fn handle_message(
         &mut self,
         now: Instant,
         origin: WorkerId,
         message: &[u8],
         host: &mut impl Host<P, F, R>,
-    ) -> Option<SecretBytes> {
-        self.links.remove_expired(now);
+    ) -> Option<(Protocol, Peer, SecretBytes)> {
+        self.channel.remove_expired(now);
         let result = self.dispatch_message(now, origin, message, host);
         self.handoff.shared.statistics.rejected_message_count += u64::from(result.is_none());
         self.handoff.needs_poll = true;
@@ -150,9 +150,9 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         origin: WorkerId,
         message: &[u8],
         host: &mut impl Host<P, F, R>,
-    ) -> Option<Option<SecretBytes>> {
-        let (peer, mut plaintext) = match Kind::split_prefix(message)? {
-            (Kind::Sealed, body) => self.links.open(now, origin, body)?,
+    ) -> Option<Option<(Protocol, Peer, SecretBytes)>> {
+        let (peer, plaintext) = match Kind::split_prefix(message)? {
+            (Kind::Sealed, body) => self.channel.open(now, origin, body)?,
             (kind, body) => {
                 self.locator.handle_message(now, origin, kind, body, host)?;
                 return Some(None);
@@ -173,7 +173,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
                 let health_context = &mut health::Context {
                     now,
                     host: &mut *context.host,
-                    links: &mut *context.links,
+                    channel: &mut *context.channel,
                 };
                 let recalled_keys = context.health.handle_message(
                     health_context,
@@ -183,10 +183,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
                 )?;
                 source.move_connections(context, MoveReason::Recall, origin, &recalled_keys);
             }
-            Protocol::Application => {
-                plaintext.drain(..PAYLOAD_HEADER_SIZE);
-                return Some(Some(plaintext));
-            }
+            protocol => return Some(Some((protocol, peer, plaintext))),
         }
         Some(None)
     }
@@ -198,7 +195,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
             return;
         }
         self.handoff.needs_poll = false;
-        self.links.remove_expired(now);
+        self.channel.remove_expired(now);
         let arrival_target = self.unreached_arrival_target.take();
         let (context, source, target) = &mut self.borrow_handoff(now, host);
         target.poll(context, source);
@@ -211,13 +208,13 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         let health_context = &mut health::Context {
             now,
             host: &mut *context.host,
-            links: &mut *context.links,
+            channel: &mut *context.channel,
         };
         context
             .health
             .poll(health_context, load, shared.config.refusal_timeout);
         if let Some(server_id) = arrival_target
-            && let Some(worker_count) = context.links.get_worker_count(server_id)
+            && let Some(worker_count) = context.channel.get_worker_count(server_id)
         {
             let index = context.shared.local.index % worker_count;
             let keys = context.health.list_unreached_keys();
@@ -231,7 +228,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         self.locator.poll(now, &mut self.random, host);
         self.next_timeout = handoff_timeout
             .min(self.health.next_timeout())
-            .min(self.links.next_timeout());
+            .min(self.channel.next_timeout());
     }
 
     /// When [`poll`](Self::poll) has work. It can be in the past.
@@ -263,7 +260,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         TableSizes {
             redirects: self.locator.count_redirects(),
             lookups: self.locator.count_lookups(),
-            links: self.links.count_entries(),
+            links: self.channel.count_links(),
             outcomes: self.handoff.target.count_outcomes(),
         }
     }
@@ -274,12 +271,13 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         now: Instant,
         host: &'a mut H,
     ) -> (Context<'a, H>, &'a mut Source<F>, &'a mut Target<R>) {
+        self.channel.sending_worker_count = self.handoff.shared.config.get_limit_divisor();
         let context = Context {
             now,
             host,
             shared: &mut self.handoff.shared,
             random: &mut self.random,
-            links: &mut self.links,
+            channel: &mut self.channel,
             owners: self.locator.cache_mut(),
             health: &mut self.health,
         };

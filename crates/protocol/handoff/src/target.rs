@@ -6,7 +6,8 @@ use std::time::Duration;
 use quic_handoff_health::request_confirmation;
 use quic_handoff_locator::Redirect;
 use quic_handoff_peer::{
-    Backoff, MIN_REDUNDANCY_RTT, MIN_REPEAT_INTERVAL, Peer, ReceivedSet, Route,
+    MAX_RETRY_TIMEOUT, Peer, Priority, RetryTimer, Route, Segment, StreamAck, StreamKind,
+    StreamReceiver,
 };
 use quic_handoff_types::{Cost, Instant, SecretBytes, ServerId, timing};
 use rand::RngExt;
@@ -15,21 +16,17 @@ use crate::config::RESERVATION_LIFETIME;
 use crate::context::Context;
 use crate::host::{SourceHost, TargetHost};
 use crate::machine::{CommitAction, HandoffId, Nonce, Preparation, TargetMachine, TimeoutAction};
-use crate::message::{
-    Ack, Chunk, Credit, Decision, Fragment, Message, Request, SpareReport, encode_result,
-};
+use crate::message::{Credit, Decision, Fragment, Message, Request, SpareReport, encode_result};
 use crate::offer::{MAX_OFFER_COUNT, OfferEntry, decode_offer};
 use crate::refusal::Refusal;
 use crate::source::Source;
 use crate::step::Step;
-use crate::transfer::IncomingTransfer;
+use crate::transfer::{IncomingTransfer, MIN_REDUNDANCY_RTT};
 
 const MAX_UNWRITTEN_CHUNK_COUNT: usize = 256;
 /// Other handoffs wait for a frozen group's next part for this long.
 const MAX_PART_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_RESERVATION_COUNT: usize = 1_024;
-/// The longest time between two copies of READY or RELEASE.
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(30);
 /// The least time for which RELEASE is repeated. Afterwards, only a COMMIT triggers it.
 const MIN_RELEASE_DURATION: Duration = Duration::from_secs(1);
 
@@ -41,21 +38,26 @@ struct Reservation {
     free_count: usize,
     byte_count: usize,
     cost: Cost,
-    expires_at: Instant,
+    /// When the source last sent a part of it.
+    received_at: Instant,
     transfer: Option<IncomingTransfer>,
     needs_ack: bool,
-    repeat_interval: Duration,
+    /// The source's, which has measured the round trip.
+    retry_timeout: Duration,
+}
+
+impl Reservation {
+    fn get_expiry(&self) -> Instant {
+        self.received_at + RESERVATION_LIFETIME + 4 * self.retry_timeout
+    }
 }
 
 /// The chunks of a reservation's copy, whose data the host stores.
-#[derive(Default)]
 struct IncomingCopy {
-    received: ReceivedSet,
-    /// The chunks that the host has not been given, and the index of its next.
-    chunks: BTreeMap<usize, SecretBytes>,
-    next_index: usize,
-    last_index: Option<usize>,
-    needs_ack: bool,
+    stream: StreamReceiver,
+    /// The chunks that the host has not been given.
+    chunks: VecDeque<SecretBytes>,
+    has_last_chunk: bool,
 }
 
 /// The connections of a batch that were restored.
@@ -74,7 +76,7 @@ struct Answer {
     results: Vec<u8>,
     /// Whether the source has drained or restarted, and so waits for no outcome.
     has_source_left: bool,
-    retransmission: Backoff,
+    retransmission: RetryTimer,
     deadline: Instant,
 }
 
@@ -129,7 +131,7 @@ impl<R> Target<R> {
         if self.copies.values().any(IncomingCopy::has_next_chunk) {
             return Instant::default();
         }
-        let reservations = self.reservations.values().map(|r| r.expires_at);
+        let reservations = self.reservations.values().map(Reservation::get_expiry);
         let answers =
             (self.answers.values()).map(|answer| answer.deadline.min(answer.retransmission.due_at));
         reservations
@@ -201,10 +203,10 @@ impl<R> Target<R> {
                 cost: cost.scale(
                     f64::from(connection_count) / f64::from(request.connection_count.max(1)),
                 ),
-                expires_at: context.now + RESERVATION_LIFETIME,
+                received_at: context.now,
                 transfer: None,
                 needs_ack: false,
-                repeat_interval: request.repeat_interval.max(MIN_REPEAT_INTERVAL),
+                retry_timeout: request.repeat_interval.min(MAX_RETRY_TIMEOUT),
             };
             self.reservations.insert(handoff_id, reservation);
             let capacity = &mut context.shared.capacity;
@@ -263,7 +265,7 @@ impl<R> Target<R> {
             false => transfer.insert(fragment),
         }
         reservation.byte_count = transfer.payload.len();
-        reservation.expires_at = context.now + RESERVATION_LIFETIME;
+        reservation.received_at = context.now;
         let copy = self.copies.get(&fragment.handoff_id);
         let is_complete = transfer.is_complete() && copy.is_none_or(IncomingCopy::is_complete);
         reservation.needs_ack = !is_complete;
@@ -274,21 +276,29 @@ impl<R> Target<R> {
     }
 
     /// Stores a new chunk that has credit.
-    pub fn handle_chunk<H: TargetHost>(&mut self, context: &mut Context<'_, H>, chunk: &Chunk<'_>) {
-        let Some(reservation) = self.reservations.get_mut(&chunk.handoff_id) else {
+    pub fn handle_chunk<H: TargetHost>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        chunk: &Segment<'_>,
+    ) {
+        let handoff_id = HandoffId(chunk.stream_id);
+        let Some(reservation) = self.reservations.get_mut(&handoff_id) else {
             return;
         };
-        reservation.expires_at = context.now + RESERVATION_LIFETIME;
-        let is_first = !self.copies.contains_key(&chunk.handoff_id);
-        let copy = self.copies.entry(chunk.handoff_id).or_default();
-        copy.needs_ack = true;
-        if !copy.received.insert(chunk.index as usize) {
-            return;
-        }
-        if chunk.is_last {
-            copy.last_index = Some(chunk.index as usize);
-        }
-        (copy.chunks).insert(chunk.index as usize, chunk.data.to_vec().into());
+        reservation.received_at = context.now;
+        let is_first = !self.copies.contains_key(&handoff_id);
+        let copy = self
+            .copies
+            .entry(handoff_id)
+            .or_insert_with(|| IncomingCopy {
+                stream: StreamReceiver::new(StreamKind::Copy, chunk.stream_id, reservation.source),
+                chunks: VecDeque::new(),
+                has_last_chunk: false,
+            });
+        copy.stream.receive_segments(chunk, |data, is_last| {
+            copy.chunks.push_back(data.to_vec().into());
+            copy.has_last_chunk |= is_last;
+        });
         if is_first {
             context.host.reach_step(Step::CopyReceived);
         }
@@ -304,8 +314,7 @@ impl<R> Target<R> {
     /// While it is true, no source gets the answer that would let it freeze further connections.
     fn is_restoring_parts(&self, now: Instant) -> bool {
         self.list_frozen_copies().any(|(copy, reservation)| {
-            let received_at = reservation.expires_at - RESERVATION_LIFETIME;
-            copy.has_next_chunk() || now < received_at + MAX_PART_INTERVAL
+            copy.has_next_chunk() || now < reservation.received_at + MAX_PART_INTERVAL
         })
     }
 
@@ -322,11 +331,10 @@ impl<R> Target<R> {
             if has_frozen_chunk && transfer.is_none() {
                 continue;
             }
-            while let Some(data) = copy.chunks.remove(&copy.next_index) {
+            while let Some(data) = copy.chunks.pop_front() {
                 let slice_end =
                     *deadline.get_or_insert_with(|| context.refresh_clock() + slice_time);
                 context.host.write_copy(handoff_id.to_copy_id(), &data);
-                copy.next_index += 1;
                 if copy.is_complete() && transfer.is_some_and(IncomingTransfer::is_complete) {
                     self.complete_offers.push_back((context.now, *handoff_id));
                 }
@@ -499,7 +507,7 @@ impl<R> Target<R> {
     ) {
         let now = context.now;
         self.reservations
-            .retain(|_, reservation| now < reservation.expires_at);
+            .retain(|_, reservation| now < reservation.get_expiry());
         self.write_copies(context);
         self.send_acks(context);
         self.poll_answers(context);
@@ -531,19 +539,20 @@ impl<R> Target<R> {
             if std::mem::take(&mut reservation.needs_ack)
                 && let Some(IncomingTransfer { received, .. }) = &reservation.transfer
             {
-                let bitmap = received.build_bitmap();
-                let ack = Message::FragmentAck(Ack::new(handoff_id, received, &bitmap));
+                let ack = Message::FragmentAck(StreamAck {
+                    stream_id: handoff_id.0,
+                    first_missing: received.first_missing() as u32,
+                    bitmap: &received.build_bitmap(),
+                });
                 context.send(reservation.source, Route::Direct, &ack);
             }
             if let Some(copy) = self.copies.get_mut(&handoff_id)
                 // A target that is behind delays its acknowledgement, which slows the source.
                 && !copy.is_behind()
                 && (reservation.transfer.is_some() || !is_restoring_parts)
-                && std::mem::take(&mut copy.needs_ack)
+                && copy.stream.needs_ack()
             {
-                let bitmap = copy.received.build_bitmap();
-                let ack = Message::ChunkAck(Ack::new(handoff_id, &copy.received, &bitmap));
-                context.send(reservation.source, Route::Direct, &ack);
+                copy.stream.send_ack(context.channel, context.host);
             }
         }
     }
@@ -564,7 +573,7 @@ impl<R> Target<R> {
             }
         }
         for (&handoff_id, answer) in &mut self.answers {
-            if answer.retransmission.poll(now) {
+            if answer.retransmission.poll(now, context.host).is_some() {
                 answer.send(context, self.machine.is_prepared(handoff_id));
             }
         }
@@ -641,11 +650,16 @@ impl<R> Target<R> {
             preparation,
             results,
             has_source_left: false,
-            retransmission: Backoff::start(now, reservation.repeat_interval, MAX_REPEAT_INTERVAL),
-            deadline: now + context.shared.config.commit_timeout,
+            retransmission: RetryTimer::start(now, reservation.retry_timeout, Priority::Urgent),
+            deadline: now
+                + context
+                    .shared
+                    .config
+                    .commit_timeout
+                    .max(3 * reservation.retry_timeout),
         };
         answer.send(context, true);
-        if reservation.repeat_interval >= MIN_REDUNDANCY_RTT {
+        if reservation.retry_timeout >= MIN_REDUNDANCY_RTT {
             // The source answers each READY with a COMMIT. The flush keeps them in two packets.
             context.host.flush_messages();
             answer.send(context, true);
@@ -670,20 +684,15 @@ fn count_free_slots<H: TargetHost>(context: &mut Context<'_, H>, source: Peer) -
 impl IncomingCopy {
     /// An empty chunk ends the first pass, and its acknowledgement lets the source freeze.
     fn is_behind(&self) -> bool {
-        let unwritten = self.next_index..self.received.first_missing();
-        unwritten.len() > MAX_UNWRITTEN_CHUNK_COUNT
-            || self
-                .chunks
-                .range(unwritten)
-                .any(|(_, data)| data.is_empty())
+        self.chunks.len() > MAX_UNWRITTEN_CHUNK_COUNT || self.chunks.iter().any(|it| it.is_empty())
     }
 
     fn has_next_chunk(&self) -> bool {
-        self.next_index < self.received.first_missing()
+        !self.chunks.is_empty()
     }
 
     fn is_complete(&self) -> bool {
-        (self.last_index).is_some_and(|index| index < self.next_index)
+        self.has_last_chunk && self.chunks.is_empty()
     }
 }
 

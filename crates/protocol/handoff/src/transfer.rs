@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use quic_handoff_peer::{ReceivedSet, Sender, Window};
-use quic_handoff_types::{Instant, SecretBytes};
+use quic_handoff_peer::{PeerChannel, PeerOutput, Priority, ReceivedSet, Sender, StreamAck};
+use quic_handoff_types::{Instant, SecretBytes, ServerId};
 
 use crate::machine::HandoffId;
-use crate::message::{Ack, Fragment};
+use crate::message::Fragment;
 
+/// From this round trip on, a lost message would add more to a freeze than its redundancy costs.
+pub(crate) const MIN_REDUNDANCY_RTT: Duration = Duration::from_millis(8);
 /// An OFFER may have this much in flight whatever the window, so a small batch leaves at once.
 /// After so many bytes in a row, the worker returns to its client packets.
 const MIN_WINDOW_BYTES: usize = 64 << 10;
@@ -19,6 +21,7 @@ const PARITY_GROUP_SIZE: usize = 6;
 pub(crate) struct OutgoingTransfer {
     pub payload: SecretBytes,
     sender: Sender,
+    target: ServerId,
     fragment_size: usize,
     /// The new bytes since `poll_fragment` last returned `None`.
     burst_bytes: usize,
@@ -28,10 +31,11 @@ pub(crate) struct OutgoingTransfer {
 }
 
 impl OutgoingTransfer {
-    pub fn new(payload: SecretBytes, fragment_size: usize, probe_interval: Duration) -> Self {
+    pub fn new(payload: SecretBytes, fragment_size: usize, target: ServerId) -> Self {
         Self {
             payload,
-            sender: Sender::new(probe_interval),
+            sender: Sender::new(target, Priority::Urgent),
+            target,
             fragment_size,
             burst_bytes: 0,
             is_interrupted: false,
@@ -52,16 +56,18 @@ impl OutgoingTransfer {
         &mut self,
         now: Instant,
         handoff_id: HandoffId,
-        window: &Window,
+        channel: &PeerChannel,
+        output: &mut impl PeerOutput,
     ) -> Option<(Fragment<'_>, bool)> {
-        let retransmission = self.sender.poll_retransmission(now);
+        let retransmission = self.sender.poll_retransmission(now, channel, output);
         let index = retransmission.or_else(|| {
             let start = self.sender.count_sent() * self.fragment_size;
             let length = self
                 .fragment_size
                 .min(self.payload.len().saturating_sub(start));
+            let window_size = channel.get_path(self.target).get_window_size();
             let has_capacity = self.sender.has_capacity()
-                && self.sender.in_flight_bytes() < window.get_size().max(MIN_WINDOW_BYTES);
+                && self.sender.in_flight_bytes() < window_size.max(MIN_WINDOW_BYTES);
             let can_send = length > 0 && has_capacity;
             self.is_interrupted = can_send && self.burst_bytes >= MIN_WINDOW_BYTES;
             if !can_send || self.is_interrupted {
@@ -69,7 +75,7 @@ impl OutgoingTransfer {
                 return None;
             }
             self.burst_bytes += length;
-            Some(self.sender.send_next(now, length))
+            Some(self.sender.send_next(now, length, channel))
         })?;
         let start = index * self.fragment_size;
         let end = self.payload.len().min(start + self.fragment_size);
@@ -104,14 +110,16 @@ impl OutgoingTransfer {
     }
 
     /// Handles an acknowledgement, and returns whether it covered a new fragment.
-    pub fn handle_ack(&mut self, now: Instant, ack: &Ack<'_>, window: &mut Window) -> bool {
+    pub fn handle_ack(
+        &mut self,
+        now: Instant,
+        ack: &StreamAck<'_>,
+        channel: &mut PeerChannel,
+    ) -> bool {
         let in_flight_bytes = self.sender.in_flight_bytes();
-        let Some(sample) = self.sender.handle_ack(now, ack.first_missing, ack.bitmap) else {
-            return false;
-        };
-        self.acknowledged_bytes += sample.acknowledged_bytes;
-        window.record_sample(sample, in_flight_bytes);
-        true
+        let byte_count = self.sender.handle_ack(now, ack, in_flight_bytes, channel);
+        self.acknowledged_bytes += byte_count.unwrap_or(0);
+        byte_count.is_some()
     }
 }
 
@@ -181,19 +189,29 @@ fn xor_bytes(sum: &mut [u8], bytes: &[u8]) {
 
 #[cfg(test)]
 mod tests {
+    use quic_handoff_peer::Route;
+    use quic_handoff_types::WorkerId;
+
     use super::*;
+
+    struct DiscardingOutput;
+
+    impl PeerOutput for DiscardingOutput {
+        fn send_message(&mut self, _: WorkerId, _: Route, _: &[u8]) {}
+    }
 
     #[test]
     fn parity_repairs_the_loss_of_any_one_fragment() {
         let (now, handoff_id) = (Instant::default(), HandoffId(1));
+        let (server_id, index) = (ServerId(1), 0);
+        let channel = PeerChannel::new(WorkerId { server_id, index }, 1_200);
         for length in [1, 300, 301, 1_800, 2_345] {
             let payload: Vec<u8> = (0..length).map(|index| (index % 251 + 1) as u8).collect();
             for lost_index in 0..payload.len().div_ceil(300) as u32 {
-                let mut outgoing =
-                    OutgoingTransfer::new(payload.clone().into(), 300, Duration::from_secs(1));
+                let mut outgoing = OutgoingTransfer::new(payload.clone().into(), 300, server_id);
                 let mut incoming = None;
                 while let Some((fragment, _)) =
-                    outgoing.poll_fragment(now, handoff_id, &Window::default())
+                    outgoing.poll_fragment(now, handoff_id, &channel, &mut DiscardingOutput)
                 {
                     let incoming = incoming
                         .get_or_insert_with(|| IncomingTransfer::new(&fragment, length).unwrap());

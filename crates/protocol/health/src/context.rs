@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_peer::Links;
+use quic_handoff_peer::PeerChannel;
 use quic_handoff_types::Instant;
 
 /// What a call that may send messages needs.
@@ -12,7 +12,7 @@ pub struct Context<'a, H> {
     /// The worker's connections.
     pub host: &'a mut H,
     /// The worker's peer links.
-    pub links: &'a mut Links,
+    pub channel: &'a mut PeerChannel,
 }
 
 /// The state of the worker that decides how long it waits for its clients.

@@ -165,7 +165,7 @@ pub(crate) fn answer_confirmation_query<H: HealthHost>(
         ..query
     });
     context
-        .links
+        .channel
         .send_attempt(source, query.attempt, &report, context.host);
     recalled_keys
 }

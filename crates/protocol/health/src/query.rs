@@ -67,7 +67,7 @@ impl ConfirmationQuery {
             body: &body,
         };
         context
-            .links
+            .channel
             .send_attempt(self.target, attempt, &Message::Query(query), context.host);
         self.unanswered_count = attempt.wrapping_add(1);
         self.attempt_count = self.attempt_count.saturating_add(1);

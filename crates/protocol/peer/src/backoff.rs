@@ -4,16 +4,7 @@ use std::time::Duration;
 
 use quic_handoff_types::Instant;
 
-use crate::route::Route;
-
-/// The shortest time between two copies of a message.
-pub const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(2);
-
-/// From this round trip on, a lost message would add more to a freeze than its redundancy costs.
-pub const MIN_REDUNDANCY_RTT: Duration = Duration::from_millis(8);
-
-/// The first repetition that is also relayed. One repetition alone repairs ordinary loss.
-const FIRST_RELAYED_ATTEMPT: u8 = 2;
+use crate::route::FIRST_RELAYED_ATTEMPT;
 
 /// A timer whose interval grows by half at each expiry.
 #[derive(Clone, Copy)]
@@ -57,15 +48,4 @@ impl Backoff {
         self.due_at = now + self.interval;
         true
     }
-}
-
-/// The relayed route of repetition number `attempt`, if it has one besides the direct route.
-pub fn get_relayed_route(attempt: u8) -> Option<Route> {
-    let relay_attempt = attempt.checked_sub(FIRST_RELAYED_ATTEMPT)?;
-    Some(Route::Relayed(relay_attempt.into()))
-}
-
-/// Every route of repetition number `attempt`.
-pub fn list_routes(attempt: u8) -> impl Iterator<Item = Route> {
-    std::iter::once(Route::Direct).chain(get_relayed_route(attempt))
 }

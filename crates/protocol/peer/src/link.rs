@@ -12,9 +12,7 @@ use aws_lc_rs::hmac;
 use bytes::{Buf, BufMut};
 use quic_handoff_types::{Instant, SecretBytes, ServerId, WorkerId, timing};
 
-use crate::backoff::list_routes;
 use crate::message::{Kind, Payload};
-use crate::route::{PeerOutput, Route};
 
 const HEADER_SIZE: usize = 2 + 8 + 8;
 
@@ -40,13 +38,14 @@ struct Link {
 }
 
 /// The links of one worker.
-pub struct Links {
+pub(crate) struct Links {
     local: WorkerId,
     links: BTreeMap<u64, Link>,
     /// The link that new handoffs to each node use.
     current: BTreeMap<ServerId, u64>,
     next_expiry: Instant,
-    unknown_link_times: BTreeMap<ServerId, Instant>,
+    /// When each node's key was last missing, for a message in either direction.
+    pub request_times: BTreeMap<ServerId, Instant>,
     /// It is shared by all links, so it does not restart when a key is added again.
     counter: u64,
     buffer: Vec<u8>,
@@ -60,7 +59,7 @@ impl Links {
             links: BTreeMap::new(),
             current: BTreeMap::new(),
             next_expiry: Instant::NEVER,
-            unknown_link_times: BTreeMap::new(),
+            request_times: BTreeMap::new(),
             counter: 0,
             // Plaintext is encrypted in place, and a reallocation would leave a copy of it.
             buffer: Vec::with_capacity(max_message_size),
@@ -123,41 +122,9 @@ impl Links {
         Some(Peer { worker, link_id })
     }
 
-    /// When each node last sent a message under a key that this worker lacks. An interrupted dial
-    /// leaves its new key at one end only, and the link then works again only after another.
-    pub fn unknown_link_times(&self) -> &BTreeMap<ServerId, Instant> {
-        &self.unknown_link_times
-    }
-
-    /// Encrypts `message` and sends it by `route`, unless the node of `peer` has no link.
-    pub fn send(
-        &mut self,
-        peer: Peer,
-        route: Route,
-        message: &impl Payload,
-        output: &mut impl PeerOutput,
-    ) {
-        if let Some(sealed) = self.seal(peer, message) {
-            output.send_message(peer.worker, route, sealed);
-        }
-    }
-
-    /// Sends `message` by every route of repetition number `attempt`.
-    pub fn send_attempt(
-        &mut self,
-        peer: Peer,
-        attempt: u8,
-        message: &impl Payload,
-        output: &mut impl PeerOutput,
-    ) {
-        for route in list_routes(attempt) {
-            self.send(peer, route, message, output);
-        }
-    }
-
     /// Encrypts `message`, under the node's current link if that of `peer` has expired. Returns
     /// `None` if there is neither.
-    fn seal(&mut self, peer: Peer, message: &impl Payload) -> Option<&[u8]> {
+    pub fn seal(&mut self, peer: Peer, message: &impl Payload) -> Option<&[u8]> {
         let link_id = match self.links.contains_key(&peer.link_id) {
             true => peer.link_id,
             false => *self.current.get(&peer.worker.server_id)?,
@@ -189,8 +156,9 @@ impl Links {
     ) -> Option<(Peer, SecretBytes)> {
         let link_id = sealed.try_get_u64().ok()?;
         let counter = sealed.try_get_u64().ok()?;
-        let Some(link) = self.links.get(&link_id) else {
-            self.unknown_link_times.insert(origin.server_id, now);
+        let Some(link) = self.links.get_mut(&link_id) else {
+            // An interrupted dial leaves its new key at one end only.
+            self.request_times.insert(origin.server_id, now);
             return None;
         };
         if link.server_id != origin.server_id {
@@ -205,6 +173,10 @@ impl Links {
             .ok()?
             .len();
         plaintext.truncate(length);
+        // After two dials have crossed, each end can have retired the key that the other sends with.
+        if self.current.contains_key(&origin.server_id) {
+            link.expires_at = link.expires_at.max(now + RETIRED_LINK_LIFETIME);
+        }
         let peer = Peer {
             worker: origin,
             link_id,

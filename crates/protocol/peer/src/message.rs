@@ -34,6 +34,8 @@ impl Kind {
 
 /// The bytes of a plaintext's type and ID.
 pub const PAYLOAD_HEADER_SIZE: usize = 1 + 16;
+/// The bytes before the data of a stream's segment.
+pub(crate) const SEGMENT_HEADER_SIZE: usize = PAYLOAD_HEADER_SIZE + 4 + 1;
 const APPLICATION_TYPE: u8 = 64;
 
 /// The plaintext of a sealed message.
@@ -47,10 +49,12 @@ pub trait Payload {
 pub enum Protocol {
     /// Types 1 to 9, and 20 to 22.
     Handoff,
-    /// Types 10 and 11.
+    /// Types 10 to 19.
     Health,
     /// Type 64: an [`ApplicationMessage`].
     Application,
+    /// Types 80 to 95.
+    Replication,
 }
 
 impl Protocol {
@@ -58,8 +62,9 @@ impl Protocol {
     pub fn from_plaintext(plaintext: &[u8]) -> Option<Self> {
         match plaintext.first_chunk::<PAYLOAD_HEADER_SIZE>()?[0] {
             1..=9 | 20..=22 => Some(Self::Handoff),
-            10 | 11 => Some(Self::Health),
+            10..=19 => Some(Self::Health),
             APPLICATION_TYPE => Some(Self::Application),
+            80..=95 => Some(Self::Replication),
             _ => None,
         }
     }

@@ -53,6 +53,8 @@ pub enum SiteCommand {
         key: Zeroizing<[u8; 32]>,
         /// The snapshot features that it implements.
         features: u64,
+        /// The version of its messages between workers.
+        protocol_version: u32,
     },
     /// Forgets the peer link to a node. Batches in flight keep its key.
     RemoveLink(ServerId),

@@ -36,10 +36,8 @@ fn known_issue_sigterm_of_a_starved_source_closes_connections() {
     );
 }
 
-/// The messages of a return take the source longer than the target waits for them.
 #[test]
-#[should_panic(expected = "connections timed out on a target without replies")]
-fn known_issue_starved_source_leaves_connections_on_a_target_without_replies() {
+fn starved_source_takes_connections_back_from_a_target_without_replies() {
     for seed in 0..4 {
         let timeout_count = count_timeouts_on_target_without_replies(seed, 6);
         assert!(
@@ -143,8 +141,7 @@ fn known_issue_gateway_drain_stalls_clients_when_other_threads_take_the_targets_
 }
 
 #[test]
-#[should_panic(expected = "joins failed while a worker was seconds behind")]
-fn known_issue_joins_fail_on_a_worker_that_is_seconds_behind() {
+fn joins_succeed_on_a_worker_that_is_seconds_behind() {
     let clients = (0..4).flat_map(|seed| run_rooms_with_slow_node(seed, 5_000).clients);
     let failure_count: u64 = clients.map(|client| client.counters.failed_joins).sum();
     assert!(

@@ -178,6 +178,7 @@ impl Controller {
             incarnation: link.hello.endpoint.incarnation,
             key: link.key.clone(),
             features: link.hello.capabilities.supported_features,
+            protocol_version: link.hello.capabilities.protocol_version,
         });
     }
 
@@ -193,6 +194,7 @@ impl Controller {
                 incarnation: local.endpoint.incarnation,
                 key,
                 features: self.site.capabilities.supported_features & !HANDSHAKE_FEATURE,
+                protocol_version: self.site.capabilities.protocol_version,
             });
         }
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use quic_handoff_locator::Redirect;
-use quic_handoff_peer::{Backoff, Peer, Route, Window, get_relayed_route, list_routes};
+use quic_handoff_peer::{
+    MAX_RETRY_INTERVAL, Peer, Priority, RetryTimer, Route, get_relayed_route, list_routes,
+};
 use quic_handoff_types::Instant;
 
 use super::precopy::ChunkSender;
@@ -21,11 +23,8 @@ use crate::step::Step;
 use crate::transfer::OutgoingTransfer;
 
 const OUTPUT_POLL_INTERVAL: Duration = Duration::from_micros(200);
-const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a worker that wakes with a batch in doubt waits at least.
 const ANSWER_TIMEOUT_AFTER_PAUSE: Duration = Duration::from_secs(1);
-/// The longest time until the first repetition of COMMIT, however slow the target has been.
-const MAX_FIRST_COMMIT_INTERVAL: Duration = Duration::from_millis(30);
 
 /// What the source keeps for a batch besides its state, which is in the state machine.
 pub(super) struct Batch {
@@ -47,7 +46,7 @@ pub(super) struct Batch {
     /// When READY last showed that the target is there.
     pub last_ready_at: Option<Instant>,
     /// The schedule of COMMIT's retransmissions.
-    pub retransmission: Backoff,
+    pub retransmission: RetryTimer,
     /// When the source stops waiting.
     pub deadline: Instant,
 }
@@ -62,10 +61,16 @@ impl Batch {
         })
     }
 
-    /// Waits for `timeout` from now, but not beyond the stall budget.
-    pub fn extend_deadline<H>(&mut self, context: &Context<'_, H>, timeout: Duration) {
-        let limit = self.frozen_at + context.shared.config.stall_budget;
-        self.deadline = limit.min(context.now + timeout);
+    /// Waits for a further answer of the target, but not beyond the stall budget. `has_work` says that
+    /// it needs longer than a round trip.
+    pub fn extend_deadline<H>(&mut self, context: &Context<'_, H>, has_work: bool) {
+        let timeouts = context.compute_timeouts(self.target.worker.server_id, self.reason);
+        let timeout = if has_work {
+            timeouts.silence
+        } else {
+            timeouts.ready
+        };
+        self.deadline = (self.frozen_at + timeouts.abort).min(context.now + timeout);
     }
 
     /// Sends the fragments that are due.
@@ -73,15 +78,14 @@ impl Batch {
         &mut self,
         context: &mut Context<'_, H>,
         connections: &[H::Frozen],
-        window: &Window,
     ) {
         if let (Some(chunks), [frozen]) = (&mut self.chunks, connections) {
             chunks.retransmit_chunks(context);
-            chunks.send_frozen_chunks(context, frozen, window);
+            chunks.send_frozen_chunks(context, frozen);
         }
         while let Some((fragment, is_retransmission)) =
             self.transfer
-                .poll_fragment(context.now, self.handoff_id, window)
+                .poll_fragment(context.now, self.handoff_id, context.channel, context.host)
         {
             context.shared.statistics.retransmitted_fragment_count += u64::from(is_retransmission);
             context.send(self.target, Route::Direct, &Message::Fragment(fragment));
@@ -108,7 +112,7 @@ impl Batch {
     /// Gives the target time to answer a COMMIT that this worker was too late to repeat.
     pub fn extend_deadline_after_pause(&mut self, now: Instant) {
         let is_expired_by_proof = self.deadline == Instant::default();
-        if now - self.retransmission.due_at > MAX_COMMIT_INTERVAL && !is_expired_by_proof {
+        if now - self.retransmission.due_at > MAX_RETRY_INTERVAL && !is_expired_by_proof {
             self.deadline = self.deadline.max(now + ANSWER_TIMEOUT_AFTER_PAUSE);
         }
     }
@@ -124,15 +128,11 @@ impl Batch {
         context: &mut Context<'_, H>,
         preparation: Preparation,
         connections: Vec<H::Frozen>,
-        repeat_interval: Duration,
     ) {
         context.host.reach_step(Step::Committed);
         let now = context.refresh_clock();
-        self.retransmission = Backoff::start(
-            now,
-            repeat_interval.min(MAX_FIRST_COMMIT_INTERVAL),
-            MAX_COMMIT_INTERVAL,
-        );
+        let target = self.target.worker.server_id;
+        self.retransmission = context.channel.start_request(now, target, Priority::Urgent);
         self.send_commit(context, preparation, 0);
         // Dropping a thousand members or megabytes takes milliseconds. Within one process, however,
         // the application must see `remove` before `activate`.

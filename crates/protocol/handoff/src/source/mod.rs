@@ -11,7 +11,7 @@ mod spares;
 
 use std::time::Duration;
 
-use quic_handoff_peer::{Backoff, Peer, Route, SEAL_OVERHEAD};
+use quic_handoff_peer::{Peer, RetryTimer, Route, SEAL_OVERHEAD, StreamAck};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
 use self::batch::Batch;
@@ -29,13 +29,13 @@ use crate::context::Context;
 use crate::machine::{
     HandoffId, Preparation, ReadyAction, Resolution, Resolved, SourceMachine, SourceState,
 };
-use crate::message::{Ack, Credit, Decision, FRAGMENT_HEADER_SIZE, Message, decode_result};
+use crate::message::{Credit, Decision, FRAGMENT_HEADER_SIZE, Message, decode_result};
 use crate::offer::encode_offer;
-use crate::transfer::OutgoingTransfer;
+use crate::transfer::{MIN_REDUNDANCY_RTT, OutgoingTransfer};
 
 /// While a batch has waited this long for the transmit queue, no other is frozen.
 const SLOW_OUTPUT_TIME: Duration = Duration::from_millis(1);
-/// COMMIT needs a READY that is at most this old, as evidence that the target is still there.
+/// COMMIT needs a READY that is at most this old, or one round trip, as evidence that the target is still there.
 const MAX_READY_AGE: Duration = Duration::from_millis(10);
 /// The connections frozen before the CPU time bound applies. Each batch has a fixed cost.
 const MIN_BATCH_COUNT: usize = 4;
@@ -190,21 +190,14 @@ impl<F> Source<F> {
     pub fn handle_fragment_ack<H: SourceHost<Frozen = F>>(
         &mut self,
         context: &mut Context<'_, H>,
-        ack: &Ack<'_>,
+        ack: &StreamAck<'_>,
     ) {
-        if let Some((SourceState::Offered(_), batch)) = self.machine.get_batch(ack.handoff_id) {
-            let path = (self.scheduler).get_path(context, batch.target.worker.server_id);
-            if batch
-                .transfer
-                .handle_ack(context.now, ack, &mut path.window)
-            {
-                let timeout = match batch.purpose {
-                    // Restoring megabytes takes the target longer than a round trip.
-                    Purpose::Large => context.shared.config.max_ready_timeout,
-                    _ => path.get_ready_timeout(&context.shared.config),
-                };
-                batch.extend_deadline(context, timeout);
-            }
+        if let Some((SourceState::Offered(_), batch)) =
+            self.machine.get_batch(HandoffId(ack.stream_id))
+            && (batch.transfer).handle_ack(context.now, ack, context.channel)
+        {
+            // Restoring megabytes takes the target longer than a round trip.
+            batch.extend_deadline(context, batch.purpose == Purpose::Large);
         }
     }
 
@@ -212,17 +205,16 @@ impl<F> Source<F> {
         &mut self,
         context: &mut Context<'_, H>,
         target: Peer,
-        ack: &Ack<'_>,
+        ack: &StreamAck<'_>,
     ) {
         let server_id = target.worker.server_id;
-        (self.copies).handle_ack(context, &mut self.scheduler, server_id, ack);
-        if let Some((SourceState::Offered(_), batch)) = self.machine.get_batch(ack.handoff_id)
+        (self.copies).handle_ack(context, server_id, ack);
+        if let Some((SourceState::Offered(_), batch)) =
+            self.machine.get_batch(HandoffId(ack.stream_id))
             && let Some(chunks) = &mut batch.chunks
+            && (chunks.stream).handle_shared_ack(context.now, ack, usize::MAX, context.channel)
         {
-            let window = &mut self.scheduler.get_path(context, server_id).window;
-            if chunks.handle_ack(context.now, ack, window, usize::MAX / 2) {
-                batch.extend_deadline(context, context.shared.config.max_ready_timeout);
-            }
+            batch.extend_deadline(context, true);
         }
     }
 
@@ -271,14 +263,16 @@ impl<F> Source<F> {
             .scheduler
             .get_path(context, batch.target.worker.server_id);
         if batch.purpose == Purpose::Small {
-            path.record_ready(batch.frozen_until_ready);
+            let target = batch.target.worker.server_id;
+            (context.channel).record_rtt(now, target, batch.frozen_until_ready);
+            path.record_ready(batch.frozen_until_ready, &context.channel.get_path(target));
         } else if batch.transfer.payload.len() > context.shared.config.max_batch_bytes {
             path.record_rate(now, batch.transfer.payload.len(), batch.frozen_until_ready);
         }
         // A READY that waited through a pause of this worker says little about the target now.
         let is_fresh = now < batch.deadline;
         batch.last_ready_at = Some(if is_fresh { now } else { batch.frozen_at });
-        batch.extend_deadline(context, context.shared.config.max_ready_timeout);
+        batch.extend_deadline(context, true);
         let entries = std::mem::take(&mut batch.entries).into_iter();
         for (index, (entry, frozen)) in entries.zip(std::mem::take(connections)).enumerate() {
             match results
@@ -380,7 +374,7 @@ impl<F> Source<F> {
         }
         for (state, batch) in self.machine.list_batches() {
             // A batch that is in doubt with an earlier process does not limit its successor.
-            if context.links.get_peer(batch.target.worker) != Some(batch.target) {
+            if context.channel.get_peer(batch.target.worker) != Some(batch.target) {
                 continue;
             }
             let is_offered = matches!(state, SourceState::Offered(_));
@@ -415,7 +409,7 @@ impl<F> Source<F> {
         let mut must_abandon = context.now >= batch.deadline;
         match state {
             SourceState::Offered(connections) if !must_abandon => {
-                batch.send_fragments(context, connections, &path.window)
+                batch.send_fragments(context, connections)
             }
             SourceState::Offered(_)
                 if batch.purpose != Purpose::Small && batch.transfer.acknowledged_bytes > 0 =>
@@ -431,20 +425,16 @@ impl<F> Source<F> {
             }
             SourceState::Ready(..) => {
                 let ready_age = context.refresh_clock() - batch.last_ready_at.unwrap_or_default();
-                if ready_age <= MAX_READY_AGE
+                let rtt = context.channel.get_rtt(batch.target.worker.server_id);
+                if ready_age <= MAX_READY_AGE.max(rtt)
                     && let Some((preparation, connections, batch)) = self.machine.commit(handoff_id)
                 {
-                    batch.commit(
-                        context,
-                        preparation,
-                        connections,
-                        path.get_repeat_interval(),
-                    );
+                    batch.commit(context, preparation, connections);
                 }
             }
             SourceState::Committed(preparation) => {
-                if batch.retransmission.poll(context.now) {
-                    batch.send_commit(context, preparation, batch.retransmission.attempt);
+                if let Some(attempt) = batch.retransmission.poll(context.now, context.host) {
+                    batch.send_commit(context, preparation, attempt);
                 }
             }
         }
@@ -505,12 +495,10 @@ impl<F> Source<F> {
                     .map_err(|reason| self.scheduler.queue.delay(context, key, reason))
                     .is_ok()
             });
-            let path = (self.scheduler).get_path(context, plan.target.worker.server_id);
-
             if let (1.., &[key]) = (plan.copy_bytes, &plan.keys[..]) {
                 // Another batch may have frozen it since the plan was made.
                 if context.host.check_candidate(key) != Candidate::Gone {
-                    self.copies.0.push(Precopy::start(context, plan, key, path));
+                    self.copies.0.push(Precopy::start(context, plan, key));
                     continue;
                 }
             }
@@ -532,7 +520,9 @@ impl<F> Source<F> {
         context.host.reach_step(Step::BeforeFreeze);
         let frozen_at = context.refresh_clock();
         let credit_age = frozen_at - plan.granted_at.unwrap_or_default();
-        let is_credit_fresh = credit_age < context.shared.config.max_ready_timeout;
+        let target = plan.target.worker.server_id;
+        let timeouts = context.compute_timeouts(target, plan.reason);
+        let is_credit_fresh = credit_age < timeouts.silence && timeouts.can_freeze;
         let (mut connections, mut snapshots) = (Vec::new(), Vec::new());
         if is_credit_fresh {
             let copy_id = chunks.is_some().then(|| plan.handoff_id.to_copy_id());
@@ -556,9 +546,6 @@ impl<F> Source<F> {
         let output_mark = context.host.mark_output();
         context.host.reach_step(Step::Frozen);
         context.refresh_clock();
-        let path = self
-            .scheduler
-            .get_path(context, plan.target.worker.server_id);
         let config = &context.shared.config;
         let fragment_size = config.max_message_size - SEAL_OVERHEAD - FRAGMENT_HEADER_SIZE;
         let mut batch = Batch {
@@ -567,19 +554,19 @@ impl<F> Source<F> {
             purpose: plan.purpose,
             reason: plan.reason,
             entries,
-            transfer: OutgoingTransfer::new(payload, fragment_size, path.get_repeat_interval()),
+            transfer: OutgoingTransfer::new(payload, fragment_size, target),
             chunks,
             output_mark,
             frozen_at,
             frozen_until_ready: Duration::ZERO,
             last_ready_at: None,
-            retransmission: Backoff::STOPPED,
+            retransmission: RetryTimer::STOPPED,
             deadline: Instant::NEVER,
         };
-        batch.extend_deadline(context, path.get_ready_timeout(config));
-        batch.send_fragments(context, &connections, &path.window);
+        batch.extend_deadline(context, false);
+        batch.send_fragments(context, &connections);
         context.host.flush_messages();
-        if path.needs_redundancy() {
+        if context.channel.get_path(target).get_min_rtt() >= MIN_REDUNDANCY_RTT {
             batch.send_redundancy(context);
         }
         // The wait for the transmit queue starts now, and overlaps that for READY.

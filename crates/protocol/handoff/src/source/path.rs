@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_peer::{MIN_REDUNDANCY_RTT, MIN_REPEAT_INTERVAL, Window};
+use quic_handoff_peer::PeerPath;
 use quic_handoff_types::{ConnectionKey, Instant};
 
 use super::queueing::QueueingPace;
@@ -31,9 +31,7 @@ const MIN_WINDOW_SCALE: f64 = 1.0 / 16.0;
 pub(super) struct Path {
     /// Whether the node has answered since its last timeout. If not, it only gets a probe.
     pub is_responsive: bool,
-    /// The congestion window of copies and large snapshots.
-    pub window: Window,
-    /// When the window's pace allows the next chunk of a copy.
+    /// When the pace of the channel's window allows the next chunk of a copy.
     pub next_chunk_at: Instant,
     /// The worker that the probe goes to: the one that last timed out.
     pub probe_worker_index: u8,
@@ -47,10 +45,10 @@ pub(super) struct Path {
     pub pace: QueueingPace,
     /// The queue position at which the next batch starts, which rotates over the node's workers.
     pub next_position: u32,
+    /// The first round trip of the drain, which none of its snapshots has delayed.
+    pub idle_rtt: Option<Duration>,
     /// The fraction of its share of the window that the path can use.
     window_scale: f64,
-    smoothed_rtt: Option<Duration>,
-    rtt_variation: Duration,
     /// Bytes per second, and when that was measured.
     rate: Option<(f64, Instant)>,
 }
@@ -59,7 +57,6 @@ impl Path {
     pub fn new(next_position: u32) -> Self {
         Self {
             is_responsive: false,
-            window: Window::default(),
             next_chunk_at: Instant::default(),
             probe_worker_index: 0,
             refusal: None,
@@ -69,21 +66,9 @@ impl Path {
             pace: QueueingPace::default(),
             next_position,
             window_scale: INITIAL_WINDOW_SCALE,
-            smoothed_rtt: None,
-            rtt_variation: Duration::ZERO,
+            idle_rtt: None,
             rate: None,
         }
-    }
-
-    /// Adds a sample as in [RFC 6298 §2](https://www.rfc-editor.org/rfc/rfc6298#section-2). It
-    /// includes both workers' scheduling delay, which usually exceeds the network's.
-    pub fn record_rtt(&mut self, sample: Duration) {
-        let smoothed = self.smoothed_rtt.unwrap_or_else(|| {
-            self.rtt_variation = sample / 2;
-            sample
-        });
-        self.rtt_variation = (3 * self.rtt_variation + smoothed.abs_diff(sample)) / 4;
-        self.smoothed_rtt = Some((7 * smoothed + sample) / 8);
     }
 
     pub fn record_free_capacity(&mut self, free_capacity: u32) {
@@ -97,22 +82,21 @@ impl Path {
     }
 
     /// Adapts the window to the time that a small batch took from its freeze to READY.
-    pub fn record_ready(&mut self, latency: Duration) {
-        self.record_rtt(latency);
+    pub fn record_ready(&mut self, latency: Duration, peer: &PeerPath) {
         let limit = if self.window_scale < 0.5 {
             SMALL_WINDOW_LATENCY
         } else {
             TARGET_LATENCY
         };
-        if latency < limit + self.window.get_min_rtt() {
+        if latency < limit + peer.get_min_rtt() || self.window_scale < INITIAL_WINDOW_SCALE {
             self.window_scale = (self.window_scale + MIN_WINDOW_SCALE / 2.0).min(1.0);
         }
     }
 
     /// This worker's share of the connections that can be in doubt with the target.
-    pub fn compute_max_in_doubt_count(&self, config: &Config) -> usize {
-        let distance = (self.window.get_min_rtt()).div_duration_f64(NEAR_TARGET_RTT);
-        let delay = (self.smoothed_rtt.unwrap_or_default()).div_duration_f64(TARGET_LATENCY);
+    pub fn compute_max_in_doubt_count(peer: &PeerPath, config: &Config) -> usize {
+        let distance = peer.get_min_rtt().div_duration_f64(NEAR_TARGET_RTT);
+        let delay = peer.get_rtt().div_duration_f64(TARGET_LATENCY);
         let scale = distance.max(delay).clamp(1.0, MAX_IN_DOUBT_SCALE);
         let count = config.max_in_doubt_count as f64 * scale;
         (count as usize / usize::from(config.get_limit_divisor())).max(1)
@@ -120,9 +104,15 @@ impl Path {
 
     /// Advances the pace by a batch. It spreads the connections that can be in doubt over two of
     /// their three round trips. In a burst, they would wait for each other while frozen.
-    pub fn record_batch(&mut self, now: Instant, connection_count: usize, config: &Config) {
-        let duration = 2 * self.smoothed_rtt.unwrap_or_default();
-        let min_interval = duration / self.compute_max_in_doubt_count(config) as u32;
+    pub fn record_batch(
+        &mut self,
+        now: Instant,
+        connection_count: usize,
+        peer: &PeerPath,
+        config: &Config,
+    ) {
+        let duration = 2 * peer.get_rtt();
+        let min_interval = duration / Self::compute_max_in_doubt_count(peer, config) as u32;
         (self.pace).record_batch(
             now,
             connection_count,
@@ -132,17 +122,15 @@ impl Path {
     }
 
     /// The bytes of small snapshots that can be requested or offered, for a configured `share`.
-    pub fn compute_small_window(&self, share: usize) -> usize {
-        let distance = self
-            .window
-            .get_min_rtt()
-            .div_duration_f64(WINDOW_ROUND_TRIP);
-        ((share as f64 * self.window_scale * (1.0 + distance)) as usize).max(1)
-    }
-
-    /// Whether a retransmission would take so long that a freeze's messages carry redundancy.
-    pub fn needs_redundancy(&self) -> bool {
-        self.window.get_min_rtt() >= MIN_REDUNDANCY_RTT
+    pub fn compute_small_window(&self, share: usize, peer: &PeerPath) -> usize {
+        let idle_rtt = self.idle_rtt.unwrap_or_default().min(peer.get_rtt());
+        let distance = (peer.get_min_rtt().max(idle_rtt / 2)).div_duration_f64(WINDOW_ROUND_TRIP);
+        // The drain may cause the rest of the round trip itself. So that only secures a rate of about
+        // 10 Mbit/s, which is too low to keep a queue up, and which timeouts reduce further.
+        let delay = peer.get_rtt().div_duration_f64(10 * WINDOW_ROUND_TRIP);
+        let scale = (self.window_scale * (1.0 + distance))
+            .max(self.window_scale.min(INITIAL_WINDOW_SCALE) * delay);
+        ((share as f64 * scale) as usize).max(1)
     }
 
     /// Stops using the node until worker `worker_index` answers, and then uses half the window.
@@ -153,28 +141,22 @@ impl Path {
         }
     }
 
-    /// The time until the first repetition of an unanswered message.
-    pub fn get_repeat_interval(&self) -> Duration {
-        (self.smoothed_rtt.unwrap_or_default() + 2 * self.rtt_variation).max(MIN_REPEAT_INTERVAL)
-    }
-
-    /// How long the target can stay silent before the source gives up on a batch.
-    pub fn get_ready_timeout(&self, config: &Config) -> Duration {
-        (4 * self.get_repeat_interval())
-            .max(config.min_ready_timeout)
-            .min(config.max_ready_timeout)
-    }
-
     pub fn get_measured_rate(&self, now: Instant) -> Option<f64> {
         let (rate, measured_at) = self.rate?;
         (now - measured_at < RATE_LIFETIME).then_some(rate)
     }
 
     /// The predicted freeze time for `byte_count` bytes of snapshots.
-    pub fn predict_stall(&self, now: Instant, byte_count: usize, config: &Config) -> Duration {
+    pub fn predict_stall(
+        &self,
+        now: Instant,
+        byte_count: usize,
+        peer: &PeerPath,
+        config: &Config,
+    ) -> Duration {
         let default_rate = DEFAULT_BYTES_PER_SECOND / f64::from(config.get_limit_divisor());
         let rate = self.get_measured_rate(now).unwrap_or(default_rate);
-        self.smoothed_rtt.unwrap_or_default() + Duration::from_secs_f64(byte_count as f64 / rate)
+        peer.get_rtt() + Duration::from_secs_f64(byte_count as f64 / rate)
     }
 }
 

@@ -4,10 +4,10 @@
 //! pass has arrived and a later one is short, the connection freezes, and its snapshot has only the
 //! rest. A copy grants no ownership, so either side may drop it at any time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quic_handoff_peer::{Peer, Route, SEAL_OVERHEAD, Sender, Window};
+use quic_handoff_peer::{Priority, Route, StreamAck, StreamKind, StreamSender};
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes, ServerId};
 
 use super::overruns::Overruns;
@@ -17,7 +17,7 @@ use crate::config::RESERVATION_LIFETIME;
 use crate::context::Context;
 use crate::host::SourceHost;
 use crate::machine::HandoffId;
-use crate::message::{Ack, CHUNK_HEADER_SIZE, Chunk, Message};
+use crate::message::Message;
 use crate::refusal::Refusal;
 use crate::step::Step;
 
@@ -33,8 +33,6 @@ const MAX_PACING_DEBT: Duration = Duration::from_micros(500);
 /// While more peer messages than this wait in the node's transmit queue, a copy only trickles.
 /// Client packets wait behind them: 0.5 ms at 1 Gbit/s.
 const MAX_NODE_UNSENT_BYTES: usize = 64 << 10;
-/// Clients wait for the chunks from after the freeze, so this much leaves whatever the window.
-const MIN_FROZEN_WINDOW_BYTES: usize = 256 << 10;
 /// Each stream can write a little despite the throttle, so passes may never become short. After this
 /// many throttled passes, one within a quarter of the stall budget is enough.
 const MAX_THROTTLED_PASS_COUNT: usize = 4;
@@ -46,10 +44,7 @@ const QUEUE_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// The chunks of one copy that may need retransmission.
 pub(super) struct ChunkSender {
     handoff_id: HandoffId,
-    target: Peer,
-    sender: Sender,
-    /// The chunks from the first missing one on.
-    chunks: VecDeque<SecretBytes>,
+    pub stream: StreamSender,
     last_index: Option<usize>,
     pub sent_bytes: usize,
     /// Whether only the time slice has ended the last call of `send_frozen_chunks`.
@@ -121,25 +116,11 @@ impl Budget {
 }
 
 impl ChunkSender {
-    fn send_chunk<H: SourceHost>(&self, context: &mut Context<'_, H>, index: usize) {
-        let position = (index + self.chunks.len()).checked_sub(self.sender.count_sent());
-        if let Some(data) = position.and_then(|position| self.chunks.get(position)) {
-            let chunk = Chunk {
-                handoff_id: self.handoff_id,
-                index: index as u32,
-                is_last: self.last_index == Some(index),
-                data,
-            };
-            context.send(self.target, Route::Direct, &Message::Chunk(chunk));
-        }
-    }
-
     fn send_next<H: SourceHost>(&mut self, context: &mut Context<'_, H>, data: SecretBytes) {
-        let index = self.sender.send_next(context.now, data.len());
         context.shared.statistics.copied_bytes += data.len() as u64;
         self.sent_bytes += data.len();
-        self.chunks.push_back(data);
-        self.send_chunk(context, index);
+        let is_last = self.last_index.is_some();
+        (self.stream).send(context.now, data, is_last, context.channel, context.host);
     }
 
     /// Sends more of what the frozen connection's snapshot has left out, and marks the last chunk.
@@ -147,21 +128,20 @@ impl ChunkSender {
         &mut self,
         context: &mut Context<'_, H>,
         frozen: &H::Frozen,
-        window: &Window,
     ) {
+        self.stream.sender.priority = Priority::Urgent;
         let deadline = context.now + context.shared.config.compute_frozen_cpu_time();
         let mut flush_at = context.now;
-        let max_length = context.shared.config.max_message_size - SEAL_OVERHEAD - CHUNK_HEADER_SIZE;
+        let max_length = context.channel.max_segment_size();
         self.is_interrupted = false;
         while self.last_index.is_none()
             && !self.is_interrupted
-            && self.sender.has_capacity()
-            && self.sender.in_flight_bytes() < window.get_size().max(MIN_FROZEN_WINDOW_BYTES)
+            && self.stream.can_send(context.channel)
         {
             let mut data = SecretBytes::from(Vec::with_capacity(max_length));
             let copy_id = self.handoff_id.to_copy_id();
             if (context.host).read_frozen_copy(copy_id, frozen, &mut data, max_length) {
-                self.last_index = Some(self.sender.count_sent());
+                self.last_index = Some(self.stream.sender.count_sent());
             }
             self.send_next(context, data);
             self.is_interrupted = self.last_index.is_none() && context.refresh_clock() >= deadline;
@@ -177,35 +157,19 @@ impl ChunkSender {
         if self.is_interrupted {
             Instant::default()
         } else {
-            self.sender.next_timeout()
+            self.stream.sender.next_timeout()
         }
     }
 
     pub fn retransmit_last<H: SourceHost>(&self, context: &mut Context<'_, H>) {
-        (self.last_index.into_iter()).for_each(|index| self.send_chunk(context, index));
-    }
-
-    pub fn retransmit_chunks<H: SourceHost>(&mut self, context: &mut Context<'_, H>) {
-        while let Some(index) = self.sender.poll_retransmission(context.now) {
-            context.shared.statistics.retransmitted_fragment_count += 1;
-            self.send_chunk(context, index);
+        if let Some(index) = self.last_index {
+            self.stream.transmit(index, context.channel, context.host);
         }
     }
 
-    /// Returns whether `ack` covered a new chunk. `in_flight_bytes` counts all copies to the node.
-    pub fn handle_ack(
-        &mut self,
-        now: Instant,
-        ack: &Ack<'_>,
-        window: &mut Window,
-        in_flight_bytes: usize,
-    ) -> bool {
-        let sample = self.sender.handle_ack(now, ack.first_missing, ack.bitmap);
-        let missing_count = self.sender.count_sent() - self.sender.first_missing();
-        self.chunks.drain(..self.chunks.len() - missing_count);
-        sample
-            .map(|sample| window.record_sample(sample, in_flight_bytes))
-            .is_some()
+    pub fn retransmit_chunks<H: SourceHost>(&mut self, context: &mut Context<'_, H>) {
+        context.shared.statistics.retransmitted_fragment_count +=
+            (self.stream).poll(context.now, context.channel, context.host);
     }
 }
 
@@ -215,16 +179,18 @@ impl Precopy {
         context: &mut Context<'_, H>,
         plan: Plan,
         key: ConnectionKey,
-        path: &Path,
     ) -> Self {
         let (now, stall_budget) = (context.now, context.shared.config.stall_budget);
         (context.host).start_copy(plan.handoff_id.to_copy_id(), key, stall_budget);
         Self {
             chunks: ChunkSender {
                 handoff_id: plan.handoff_id,
-                target: plan.target,
-                sender: Sender::new(path.get_repeat_interval()),
-                chunks: VecDeque::new(),
+                stream: StreamSender::new(
+                    StreamKind::Copy,
+                    plan.handoff_id.0,
+                    plan.target,
+                    Priority::Handoff,
+                ),
                 last_index: None,
                 sent_bytes: 0,
                 is_interrupted: false,
@@ -250,7 +216,7 @@ impl Precopy {
     }
 
     pub fn next_timeout(&self) -> Instant {
-        (self.chunks.sender.next_timeout())
+        (self.chunks.stream.sender.next_timeout())
             .min(self.read_at)
             .min(self.sent_at + KEEP_ALIVE_INTERVAL)
     }
@@ -264,16 +230,19 @@ impl Precopy {
         budget: &mut Budget,
     ) -> Progress {
         let now = context.now;
-        let timeout = context.shared.config.max_ready_timeout + 2 * KEEP_ALIVE_INTERVAL;
+        let target = self.plan.target.worker.server_id;
+        let peer_path = context.channel.get_path(target);
+        let timeout =
+            context.compute_timeouts(target, self.plan.reason).silence + 2 * KEEP_ALIVE_INTERVAL;
         if now - self.acknowledged_at > timeout {
             return Progress::TimedOut;
         }
         self.chunks.retransmit_chunks(context);
-        let was_empty = self.chunks.sender.count_sent() == 0;
+        let was_empty = self.chunks.stream.sender.count_sent() == 0;
         let mut can_freeze = false;
         loop {
-            self.read_at = if *in_flight_bytes >= path.window.get_size()
-                || !self.chunks.sender.has_capacity()
+            self.read_at = if *in_flight_bytes >= peer_path.get_window_size()
+                || !self.chunks.stream.sender.has_capacity()
             {
                 Instant::NEVER
             } else if budget.is_queue_long && now < path.next_chunk_at + TRICKLE_INTERVAL {
@@ -292,14 +261,14 @@ impl Precopy {
             // A call that finds nothing takes time too.
             budget.remaining_bytes = budget.remaining_bytes.saturating_sub(length.max(1 << 10));
             path.next_chunk_at = path.next_chunk_at.max(now - MAX_PACING_DEBT)
-                + path.window.compute_pacing_delay(length);
+                + peer_path.compute_pacing_delay(length);
             can_freeze = is_short_pass && self.has_first_pass_arrived();
         }
         if now >= self.sent_at + KEEP_ALIVE_INTERVAL {
             self.sent_at = now;
             self.chunks.send_next(context, SecretBytes::default());
         }
-        if was_empty && self.chunks.sender.count_sent() > 0 {
+        if was_empty && self.chunks.stream.sender.count_sent() > 0 {
             context.host.flush_messages();
             context.host.reach_step(Step::CopySent);
         }
@@ -320,14 +289,15 @@ impl Precopy {
         } else if !can_freeze {
             return Progress::Copying;
         }
-        if self.chunks.sent_bytes > 8 * path.window.get_size() {
+        if self.chunks.sent_bytes > 8 * peer_path.get_window_size() {
             path.record_rate(now, self.chunks.sent_bytes, now - self.started_at);
         }
         Progress::CanFreeze
     }
 
     fn has_first_pass_arrived(&self) -> bool {
-        (self.first_pass_count).is_some_and(|count| self.chunks.sender.first_missing() >= count)
+        (self.first_pass_count)
+            .is_some_and(|count| self.chunks.stream.sender.first_missing() >= count)
     }
 
     /// Returns the chunk's length, and whether it ended a short pass.
@@ -336,7 +306,7 @@ impl Precopy {
         context: &mut Context<'_, H>,
     ) -> Result<(usize, bool), Refusal> {
         let now = context.now;
-        let max_length = context.shared.config.max_message_size - SEAL_OVERHEAD - CHUNK_HEADER_SIZE;
+        let max_length = context.channel.max_segment_size();
         let mut data = Vec::with_capacity(max_length);
         let copy_id = self.plan.handoff_id.to_copy_id();
         let start_time = context.host.read_clock();
@@ -357,7 +327,7 @@ impl Precopy {
         if has_pass_ended && self.first_pass_count.is_none() {
             // The target acknowledges an empty chunk when it has processed all earlier ones.
             self.chunks.send_next(context, SecretBytes::default());
-            self.first_pass_count = Some(self.chunks.sender.count_sent());
+            self.first_pass_count = Some(self.chunks.stream.sender.count_sent());
         }
         if has_pass_ended {
             let (start, start_bytes) = self.pass_start;
@@ -390,22 +360,22 @@ impl Precopies {
     pub fn handle_ack<H: SourceHost>(
         &mut self,
         context: &mut Context<'_, H>,
-        scheduler: &mut Scheduler,
         server_id: ServerId,
-        ack: &Ack<'_>,
+        ack: &StreamAck<'_>,
     ) {
         let in_flight_bytes = self.count_in_flight_bytes(server_id);
         if let Some(copy) = self
             .0
             .iter_mut()
-            .find(|it| it.plan.handoff_id == ack.handoff_id)
+            .find(|it| it.plan.handoff_id.0 == ack.stream_id)
         {
             let had_first_pass_arrived = copy.has_first_pass_arrived();
-            let window = &mut scheduler.get_path(context, server_id).window;
-            if copy
-                .chunks
-                .handle_ack(context.now, ack, window, in_flight_bytes)
-            {
+            if (copy.chunks.stream).handle_shared_ack(
+                context.now,
+                ack,
+                in_flight_bytes,
+                context.channel,
+            ) {
                 copy.acknowledged_at = context.now;
             }
             if copy.has_first_pass_arrived() && !had_first_pass_arrived {
@@ -471,7 +441,7 @@ impl Precopies {
     fn count_in_flight_bytes(&self, server_id: ServerId) -> usize {
         let copies = (self.0.iter()).filter(|copy| copy.plan.target.worker.server_id == server_id);
         copies
-            .map(|copy| copy.chunks.sender.in_flight_bytes())
+            .map(|copy| copy.chunks.stream.sender.in_flight_bytes())
             .sum()
     }
 }

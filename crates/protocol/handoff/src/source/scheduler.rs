@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_locator::{get_first_position, select_worker};
-use quic_handoff_peer::{Backoff, Peer, Route};
+use quic_handoff_peer::{Peer, Priority, RetryTimer, Route};
 use quic_handoff_types::{ConnectionKey, Cost, Instant, ServerId, WorkerId};
 use rand::RngExt;
 
@@ -19,7 +19,6 @@ use crate::refusal::Refusal;
 
 /// How often a waiting drain checks for links, paused targets and its timeouts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// How far a drain that fell behind its pace can catch up in one burst.
 const MAX_PACING_DEBT: Duration = Duration::from_millis(20);
 /// The memory of a connection besides what its snapshot holds.
@@ -63,7 +62,7 @@ pub(super) struct Plan {
     pub copy_bytes: usize,
     cost: Cost,
     pub granted_at: Option<Instant>,
-    repeat: Backoff,
+    repeat: RetryTimer,
     deadline: Instant,
 }
 
@@ -211,7 +210,7 @@ impl Scheduler {
         worker: WorkerId,
         keys: &[ConnectionKey],
     ) {
-        if keys.is_empty() || context.links.get_peer(worker).is_none() {
+        if keys.is_empty() || context.channel.get_peer(worker).is_none() {
             return;
         }
         let config = &context.shared.config;
@@ -262,7 +261,10 @@ impl Scheduler {
         target: Peer,
         credit: Credit<'_>,
     ) {
-        let now = context.now;
+        let (now, server_id) = (context.now, target.worker.server_id);
+        // The answer to a request that has timed out shows that the timeout was too short.
+        let rtt = now - Instant::from_micros(credit.requested_at);
+        context.channel.record_rtt(now, server_id, rtt);
         let Some(index) = self
             .plans
             .iter()
@@ -270,13 +272,11 @@ impl Scheduler {
         else {
             return;
         };
-        let path = self.get_path(context, target.worker.server_id);
-        let rtt = now - Instant::from_micros(credit.requested_at);
-        path.record_rtt(rtt);
-        (path.window).record_rtt(rtt, context.shared.config.get_limit_divisor());
-        (path.pace).record_rtt(now, rtt, &path.window);
+        let path = self.get_path(context, server_id);
+        (path.pace).record_rtt(now, rtt, &context.channel.get_path(server_id));
+        path.idle_rtt.get_or_insert(rtt);
         path.record_free_capacity(credit.free_capacity);
-        path.is_responsive = true;
+        path.is_responsive = (context.compute_timeouts(server_id, MoveReason::Drain)).can_freeze;
         path.refusal = credit.grant.err();
         if let Some(report) = credit.spares {
             path.spares.record_report(report);
@@ -377,10 +377,7 @@ impl Scheduler {
             self.requeue(&plan.keys);
         }
         for plan in &mut self.plans {
-            if plan.granted_at.is_none()
-                && plan.repeat.poll(now)
-                && context.host.take_congestion_tokens(1)
-            {
+            if plan.granted_at.is_none() && plan.repeat.poll(now, context.host).is_some() {
                 plan.send_request(context);
             }
         }
@@ -396,7 +393,7 @@ impl Scheduler {
         let linked = self
             .targets
             .iter()
-            .filter(|id| context.links.get_worker_count(**id).is_some());
+            .filter(|id| context.channel.get_worker_count(**id).is_some());
         let reasons: Vec<_> = linked
             .map(|server_id| match self.paths.get(server_id) {
                 Some(path) if path.is_responsive => path.refusal,
@@ -427,7 +424,7 @@ impl Scheduler {
             let path = self.get_path(context, server_id);
             if !path.is_responsive
                 && !has_probe
-                && let Some(worker_count) = context.links.get_worker_count(server_id)
+                && let Some(worker_count) = context.channel.get_worker_count(server_id)
             {
                 let index = path.probe_worker_index % worker_count;
                 let worker = WorkerId { server_id, index };
@@ -458,10 +455,11 @@ impl Scheduler {
         let window_bytes = config.window_bytes / limit_divisor / self.targets.len().max(1);
         let to_choice = |&server_id: &ServerId| {
             let path = self.paths.get(&server_id)?;
-            let worker_count = context.links.get_worker_count(server_id)?;
+            let worker_count = context.channel.get_worker_count(server_id)?;
             let load = loads.get(&server_id).copied().unwrap_or_default();
-            let window_bytes = path.compute_small_window(window_bytes);
-            let max_in_doubt_count = path.compute_max_in_doubt_count(config);
+            let peer = context.channel.get_path(server_id);
+            let window_bytes = path.compute_small_window(window_bytes, &peer);
+            let max_in_doubt_count = Path::compute_max_in_doubt_count(&peer, config);
             let health = &*context.health;
             let allowance =
                 health.get_allowance(context.now, server_id, config.get_limit_divisor());
@@ -649,23 +647,26 @@ impl Scheduler {
         let worker = choice.get_worker(self.draw_worker(context, choice, min_cpu), key);
         let (now, config) = (context.now, &context.shared.config);
         let path = self.paths.get(&choice.server_id)?;
+        let peer = context.channel.get_path(choice.server_id);
         let backlog_bytes: usize = loads.values().map(|load| load.large_bytes).sum();
         let total_size = size;
         let size = total_size - count_copy_bytes(context.host, &[key], total_size);
         let copy_backlog = loads
             .get(&choice.server_id)
             .map_or(0, |load| load.copy_bytes);
-        if size < total_size && copy_backlog > 2 * path.window.get_size() {
+        if size < total_size && copy_backlog > 2 * peer.get_window_size() {
             // The target is taking data, so the wait is no sign of a failure.
             self.progress_at = now;
             return None;
         }
-        let stall = path.predict_stall(now, size + backlog_bytes, config);
-        if backlog_bytes > 0 && stall > MAX_LARGE_BACKLOG + path.window.get_min_rtt() {
+        let stall = path.predict_stall(now, size + backlog_bytes, &peer, config);
+        if backlog_bytes > 0 && stall > MAX_LARGE_BACKLOG + peer.get_min_rtt() {
             return None;
         }
         let can_fit = size < config.max_offer_bytes;
-        if can_fit && stall <= config.stall_budget * 2 / 3 {
+        let timeouts = context.compute_timeouts(choice.server_id, MoveReason::Drain);
+        // The rate is less certain than the round trip.
+        if can_fit && stall + (stall - peer.get_rtt()) / 2 <= timeouts.abort {
             self.queue.large.pop_first();
             if let Candidate::Busy { snapshot_size } = context.host.check_candidate(key) {
                 self.queue.prepare(context, key, snapshot_size);
@@ -709,22 +710,22 @@ impl Scheduler {
     ) {
         let now = context.now;
         let target = context
-            .links
+            .channel
             .get_peer(worker)
             .expect("the target has a link");
         let cost = compute_batch_cost(context, &keys, byte_count);
         let path = self.get_path(context, worker.server_id);
         path.spares.record_request(worker.index, cost.cpu);
-        path.record_batch(now, keys.len(), &context.shared.config);
+        let (peer, config) = (
+            context.channel.get_path(worker.server_id),
+            &context.shared.config,
+        );
+        path.record_batch(now, keys.len(), &peer, config);
         // Nothing is frozen yet, so a late answer costs no stall. A probe holds no connection.
-        let (repeat_interval, config) = (path.get_repeat_interval(), &context.shared.config);
-        let max_timeout = config.capacity_timeout / 2;
-        let timeout = match purpose {
-            Purpose::LivenessProbe => max_timeout,
-            _ => (2 * repeat_interval)
-                .min(max_timeout)
-                .max(config.max_ready_timeout),
-        };
+        let mut timeout = context.compute_timeouts(worker.server_id, reason).silence;
+        if purpose == Purpose::LivenessProbe {
+            timeout = timeout.max(config.capacity_timeout / 2);
+        }
         (context.host).take_congestion_tokens(keys.len() as u32 + 1);
         let copy_bytes = match purpose {
             Purpose::Large => count_copy_bytes(context.host, &keys, byte_count),
@@ -743,11 +744,7 @@ impl Scheduler {
             copy_bytes,
             cost,
             granted_at: None,
-            repeat: Backoff::start(
-                now,
-                repeat_interval,
-                MAX_REQUEST_INTERVAL.max(repeat_interval),
-            ),
+            repeat: (context.channel).start_request(now, worker.server_id, Priority::Handoff),
             deadline: now + timeout,
         };
         (loads.entry(worker.server_id).or_default()).add_plan(&plan, copy_bytes);
@@ -783,7 +780,8 @@ impl Plan {
     /// Requests are never relayed: credit also proves that the direct link works both ways.
     fn send_request<H: SourceHost>(&self, context: &mut Context<'_, H>) {
         let request = Request {
-            repeat_interval: self.repeat.interval,
+            repeat_interval: (context.channel.get_path(self.target.worker.server_id))
+                .get_retry_timeout(),
             cost: self.cost,
             is_directed: self.reason.is_directed(),
             has_group: (self.keys.iter()).any(|key| context.host.list_members(*key).is_some()),

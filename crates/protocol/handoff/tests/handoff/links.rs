@@ -50,6 +50,6 @@ fn message_under_a_key_that_only_its_sender_has_is_reported() {
     replace_link(&mut network, 0, 1);
     network.start_drain(0, &[1]);
     network.run_for(Duration::from_millis(10));
-    let times = network.get_process(1, 0).stack.links.unknown_link_times();
+    let times = network.get_process(1, 0).stack.channel.link_request_times();
     assert!(times.keys().eq(&[ServerId(0)]));
 }

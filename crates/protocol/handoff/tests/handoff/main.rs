@@ -12,4 +12,5 @@ mod model;
 mod network;
 mod preparation;
 mod recalls;
+mod slow_site;
 mod worker;

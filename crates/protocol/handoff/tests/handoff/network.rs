@@ -56,6 +56,10 @@ pub struct Network {
     pub duplicate_probability: f64,
     pub one_way_delay: Duration,
     pub jitter: Duration,
+    /// Like `jitter`, but the messages of one instant share it, and those between two nodes stay in order.
+    pub queue_jitter: Duration,
+    /// The round trip through the routers that each worker measures.
+    pub router_rtt: Duration,
     /// The rate at which each node sends.
     pub bytes_per_second: f64,
     /// Faults to apply when any worker first reaches a step.
@@ -73,6 +77,8 @@ pub struct Network {
     datagram_count: u64,
     /// For each node, the time in microseconds when its link becomes free.
     link_free_at: BTreeMap<ServerId, f64>,
+    /// When the latest message between two nodes was sent, and when it arrives.
+    last_messages: BTreeMap<(ServerId, ServerId), (Instant, Instant)>,
     stopped_at: BTreeMap<ConnectionKey, Instant>,
 }
 
@@ -85,6 +91,9 @@ impl Network {
             duplicate_probability: 0.0,
             one_way_delay: Duration::from_micros(150),
             jitter: Duration::ZERO,
+            router_rtt: Duration::ZERO,
+            queue_jitter: Duration::ZERO,
+            last_messages: BTreeMap::new(),
             bytes_per_second: 1.25e9,
             trigger: None,
             record: None,
@@ -255,10 +264,11 @@ impl Network {
         }
         let elapsed = self.now - started_at;
         println!(
-            "moved {}, aborted {}, lost {} in {elapsed:?}; longest freeze {:?}",
+            "moved {}, aborted {}, lost {}, refused {:?} in {elapsed:?}; longest freeze {:?}",
             total.moved_count,
             total.aborted_count,
             total.lost_count,
+            total.refused_counts,
             self.get_max_stall()
         );
         (total, elapsed)
@@ -343,6 +353,7 @@ impl Network {
             ..
         } = self.processes.get_mut(&id).unwrap();
         worker.now = self.now;
+        stack.channel.record_router_rtt(self.now, self.router_rtt);
         call(stack, worker);
         // A slow `save` advances the worker's clock.
         *paused_until = worker.now.max(*paused_until);
@@ -386,8 +397,17 @@ impl Network {
         let free_at = self.link_free_at.entry(origin.server_id).or_default();
         *free_at = free_at.max(sent_at) + (bytes.len() + 80) as f64 * 1e6 / self.bytes_per_second;
         let is_relayed = route != Route::Direct;
-        let arrives_at = Instant::from_micros(*free_at as u64)
+        let mut arrives_at = Instant::from_micros(*free_at as u64)
             + self.one_way_delay * (1 + u32::from(is_relayed));
+        if !self.queue_jitter.is_zero() {
+            let nodes = (origin.server_id, destination.server_id);
+            let last = self.last_messages.entry(nodes).or_default();
+            if last.0 < self.now {
+                arrives_at += (self.queue_jitter).mul_f64(self.random.random::<f64>().powi(2));
+            }
+            arrives_at = arrives_at.max(last.1);
+            *last = (self.now, arrives_at);
+        }
         let datagram = Datagram {
             origin,
             destination,

@@ -12,7 +12,7 @@ mod transmit_window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_peer::{Kind, PeerOutput, Route};
+use quic_handoff_peer::{Kind, PeerOutput, Priority, Route};
 use quic_handoff_routing::{
     Channel, Congestion, Destination, Endpoint, ForwardTag, GsoBatch, MemberState, MemberTable,
     NodeEntry, RecordHeader, RecordKind, Role, SiteKeyring, SiteSender,
@@ -164,9 +164,13 @@ impl Egress {
         (self.sender).push_from_channel(Channel::Handoff, destination, header, padding);
     }
 
-    /// Handles one of this worker's own records, which a router has returned. Returns for how long
-    /// queues have delayed it.
-    pub(crate) fn handle_echo(&mut self, now: Instant, echo: &[u8]) -> Option<Duration> {
+    /// Handles one of this worker's own records, which a router has returned. Returns its round trip,
+    /// and for how long queues have delayed it.
+    pub(crate) fn handle_echo(
+        &mut self,
+        now: Instant,
+        echo: &[u8],
+    ) -> Option<(Duration, Duration)> {
         self.router_delays.handle_echo(now, echo)
     }
 
@@ -366,5 +370,19 @@ impl PeerOutput for Egress {
             RecordKind::Peer { origin: self.id },
             message,
         );
+    }
+
+    fn take_tokens(&mut self, priority: Priority, cost: u32) -> bool {
+        let class = match priority {
+            Priority::Urgent => {
+                self.budget.charge(Recovery::Handoff, cost);
+                return true;
+            }
+            Priority::Handoff => Recovery::Handoff,
+            Priority::Forwarding => Recovery::Forwarding,
+            Priority::Query => Recovery::Lookup,
+            Priority::Background => Recovery::PathCheck,
+        };
+        self.budget.take_tokens(class, cost)
     }
 }

@@ -94,8 +94,12 @@ impl RouterDelays {
         }
     }
 
-    /// Returns for how long queues have delayed `echo`.
-    pub(super) fn handle_echo(&mut self, now: Instant, mut echo: &[u8]) -> Option<Duration> {
+    /// Returns the round trip of `echo`, and for how long queues have delayed it.
+    pub(super) fn handle_echo(
+        &mut self,
+        now: Instant,
+        mut echo: &[u8],
+    ) -> Option<(Duration, Duration)> {
         let incarnation = Incarnation(echo.try_get_u64().ok()?);
         let thread = (self.threads).get_mut(&(incarnation, echo.try_get_u8().ok()?))?;
         let rtt = now - Instant::from_micros(echo.try_get_u64().ok()?);
@@ -107,7 +111,7 @@ impl RouterDelays {
             .min(MAX_SEND_INTERVAL);
         thread.expires_at = thread.expires_at.max(now + send_interval * DECAY_DIVISOR);
         self.expires_at = self.expires_at.max(thread.expires_at);
-        Some(rtt - min_rtt)
+        Some((rtt, rtt - min_rtt))
     }
 
     #[inline]

@@ -41,8 +41,8 @@ impl<A: Application> Groups<A> {
                     self.handle_application_message(core, now, worker, &bytes);
                 }
                 Some(MessageAction::Send(worker, bytes)) => {
-                    if let Some(peer) = protocols.links.get_peer(worker) {
-                        protocols.links.send(
+                    if let Some(peer) = protocols.channel.get_peer(worker) {
+                        protocols.channel.send(
                             peer,
                             Route::Direct,
                             &ApplicationMessage(&bytes),

@@ -6,7 +6,7 @@ use quic_handoff_application::Application;
 use quic_handoff_handoff::{HandoffHost, Step};
 use quic_handoff_health::HealthHost;
 use quic_handoff_locator::LocatorHost;
-use quic_handoff_peer::{PeerOutput, Route};
+use quic_handoff_peer::{PeerOutput, Priority, Route};
 use quic_handoff_transport::Connection;
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId};
 
@@ -19,6 +19,10 @@ use crate::packet::HeldPacket;
 impl<A: Application, O: Output> PeerOutput for WorkerHost<'_, A, O> {
     fn send_message(&mut self, destination: WorkerId, route: Route, message: &[u8]) {
         self.core.egress.send_message(destination, route, message);
+    }
+
+    fn take_tokens(&mut self, priority: Priority, cost: u32) -> bool {
+        self.core.egress.take_tokens(priority, cost)
     }
 }
 

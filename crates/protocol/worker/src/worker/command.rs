@@ -105,9 +105,11 @@ impl<A: Application> Worker<A> {
                 incarnation,
                 key,
                 features,
+                protocol_version,
             } => {
                 self.transfers.add_link(peer, incarnation, features);
                 self.protocols.add_link(now, peer, worker_count, &key);
+                (self.protocols.channel).set_protocol_version(peer, protocol_version);
                 self.protocols.health.set_process(peer, incarnation.0);
             }
             SiteCommand::RemoveLink(peer) => {

@@ -2,6 +2,7 @@
 
 use quic_handoff_application::Application;
 use quic_handoff_directory::MESSAGE_PREFIX;
+use quic_handoff_peer::{PAYLOAD_HEADER_SIZE, Protocol};
 use quic_handoff_routing::{Channel, DecodedId, RecordHeader, RecordKind};
 use quic_handoff_types::{Ecn, Instant};
 use smallvec::SmallVec;
@@ -193,7 +194,8 @@ impl<A: Application> Worker<A> {
                 (core.forwarder).handle_ack(now, ack, &mut core.egress, &mut core.counters);
             }
             RecordKind::Peer { origin } if origin == core.id && channel == Channel::Tunnel => {
-                if let Some(delay) = core.egress.handle_echo(now, bytes) {
+                if let Some((rtt, delay)) = core.egress.handle_echo(now, bytes) {
+                    self.protocols.channel.record_router_rtt(now, rtt);
                     (self.receiver.congestion_mut()).record_queueing_delay(now, delay);
                 }
             }
@@ -204,9 +206,13 @@ impl<A: Application> Worker<A> {
             RecordKind::Peer { origin } => {
                 let start = output.read_meter_clock();
                 let (protocols, host) = &mut self.borrow_protocols(now, output);
-                if let Some(message) = protocols.handle_message(now, origin, bytes, host) {
-                    self.groups
-                        .handle_application_message(&mut self.core, now, origin, &message);
+                match protocols.handle_message(now, origin, bytes, host) {
+                    Some((Protocol::Application, _, plaintext)) => {
+                        let body = &plaintext[PAYLOAD_HEADER_SIZE..];
+                        (self.groups).handle_application_message(&mut self.core, now, origin, body);
+                    }
+                    Some(_) => self.core.counters.rejected_site_datagrams += 1,
+                    None => {}
                 }
                 let duration = output.read_meter_clock() - start;
                 self.core

@@ -208,6 +208,8 @@ impl<A: Application> Worker<A> {
         output: &mut impl Output,
     ) -> Instant {
         (self.core.egress).refill_budget(now, self.core.table.len());
+        self.protocols.channel.congestion_delay = self.core.egress.congestion_delay;
+        self.protocols.channel.remove_expired(now);
         self.balance_workers(now, output);
         self.relieve_worker(now, output);
         self.poll_handoffs(now, output);

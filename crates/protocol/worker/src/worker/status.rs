@@ -83,7 +83,7 @@ impl<A: Application> Worker<A> {
                 table_sizes: self.protocols.measure_tables(),
                 survivor_reports: self.transfers.owner_history.build_reports(&self.core.table),
                 dial_requests: (self.groups.dial_requests().iter())
-                    .chain(self.protocols.links.unknown_link_times())
+                    .chain(self.protocols.channel.link_request_times())
                     .map(|(peer, time)| (*peer, *time))
                     .collect(),
             },

@@ -66,6 +66,7 @@ fn create_linked_workers_with(
         let mut fixture = create_fixture(server_id);
         set_members(&mut fixture, &[(SOURCE, true), (TARGET, true)]);
         let link = Command::Site(SiteCommand::AddLink {
+            protocol_version: quic_handoff_peer::PROTOCOL_VERSION,
             peer: ServerId(peer),
             worker_count: 1,
             incarnation: Incarnation(peer.into()),
@@ -131,6 +132,7 @@ fn handshake_moves_only_to_a_target_that_has_the_feature() {
 fn link_to_a_node_that_is_no_target_does_not_prolong_the_wait_for_a_handshake() {
     let [mut source, mut target] = create_linked_workers(0);
     let link = Command::Site(SiteCommand::AddLink {
+        protocol_version: quic_handoff_peer::PROTOCOL_VERSION,
         peer: ServerId(9),
         worker_count: 1,
         incarnation: Incarnation(9),

@@ -1,0 +1,54 @@
+//! Drains whose round trips take tens to hundreds of milliseconds.
+
+use quic_handoff_handoff::Refusal;
+use quic_handoff_types::timing::MAX_STALL;
+
+use crate::network::{Network, milliseconds};
+
+const TARGETS: [u16; 6] = [1, 2, 3, 4, 5, 6];
+
+/// Each message takes between `min_delay_ms` and `max_delay_ms`.
+fn build_site(connection_count: usize, min_delay_ms: u64, max_delay_ms: u64) -> Network {
+    let mut network = Network::new(7, 1, 1);
+    network.add_connections(0, connection_count, 900);
+    network.one_way_delay = milliseconds(min_delay_ms);
+    network.queue_jitter = milliseconds(max_delay_ms - min_delay_ms);
+    network
+}
+
+#[test]
+fn drain_over_slow_and_uneven_links_keeps_the_stall_limit() {
+    for (min_delay_ms, max_delay_ms) in [(65, 65), (0, 40), (0, 80)] {
+        let mut network = build_site(15_000, min_delay_ms, max_delay_ms);
+        network.loss_probability = 0.005;
+        let (status, elapsed) = network.drain(0, &TARGETS);
+        assert_eq!(status.moved_count, 15_000);
+        assert!(elapsed < milliseconds(10_000) && network.get_max_stall() <= MAX_STALL);
+    }
+}
+
+#[test]
+fn drain_of_a_site_that_delays_its_clients_as_much_as_its_peers_finishes() {
+    for (min_delay_ms, max_delay_ms, max_seconds) in [(0, 150, 10), (20, 300, 15), (250, 250, 20)] {
+        let mut network = build_site(15_000, min_delay_ms, max_delay_ms);
+        network.loss_probability = 0.02;
+        network.router_rtt = milliseconds(min_delay_ms + max_delay_ms);
+        let (status, elapsed) = network.drain(0, &TARGETS);
+        assert_eq!(status.moved_count, 15_000);
+        assert!(elapsed.as_secs() < max_seconds && status.aborted_count < 750);
+    }
+}
+
+#[test]
+fn peer_link_beyond_the_stall_budget_is_used_only_if_the_clients_would_be_closed() {
+    for is_close_imminent in [false, true] {
+        let mut network = build_site(1_000, 400, 400);
+        (network.get_process(0, 0).stack.handoff.capacity_mut()).needs_reserve = is_close_imminent;
+        let (status, _) = network.drain(0, &TARGETS);
+        let refused_count = status.refused_counts.get(&Refusal::TargetUnresponsive);
+        match is_close_imminent {
+            true => assert_eq!(status.moved_count, 1_000),
+            false => assert_eq!((refused_count, network.stalls.len()), (Some(&1_000), 0)),
+        }
+    }
+}
