@@ -172,6 +172,11 @@ impl<State: AsMut<Client>> Group<State> for Match {
         Group::<State>::save(&self.room, output);
     }
 
+    fn checkpoint(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.padding.bytes);
+        Group::<State>::checkpoint(&self.room, output);
+    }
+
     fn estimate_state_size(&self) -> usize {
         self.padding.estimate_size() + Group::<State>::estimate_state_size(&self.room)
     }

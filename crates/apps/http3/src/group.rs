@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Address, Bytes, Connection, ConnectionKey, Group, GroupError, Members, MessageId, ServerId,
-    Unavailable,
+    Address, Bytes, Connection, ConnectionKey, Group, GroupError, Members, MessageId, RestoreError,
+    ServerId, Unavailable,
 };
 
 use crate::{LayerState, Session};
@@ -44,6 +44,22 @@ impl<State, R, E: Session> Group<LayerState<State, R, E>> for LayerGroup<State> 
 
     fn save_pages(&self) -> Option<Vec<Bytes>> {
         self.0.save_pages()
+    }
+
+    fn checkpoint(&self, output: &mut Vec<u8>) {
+        self.0.checkpoint(output);
+    }
+
+    fn save_changes(&mut self, output: &mut Vec<u8>) -> bool {
+        self.0.save_changes(output)
+    }
+
+    fn apply_changes(&mut self, version: u32, bytes: &[u8]) -> Result<(), RestoreError> {
+        self.0.apply_changes(version, bytes)
+    }
+
+    fn handle_commit(&mut self, members: &mut dyn Members<LayerState<State, R, E>>) {
+        self.0.handle_commit(&mut MemberSessions(members));
     }
 
     fn activate(&mut self, members: &mut dyn Members<LayerState<State, R, E>>) {
@@ -97,6 +113,14 @@ impl<State, R, E: Session> Members<State> for MemberSessions<'_, State, R, E> {
 
     fn is_preparing_freeze(&self) -> bool {
         self.0.is_preparing_freeze()
+    }
+
+    fn mark_stateless(&mut self) {
+        self.0.mark_stateless();
+    }
+
+    fn request_commit(&mut self) {
+        self.0.request_commit();
     }
 
     fn keys(&self) -> &[ConnectionKey] {

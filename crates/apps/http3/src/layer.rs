@@ -47,7 +47,30 @@ impl<A: Application, S: Service<A>, E: Session> Application for Http3<A, S, E> {
     }
 
     fn save(&self, state: &Self::State, output: &mut Vec<u8>) {
-        self.save_state(state, output);
+        self.save_state(state, output, A::save);
+    }
+
+    fn checkpoint(&self, state: &Self::State, output: &mut Vec<u8>) {
+        self.save_state(state, output, A::checkpoint);
+    }
+
+    /// The layer's own state has no incremental form, so an HTTP/3 client always gets a checkpoint.
+    fn save_changes(&self, state: &mut Self::State, output: &mut Vec<u8>) -> bool {
+        (state.inner.as_mut()).is_some_and(|inner| self.application.save_changes(inner, output))
+            && state.http3.is_none()
+    }
+
+    fn apply_changes(
+        &self,
+        state: &mut Self::State,
+        version: u32,
+        bytes: &[u8],
+    ) -> Result<(), RestoreError> {
+        let inner = state
+            .inner
+            .as_mut()
+            .ok_or("the connection has no session")?;
+        self.application.apply_changes(inner, version, bytes)
     }
 
     fn restore(&self, version: u32, bytes: &[u8]) -> Result<Self::State, RestoreError> {

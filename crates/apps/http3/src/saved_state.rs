@@ -34,12 +34,13 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
         &self,
         state: &LayerState<A::State, S::State, E>,
         output: &mut Vec<u8>,
+        save_inner: fn(&A, &A::State, &mut Vec<u8>),
     ) {
         let start = output.len();
         self.save_layer(state, false, output);
         let has_layer = output.len() > start;
         if let Some(inner) = &state.inner {
-            self.application.save(inner, output);
+            save_inner(&self.application, inner, output);
         }
         if !has_layer && output[start..].starts_with(MARKER_WITHOUT_VERSION) {
             let inner_bytes = output.split_off(start);

@@ -78,6 +78,7 @@ impl Application for Probe {
                 subscriptions.write_ticks(connection);
             }
             Event::Datagram(payload) => {
+                connection.mark_stateless();
                 // The protocol drops a reply that does not fit.
                 let _ = connection.send_datagram(&[&encode_server_id(connection), payload]);
             }

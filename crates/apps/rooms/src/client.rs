@@ -143,6 +143,8 @@ impl Client {
     }
 
     fn relay_voice(&mut self, connection: &mut dyn Connection, datagram: &[u8]) {
+        // A successor may start with an older `voice_limit`, which only permits one more burst.
+        connection.mark_stateless();
         let age = connection.age();
         if let Some(voice) = Voice::decode(datagram)
             && self.membership == Membership::Member(voice.member_id)

@@ -25,13 +25,13 @@ pub struct Room {
     next_sequence: u64,
     join_count: u32,
     member_ids: BTreeMap<ConnectionKey, MemberId>,
-    /// The room freezes only while it has no frames.
+    /// The room freezes only while it has no frames, so only a checkpoint has it.
     #[serde(skip)]
     batch: EventBatch,
 }
 
 /// The events that the members have not been sent yet.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct EventBatch {
     frames: Vec<u8>,
     /// The offset in `frames` of the first event of each member that has joined in this batch.
@@ -96,6 +96,9 @@ impl<State: AsMut<Client>> Group<State> for Room {
     ) {
         match (sender, message) {
             (Some(sender), [VOICE, datagram @ ..]) => {
+                if self.batch.frames.is_empty() {
+                    members.mark_stateless();
+                }
                 // Each member gets a packet anyway.
                 self.send_batch(members);
                 members.access_all(&mut |_, connection| {
@@ -131,15 +134,27 @@ impl<State: AsMut<Client>> Group<State> for Room {
         postcard::to_io(self, output).expect("writing to a vector cannot fail");
     }
 
+    fn checkpoint(&self, output: &mut Vec<u8>) {
+        postcard::to_io(&(self, &self.batch), output).expect("writing to a vector cannot fail");
+    }
+
     fn estimate_state_size(&self) -> usize {
         self.member_ids.len() * size_of::<(ConnectionKey, MemberId)>()
     }
 }
 
 impl Room {
-    /// Rebuilds a room from the `bytes` that [`Group::save`] wrote.
+    /// Rebuilds a room from the `bytes` that [`Group::save`] or [`Group::checkpoint`] wrote.
     pub fn restore(bytes: &[u8]) -> Result<Self, RestoreError> {
-        Ok(postcard::from_bytes(bytes)?)
+        let (mut room, batch) = postcard::take_from_bytes::<Self>(bytes)?;
+        if !batch.is_empty() {
+            room.batch = postcard::from_bytes(batch)?;
+        }
+        let mut offsets = room.batch.first_offsets.values();
+        match offsets.all(|&offset| offset <= room.batch.frames.len()) {
+            true => Ok(room),
+            false => Err("the room's batch has an offset beyond its frames".into()),
+        }
     }
 
     fn append_event<State>(

@@ -79,6 +79,14 @@ impl Connection for SessionHandle<'_, '_> {
         self.connection.hold_input();
     }
 
+    fn mark_stateless(&mut self) {
+        self.connection.mark_stateless();
+    }
+
+    fn request_commit(&mut self) {
+        self.connection.request_commit();
+    }
+
     fn is_preparing_freeze(&self) -> bool {
         self.connection.is_preparing_freeze()
     }

@@ -60,7 +60,39 @@ pub trait Application: 'static {
         self.restore(version, &bytes)
     }
 
-    /// Called when a frozen connection runs again, on the target or back on the source.
+    /// Whether `[replication]` protects the connections. Return `false` if they depend on
+    /// something that a standby could not continue.
+    fn supports_replication(&self) -> bool {
+        true
+    }
+
+    /// Like [`save`](Self::save), for the standby. The connection keeps running, and it is called
+    /// even while [`can_freeze`](Self::can_freeze) is `false`. After a takeover,
+    /// [`activate`](Self::activate) must therefore restart the work that the state shows as running.
+    fn checkpoint(&self, state: &Self::State, output: &mut Vec<u8>) {
+        self.save(state, output);
+    }
+
+    /// Appends what has changed since the previous call, so that a large state needs few
+    /// [checkpoints](Self::checkpoint). Returns `false` to get a checkpoint instead. It precedes each
+    /// checkpoint, and is never called without a standby, so bound what you keep for it.
+    fn save_changes(&self, _state: &mut Self::State, _output: &mut Vec<u8>) -> bool {
+        false
+    }
+
+    /// Applies what one call of [`save_changes`](Self::save_changes) wrote in the format `version`.
+    /// It runs only in a takeover, between [`restore`](Self::restore) and [`activate`](Self::activate).
+    fn apply_changes(
+        &self,
+        _state: &mut Self::State,
+        _version: u32,
+        _bytes: &[u8],
+    ) -> Result<(), RestoreError> {
+        Err("the application has no apply_changes".into())
+    }
+
+    /// Called when a frozen connection runs again, on the target or back on the source, and after a
+    /// takeover.
     fn activate(&mut self, _state: &mut Self::State, _connection: &mut dyn Connection) {}
 
     /// Returns `false` while the connection has work that cannot move, such as a database call. If it

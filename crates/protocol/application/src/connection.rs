@@ -200,6 +200,16 @@ pub trait Connection {
         false
     }
 
+    /// Declares that the running callback changes nothing that is [saved](crate::Application::save).
+    /// With `[replication]`, the datagrams that it sends then need not wait for the standby.
+    fn mark_stateless(&mut self) {}
+
+    /// Asks for [`Notice::Committed`](crate::Notice::Committed) once the standby has the state after
+    /// the running callback, or at once if there is none. Start an effect outside the node only then.
+    /// A handoff or a takeover can replace the notice with [`activate`](crate::Application::activate),
+    /// so ask again there, and make the effect idempotent.
+    fn request_commit(&mut self) {}
+
     /// For a protocol layer: closes the connection in the way that `shutdown` says. It counts as
     /// [closed](Self::is_closed) at once, but packets and events go on until then.
     fn shut_down(&mut self, _shutdown: Shutdown, error_code: u64, reason: &str) {

@@ -44,6 +44,10 @@ macro_rules! delegate_worker_methods {
             match self { $($pattern => $inner.settings_reloader()),+ }
         }
 
+        fn supports_replication(&self) -> bool {
+            match self { $($pattern => $inner.supports_replication()),+ }
+        }
+
         fn uses_groups(&self) -> bool {
             match self { $($pattern => $inner.uses_groups()),+ }
         }

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use crate::{
-    Address, Bytes, Connection, ConnectionKey, GroupError, MessageId, ServerId, Unavailable,
+    Address, Bytes, Connection, ConnectionKey, GroupError, MessageId, RestoreError, ServerId,
+    Unavailable,
 };
 
 /// The longest name of a group, in bytes.
@@ -52,7 +53,25 @@ pub trait Group<State> {
         None
     }
 
-    /// Called when a frozen group runs again, on the target or back on the source.
+    /// Like [`Application::checkpoint`](crate::Application::checkpoint).
+    fn checkpoint(&self, output: &mut Vec<u8>) {
+        self.save(output);
+    }
+
+    /// Like [`Application::save_changes`](crate::Application::save_changes).
+    fn save_changes(&mut self, _output: &mut Vec<u8>) -> bool {
+        false
+    }
+
+    /// Like [`Application::apply_changes`](crate::Application::apply_changes).
+    fn apply_changes(&mut self, _version: u32, _bytes: &[u8]) -> Result<(), RestoreError> {
+        Err("the group has no apply_changes".into())
+    }
+
+    /// Answers [`Members::request_commit`].
+    fn handle_commit(&mut self, _members: &mut dyn Members<State>) {}
+
+    /// Called when a frozen group runs again, on the target or back on the source, and after a takeover.
     fn activate(&mut self, _members: &mut dyn Members<State>) {}
 
     /// Like [`Application::can_freeze`](crate::Application::can_freeze), for the group's own work.
@@ -99,6 +118,12 @@ pub trait Members<State> {
         false
     }
 
+    /// Like [`Connection::mark_stateless`], for the group and for the members that it reaches afterwards.
+    fn mark_stateless(&mut self) {}
+
+    /// Like [`Connection::request_commit`], with [`Group::handle_commit`] as the answer.
+    fn request_commit(&mut self) {}
+
     /// The members, in the order in which they joined.
     fn keys(&self) -> &[ConnectionKey];
 
@@ -137,6 +162,8 @@ pub enum Notice<'a> {
     Left,
     /// A message to the connection's [`Address`].
     Message(&'a [u8]),
+    /// The answer to [`Connection::request_commit`].
+    Committed,
 }
 
 /// Why a join failed.

@@ -6,6 +6,8 @@
 
 mod bundle;
 mod codec;
+mod delta;
+mod log;
 mod pages;
 mod patch;
 mod prediction;
@@ -21,10 +23,13 @@ mod schema {
 
 pub use bundle::Bundle;
 pub use codec::DecodeError;
+pub use delta::{append_changed_fields, append_varint, apply_changed_fields};
+pub use log::{LOG_FORMAT_VERSION, RecordKind, Replica, ReplicaError, ReplicaStore, append_record};
 pub use pages::PagedBase;
 pub use patch::{MAX_STATE_SIZE, PatchBase, apply_patch};
 pub use schema::*;
 pub use validation::{InvalidField, require, require_present};
+pub use wire::read_varint;
 
 /// The format version that this release reads and writes.
 pub const FORMAT_VERSION: u32 = 2;

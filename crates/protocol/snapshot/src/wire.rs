@@ -97,8 +97,9 @@ impl Writer {
     }
 }
 
+/// Removes a Protocol Buffers varint from `input`. Returns `None` if it is malformed.
 #[inline(always)]
-fn read_varint(input: &mut &[u8]) -> Option<u64> {
+pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
     match *input.split_off_first()? {
         byte @ ..0x80 => Some(byte.into()),
         byte => read_long_varint(byte, input),

@@ -34,7 +34,8 @@ pub use accept::{Acceptance, Admission, accept_datagram, write_stateless_reset};
 pub use buffer::BufferPool;
 pub use config::{ConfigError, ServerConfig};
 pub use connection::{
-    CloseReason, Connection, Event, Frozen, PendingProbe, Prepared, Transmit, format_qlog_header,
+    CloseReason, Connection, Event, Frozen, LoggedState, PendingProbe, Prepared, ReplayedTransport,
+    Transmit, format_qlog_header,
 };
 pub use context::{ConnectionIdIssuer, Context};
 pub use crypto::{DerivedKeys, SiteKey};
@@ -42,6 +43,6 @@ pub use error::{ErrorCode, TransportError};
 pub use packet::{DatagramHeader, PacketKind};
 pub use prefetch::prefetch_value;
 pub use quic_handoff_types::{DatagramError, Incoming, StreamError};
-pub use recovery::{CongestionController, RecoveryConfig};
+pub use recovery::{CongestionController, PacketNumbers, RecoveryConfig};
 pub use streams::{CopyProgress, RetainedStreams, StreamConfig, StreamCopy};
 pub use tls::{ClientAuthentication, Identity, TlsSettings};

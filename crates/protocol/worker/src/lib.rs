@@ -11,6 +11,7 @@
 //! | `groups`, `admission`, `registrations` | groups and joins; handshakes; the registry of moved connections |
 //! | `connections` | the connection table, timers, the run queue, and calls of the application |
 //! | `forwarding`, `load` | packets and probes for other workers; the meter of CPU time |
+//! | `replication` | which units the log protects, and the output that waits for the standby |
 //! | `egress` | the path of every datagram that leaves |
 //! | `packet`, `output`, `config` | a client datagram; the effects on the owner; settings |
 
@@ -25,6 +26,8 @@ mod load;
 mod output;
 mod packet;
 mod registrations;
+#[allow(dead_code, reason = "the pairs do not call it yet")]
+mod replication;
 mod transfer;
 mod worker;
 

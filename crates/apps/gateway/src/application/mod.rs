@@ -161,6 +161,11 @@ impl<N: Network> Gateway<N> {
 impl<N: Network> Application for Gateway<N> {
     type State = GatewayState;
 
+    /// A takeover would lose the frames that the connector has confirmed to the replaced owner.
+    fn supports_replication(&self) -> bool {
+        false
+    }
+
     fn describe(&self) -> Descriptor {
         let relay = self.relay.borrow();
         let names = relay.settings.protocols.iter();

@@ -80,7 +80,11 @@ impl Connection {
         self.encode_state(base, &CopyProgress::default())
     }
 
-    fn encode_state(&self, base: Instant, progress: &CopyProgress) -> snapshot::Transport {
+    pub(super) fn encode_state(
+        &self,
+        base: Instant,
+        progress: &CopyProgress,
+    ) -> snapshot::Transport {
         // The ignored fields are constant in a connection that can freeze, are derived, or are in
         // the outer snapshot.
         let Self {
@@ -88,6 +92,8 @@ impl Connection {
             is_established_event_pending: _,
             has_control_work: _,
             are_reset_tokens_changed: _,
+            has_control_change: _,
+            has_authentication_failure: _,
             handshake,
             closing,
             key: _,
@@ -327,6 +333,8 @@ impl Prepared {
             is_established_event_pending: false,
             has_control_work: true,
             are_reset_tokens_changed: true,
+            has_control_change: false,
+            has_authentication_failure: false,
             handshake,
             closing: (close.as_ref()).map(|saved| Box::new(Closing::from_snapshot(saved))),
             qlog: qlog

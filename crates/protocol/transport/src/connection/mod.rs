@@ -20,6 +20,7 @@ mod probes;
 mod qlog;
 mod receive;
 mod remote_ids;
+mod replication;
 mod reset_tokens;
 mod retention;
 mod send_limits;
@@ -45,6 +46,7 @@ pub use self::probes::PendingProbe;
 use self::qlog::Qlog;
 pub use self::qlog::format_qlog_header;
 pub(crate) use self::receive::{Arrival, DecryptedPacket};
+pub use self::replication::{LoggedState, ReplayedTransport};
 use self::session::TlsParameters;
 pub use self::transmit::Transmit;
 use crate::buffer::BufferPool;
@@ -70,6 +72,10 @@ pub struct Connection {
     /// read them.
     has_control_work: bool,
     are_reset_tokens_changed: bool,
+    /// Since [`Self::capture_base`]: whether `control`, `paths` or the ACK policy may have changed,
+    /// and whether a packet has failed authentication.
+    has_control_change: bool,
+    has_authentication_failure: bool,
     /// Present until the handshake is confirmed.
     handshake: Option<Box<Handshake>>,
     /// Present in every phase after [`Phase::Established`].
@@ -117,6 +123,8 @@ impl Connection {
             is_established_event_pending: false,
             has_control_work: false,
             are_reset_tokens_changed: false,
+            has_control_change: false,
+            has_authentication_failure: false,
             closing: None,
             qlog: None,
             idle: IdleTimer::new(context.config.idle_timeout),

@@ -232,7 +232,7 @@ impl Connection {
             return Ok(None);
         };
         let id_fingerprint = compute_id_fingerprint(&packet[..number_offset]);
-        let largest_received = self.recovery.largest_received(SPACE);
+        let largest_received = self.recovery.estimate_largest_received();
         let Some(mut packet) = UnmaskedPacket::new(
             packet,
             number_offset,
@@ -266,6 +266,7 @@ impl Connection {
         let (number, has_reserved_bits) = (packet.number, packet.has_reserved_bits());
         let key_phase = packet.key_phase();
         let Some(payload) = keys.open(packet, &self.recovery, context.now)? else {
+            self.has_authentication_failure = true;
             if keys.check_reverted_keys(number, key_phase, &self.recovery) {
                 // Such a client takes the current keys again when a packet has them.
                 self.idle.request_ping();
@@ -503,6 +504,7 @@ impl Connection {
                         "requested max_ack_delay {delay:?} is outside the range {MIN_ACK_DELAY:?} to 2^14 ms"
                     ));
                 }
+                self.has_control_change = true;
                 self.recovery.set_ack_frequency(
                     sequence,
                     ack_eliciting_threshold,

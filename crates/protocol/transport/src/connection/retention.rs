@@ -47,9 +47,10 @@ impl Closing {
         self.retained_reason.is_some() && !self.is_frame_due
     }
 
-    /// Returns `None` unless the input is retained.
+    /// Returns `None` if the close has been reported, and the input is not retained.
     pub(super) fn to_snapshot(&self) -> Option<snapshot::Close> {
-        let (cause, error_code, reason) = match self.retained_reason.as_ref()? {
+        let reason = (self.retained_reason.as_ref()).or(self.unreported_reason.as_ref())?;
+        let (cause, error_code, reason) = match reason {
             CloseReason::PeerApplication { error_code, reason } => {
                 (Cause::ClientApplication, *error_code, reason.as_str())
             }

@@ -75,6 +75,7 @@ impl Connection {
             return self.write_close_datagram(context, buffer);
         }
         if self.has_control_work {
+            self.has_control_change = true;
             if let Some(transmit) = self.write_standby_probe(context, buffer) {
                 return Some(transmit);
             }

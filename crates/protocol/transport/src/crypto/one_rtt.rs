@@ -193,6 +193,22 @@ impl OneRttKeys {
         self.generation
     }
 
+    /// Changes with the generation, and with its first received packet. A successor needs both to
+    /// tell the previous generation from the next.
+    #[inline]
+    pub(crate) fn get_version(&self) -> u64 {
+        self.generation << 1 | u64::from(self.first_received != NONE_RECEIVED)
+    }
+
+    #[inline]
+    pub(crate) fn sealed_count(&self) -> u64 {
+        self.sealed_count
+    }
+
+    pub(crate) fn failure_count(&self) -> u64 {
+        self.schedule.failure_count
+    }
+
     #[inline]
     pub(crate) fn key_phase(&self) -> bool {
         self.generation & 1 == 1

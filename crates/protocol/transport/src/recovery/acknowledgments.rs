@@ -22,6 +22,12 @@ impl Recovery {
         self.find_space(space)?.received.end_number().checked_sub(1)
     }
 
+    /// The 1-RTT packet number near which a truncated one is expanded.
+    #[inline]
+    pub fn estimate_largest_received(&self) -> Option<u64> {
+        self.application.received.estimate_end().checked_sub(1)
+    }
+
     /// The first 1-RTT packet that may still wait on the previous owner, if later ones have arrived.
     #[inline]
     pub fn find_overtaken_number(&self) -> Option<u64> {

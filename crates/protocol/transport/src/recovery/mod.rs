@@ -7,6 +7,7 @@
 mod acknowledgments;
 mod confirmation;
 mod congestion;
+mod delta;
 mod ecn;
 mod handoff;
 mod handshake;
@@ -28,6 +29,8 @@ use rand::RngExt;
 use self::confirmation::Restart;
 use self::congestion::{Bbr, Cubic};
 pub use self::congestion::{CongestionController, INITIAL_WINDOW};
+pub use self::delta::PacketNumbers;
+pub(crate) use self::delta::{RESERVED_SENT_COUNT, RecoveryFields, complete_snapshot};
 use self::ecn::EcnValidator;
 use self::loss_detection::LONG_PTO_MICROS;
 use self::loss_history::LossHistory;

@@ -54,6 +54,8 @@ pub(super) struct ReceivedPackets {
     is_ack_urgent: bool,
     /// A packet that elicits no ACK revealed a gap, so the next one that does is urgent.
     has_unreported_gap: bool,
+    /// Nothing has arrived since a takeover, before which higher numbers may have been acknowledged.
+    is_end_uncertain: bool,
     policy: AckPolicy,
 }
 
@@ -92,6 +94,7 @@ impl ReceivedPackets {
             unreported_count: 0,
             is_ack_urgent: false,
             has_unreported_gap: false,
+            is_end_uncertain: false,
             policy: AckPolicy {
                 ack_eliciting_threshold: u32::from(!max_ack_delay.is_zero()),
                 max_ack_delay_micros: super::clamp_ack_delay(max_ack_delay),
@@ -110,6 +113,19 @@ impl ReceivedPackets {
     #[inline]
     pub fn end_number(&self) -> u64 {
         self.ranges.last().map_or(0, |range| range.end)
+    }
+
+    /// Like [`Self::end_number`], but after a takeover a one-byte number stands for one of the 256
+    /// that follow it.
+    #[inline]
+    pub fn estimate_end(&self) -> u64 {
+        self.end_number() + u64::from(self.is_end_uncertain) * 127
+    }
+
+    /// The highest range of received numbers, and the ECN counts.
+    #[inline]
+    pub fn get_latest_range(&self) -> (Range<u64>, EcnCounts) {
+        (self.ranges.last().unwrap_or_default(), self.ecn_counts)
     }
 
     /// [RFC 9000 §12.3](https://www.rfc-editor.org/rfc/rfc9000#section-12.3).
@@ -179,7 +195,7 @@ impl ReceivedPackets {
             self.update_overflow(number, received_at);
         }
         if number >= previous_end {
-            self.largest_received_at = received_at;
+            (self.largest_received_at, self.is_end_uncertain) = (received_at, false);
         } else if self
             .find_overtaken_number()
             .is_some_and(|first| number < first + MAX_BACKLOG_GAP)
@@ -385,6 +401,7 @@ impl ReceivedPackets {
             unreported_count,
             is_ack_urgent: _,
             has_unreported_gap: _,
+            is_end_uncertain,
             policy:
                 AckPolicy {
                     ack_eliciting_threshold,
@@ -408,6 +425,7 @@ impl ReceivedPackets {
             max_ack_delay_micros,
             reordering_threshold,
             next_ack_frequency_sequence: next_sequence,
+            is_end_uncertain,
         }
     }
 
@@ -427,6 +445,7 @@ impl ReceivedPackets {
             max_ack_delay_micros,
             reordering_threshold,
             next_ack_frequency_sequence,
+            is_end_uncertain,
         } = *saved;
         let lowest_floor = (older_ranges.iter()).try_fold(floor, |end, &it| end.checked_sub(it));
         require(
@@ -471,6 +490,7 @@ impl ReceivedPackets {
             ecn_counts: restore_counts(ecn_counts, 1 << 61, "received.ecn_counts")?,
             unreported_count,
             is_ack_urgent: unreported_count > 0,
+            is_end_uncertain,
             has_unreported_gap: false,
             policy: AckPolicy {
                 ack_eliciting_threshold,

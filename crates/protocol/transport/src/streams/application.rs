@@ -92,6 +92,7 @@ impl Streams {
     /// Opens a stream. At the client's limit it returns `None`, and [`StreamEvent::Available`]
     /// follows when the limit rises.
     pub fn open(&mut self, is_bidirectional: bool) -> Option<StreamId> {
+        self.has_durable_change = true;
         let counts = self.get_counts(is_bidirectional);
         if counts.local_opened >= counts.local_limit {
             counts.blocked.request();
@@ -110,6 +111,7 @@ impl Streams {
             return Incoming::Closed;
         };
         if let Some(half) = self.table[slot].receive.take_if(|half| half.is_at_end()) {
+            self.has_durable_change = true;
             self.update_stream_queues(slot);
             return if half.is_reset {
                 Incoming::Reset(half.error_code)
@@ -132,6 +134,7 @@ impl Streams {
         if let Some(slot) = self.table.find_slot(id)
             && let Some(half) = &mut self.table[slot].receive
         {
+            self.has_durable_change = true;
             let length = half.buffer.consume(length, pool);
             self.receive_flow.add_consumed_bytes(length as u64);
             half.check_window();
@@ -149,6 +152,7 @@ impl Streams {
             && let Some(half) = &mut self.table[slot].receive
             && !half.stop.is_requested()
         {
+            self.has_durable_change = true;
             // After the last byte or a reset, the client has nothing left to stop.
             half.stop = match half.is_size_known && !half.has_gap() {
                 true => Delivery::Acked,
@@ -201,6 +205,7 @@ impl Streams {
         let slot = self.table.find_slot(id).ok_or(StreamError::Closed)?;
         let half = self.table[slot].send.as_mut().ok_or(StreamError::Closed)?;
         half.check_writable()?;
+        self.has_durable_change = true;
         let accepted = self.send_flow.get_capacity(half).min(length as u64) as usize;
         let appended = append(half, accepted) as u64;
         self.send_flow.written_bytes += appended;
@@ -227,6 +232,7 @@ impl Streams {
             && let Some(half) = &mut self.table[slot].send
             && half.check_writable().is_ok()
         {
+            self.has_durable_change = true;
             half.fin.request();
             half.blocked = Delivery::None;
             self.update_stream_queues(slot);
@@ -237,6 +243,7 @@ impl Streams {
     /// value.
     pub fn reset(&mut self, id: StreamId, error_code: u64, pool: &mut BufferPool) {
         if let Some(slot) = self.table.find_slot(id) {
+            self.has_durable_change = true;
             self.reset_send_half(slot, error_code.min(MAX_VARINT), pool);
             self.update_stream_queues(slot);
         }

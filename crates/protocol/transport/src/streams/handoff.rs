@@ -40,6 +40,7 @@ impl Streams {
             counts: [unidirectional, bidirectional],
             is_available_event_pending,
             is_input_held,
+            has_durable_change: _,
             // The application sets it again when the connection runs.
             session_resets: _,
             limits:

@@ -19,6 +19,7 @@ impl Streams {
         frame: &Frame,
         pool: &mut BufferPool,
     ) -> Result<(), TransportError> {
+        self.has_durable_change = true;
         match *frame {
             Frame::Stream {
                 id,

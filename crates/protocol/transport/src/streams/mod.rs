@@ -6,6 +6,7 @@
 mod application;
 mod counts;
 mod delivery;
+mod delta;
 mod handoff;
 mod incoming_frames;
 mod outgoing_frames;
@@ -25,6 +26,7 @@ use quic_handoff_types::{Incoming, StreamError, StreamId};
 
 use self::counts::StreamCounts;
 pub use self::delivery::{Delivery, PacketOutput};
+pub(crate) use self::delta::{LoggedStreams, ReplayedStreams};
 pub use self::precopy::{CopyProgress, RetainedStreams, StreamCopy};
 use self::receive_half::ReceiveHalf;
 use self::send_half::SendHalf;
@@ -119,6 +121,9 @@ pub struct Streams {
     is_available_event_pending: bool,
     /// The application takes no events yet.
     pub is_input_held: bool,
+    /// Since [`Self::write_delta`]: a frame has arrived, the application has changed a stream, or a
+    /// limit was advertised.
+    pub has_durable_change: bool,
     session_resets: Option<Box<session::SessionResets>>,
     limits: Limits,
 }
@@ -208,6 +213,7 @@ impl Streams {
             .map(StreamCounts::new),
             is_available_event_pending: false,
             is_input_held: false,
+            has_durable_change: false,
             session_resets: None,
             limits: Limits {
                 initial_stream_window: config.initial_stream_window,

@@ -95,6 +95,7 @@ impl Streams {
             let stream = &mut self.table[slot];
             let stream_start = packet.writer.position();
             if let (Some(half), Some(tuning)) = (&mut stream.receive, tuning) {
+                self.has_durable_change = true;
                 half.write_frames(stream.id, tuning, &mut packet);
                 // One stream must not be able to use the whole connection window.
                 let connection_window = half.window.size.saturating_add(half.window.size / 2);
@@ -142,6 +143,7 @@ impl Streams {
     }
 
     fn write_connection_frames(&mut self, packet: &mut PacketOutput, now: Instant, rtt: Duration) {
+        self.has_durable_change = true;
         let flow = &mut self.receive_flow;
         if flow.window.is_update_pending {
             let tuning = Tuning {

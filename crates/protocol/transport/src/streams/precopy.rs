@@ -46,6 +46,14 @@ pub struct StreamCopy {
 pub struct RetainedStreams(Streams);
 
 impl CopyProgress {
+    /// The progress with which a snapshot leaves out its first `stream_count` streams.
+    pub(crate) fn skip_streams(stream_count: usize) -> Self {
+        Self {
+            segment_stream_count: stream_count,
+            ..Self::default()
+        }
+    }
+
     /// The copied ranges of the stream's sending and receiving half.
     pub(super) fn get_ranges(&self, id: StreamId) -> [Option<&RangeSet>; 2] {
         list_buffer_ids(id).map(|buffer_id| self.copied_ranges.get(&buffer_id))

@@ -14,6 +14,7 @@ use super::requests::Requests;
 use super::run_queue::RunQueue;
 use super::table::{ApplicationSession, ConnectionTable, Owner, Phase};
 use super::{Core, Slot, catch_method_panic};
+use crate::replication::{EntryNumber, Log};
 
 /// When [`Application::poll`] is due after a panic, which has hidden its deadline.
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -26,6 +27,11 @@ pub(crate) struct Access<'a, State> {
     pub(crate) run_queue: &'a mut RunQueue,
     pub(crate) buffers: &'a mut BufferPool,
     pub(crate) requests: &'a mut Requests,
+    pub(crate) log: &'a mut Log,
+    /// Whether a group's callback has declared that it changes no saved state.
+    pub(crate) is_stateless: bool,
+    /// The log entry whose state the caller may reveal to the connections that it reaches.
+    pub(crate) required_entry: EntryNumber,
     pub(crate) panicked_slots: Vec<Slot>,
 }
 
@@ -71,6 +77,9 @@ impl<A: Application> Core<A> {
             run_queue: &mut self.run_queue,
             buffers: &mut self.transport.buffers,
             requests: &mut self.requests,
+            log: &mut self.log,
+            is_stateless: false,
+            required_entry: 0,
             panicked_slots: Vec::new(),
         };
         let poll = || self.application.poll(&mut access);
@@ -111,6 +120,9 @@ impl<State> Connections<State> for Access<'_, State> {
             _ => return Err(Unavailable::Absent),
         };
         self.run_queue.push(slot, &mut entry.metadata);
+        if let Some(protection) = &mut entry.metadata.protection {
+            protection.required_entry = protection.required_entry.max(self.required_entry);
+        }
         let mut handle = ConnectionHandle {
             now: self.now,
             server_id: self.server_id,
@@ -118,8 +130,11 @@ impl<State> Connections<State> for Access<'_, State> {
             transport: connection,
             buffers: self.buffers,
             requests: self.requests,
+            log: self.log,
+            is_stateless: self.is_stateless,
         };
-        if catch_unwind(AssertUnwindSafe(|| action(state, &mut handle))).is_err() {
+        let callback = || handle.run_callback(|handle| action(state, handle));
+        if catch_unwind(AssertUnwindSafe(callback)).is_err() {
             self.panicked_slots.push(slot);
             return Err(Unavailable::Absent);
         }

@@ -12,6 +12,7 @@ use quic_handoff_types::{ConnectionKey, Instant, ServerId, StreamId};
 
 use super::metadata::Metadata;
 use super::requests::Requests;
+use crate::replication::{Effect, Log};
 
 pub(crate) struct ConnectionHandle<'a> {
     pub(super) now: Instant,
@@ -20,6 +21,28 @@ pub(crate) struct ConnectionHandle<'a> {
     pub(crate) transport: &'a mut transport::Connection,
     pub(super) buffers: &'a mut BufferPool,
     pub(super) requests: &'a mut Requests,
+    pub(super) log: &'a mut Log,
+    /// Whether the running callback has declared that it changes no saved state.
+    pub(super) is_stateless: bool,
+}
+
+impl ConnectionHandle<'_> {
+    /// Runs a callback of the application, and notes its changes for the replication log. The
+    /// application reaches an established connection in no other way.
+    #[inline]
+    pub(super) fn run_callback(&mut self, callback: impl FnOnce(&mut Self)) {
+        let timer = self.metadata.application_timer;
+        callback(self);
+        let (key, is_stateless) = (self.metadata.key, std::mem::take(&mut self.is_stateless));
+        // A layer's state follows the streams, also in a callback that its application calls stateless.
+        if let Some(protection) = &mut self.metadata.protection
+            && (!is_stateless
+                || self.metadata.application_timer != timer
+                || self.transport.has_durable_change(&protection.transport))
+        {
+            self.log.record_state_change(key, protection);
+        }
+    }
 }
 
 impl application::Connection for ConnectionHandle<'_> {
@@ -65,6 +88,17 @@ impl application::Connection for ConnectionHandle<'_> {
 
     fn is_preparing_freeze(&self) -> bool {
         self.metadata.is_preparing_freeze
+    }
+
+    fn mark_stateless(&mut self) {
+        self.is_stateless = true;
+    }
+
+    fn request_commit(&mut self) {
+        if let Some(protection) = &mut self.metadata.protection {
+            self.log.record_state_change(self.metadata.key, protection);
+        }
+        self.log.hold_effect(Effect::Notice(self.metadata.key));
     }
 
     fn round_trip_time(&self) -> Duration {

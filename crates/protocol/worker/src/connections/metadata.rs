@@ -8,6 +8,7 @@ use quic_handoff_types::{ConnectionKey, Instant, StreamId};
 use super::fair_queue::Flow;
 use crate::egress::ReplyRoute;
 use crate::load::Account;
+use crate::replication::Protection;
 
 /// What the worker keeps for a connection besides its transport and application state.
 pub(crate) struct Metadata {
@@ -27,12 +28,14 @@ pub(crate) struct Metadata {
     /// The application has had `prepare_freeze`, and no `cancel_freeze` since.
     pub(crate) is_preparing_freeze: bool,
     /// The application has closed the connection, and so gives up its unread input.
-    pub(super) is_input_discarded: bool,
+    pub(crate) is_input_discarded: bool,
     pub(super) close_state: Option<Box<CloseState>>,
     pub(crate) account: Account,
     /// Allocated when the connection first waits in the fair queue.
     pub(super) flow: Option<Box<Flow>>,
     pub(crate) reply_route: ReplyRoute,
+    /// Present while the replication log has the connection.
+    pub(crate) protection: Option<Box<Protection>>,
 }
 
 /// How long a delayed close waits for the acknowledgment of its final stream.
@@ -49,13 +52,14 @@ pub(crate) struct CloseState {
     pub(super) final_deadline: Instant,
 }
 
+#[derive(Clone)]
 pub(crate) struct DelayedClose {
     /// Present until the client has acknowledged it.
-    pub(super) final_stream: Option<StreamId>,
-    pub(super) delay: Duration,
-    pub(super) deadline: Instant,
-    pub(super) error_code: u64,
-    pub(super) reason: String,
+    pub(crate) final_stream: Option<StreamId>,
+    pub(crate) delay: Duration,
+    pub(crate) deadline: Instant,
+    pub(crate) error_code: u64,
+    pub(crate) reason: String,
 }
 
 /// The transport has closed, and the application has input left.
@@ -84,6 +88,7 @@ impl Metadata {
             account: Account::default(),
             flow: None,
             reply_route: ReplyRoute::default(),
+            protection: None,
         }
     }
 
@@ -159,8 +164,13 @@ impl Metadata {
         }
     }
 
+    #[inline]
+    pub(crate) fn get_delayed_close(&self) -> Option<&DelayedClose> {
+        self.close_state.as_ref()?.delayed_close.as_ref()
+    }
+
     /// Schedules the close that `shutdown` describes, unless one is scheduled.
-    pub(super) fn delay_close(
+    pub(crate) fn delay_close(
         &mut self,
         now: Instant,
         shutdown: Shutdown,

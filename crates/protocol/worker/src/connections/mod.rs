@@ -12,6 +12,7 @@ mod prefetch;
 mod queries;
 mod quota;
 mod recent_ids;
+mod release;
 mod requests;
 mod reset_index;
 mod run_queue;
@@ -33,7 +34,7 @@ use quic_handoff_worker_messages::{Counters, WorkerLimits};
 pub(crate) use self::access::Access;
 use self::fair_queue::FairQueue;
 use self::issuer::Issuer;
-pub(crate) use self::metadata::Metadata;
+pub(crate) use self::metadata::{DelayedClose, Metadata};
 pub(crate) use self::prefetch::{PREFETCH_GROUP_SIZE, PrefetchGroup};
 use self::queries::QueryPanics;
 pub(crate) use self::quota::{AddressCounts, HandshakeBudget, Quotas, get_prefix};
@@ -49,6 +50,7 @@ use crate::forwarding::Forwarder;
 use crate::load::Meter;
 use crate::output::Output;
 use crate::packet::{HoldBudget, Packet};
+use crate::replication::Log;
 
 /// The largest UDP payload.
 const MAX_DATAGRAM_SIZE: usize = u16::MAX as usize;
@@ -71,6 +73,7 @@ pub(crate) struct Core<A: Application> {
     pub(crate) fair_queue: FairQueue,
     pub(crate) transport: TransportResources,
     pub(crate) egress: Egress,
+    pub(crate) log: Log,
     pub(crate) hold_budget: HoldBudget,
     pub(crate) forwarder: Forwarder,
     pub(crate) meter: Meter,
@@ -121,6 +124,7 @@ impl<A: Application> Core<A> {
                 buffers: BufferPool::default(),
             },
             egress,
+            log: Log::default(),
             hold_budget: HoldBudget::default(),
             forwarder: Forwarder::new(id, config.packet_lifetime),
             meter: Meter::new(now),

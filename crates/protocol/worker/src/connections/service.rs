@@ -215,8 +215,10 @@ impl<A: Application> Core<A> {
                 transport: connection,
                 buffers: &mut self.transport.buffers,
                 requests: &mut self.requests,
+                log: &mut self.log,
+                is_stateless: false,
             };
-            action(&mut self.application, state, &mut handle);
+            handle.run_callback(|handle| action(&mut self.application, state, handle));
         }
     }
 
@@ -281,11 +283,13 @@ impl<A: Application> Core<A> {
                 transport: connection,
                 buffers: &mut self.transport.buffers,
                 requests: &mut self.requests,
+                log: &mut self.log,
+                is_stateless: false,
             };
             let application = &mut self.application;
             let mut dispatch = |handle: &mut ConnectionHandle<'_>, event: Event<'_>| {
                 if let ApplicationSession::Established(state) = session {
-                    application.handle_event(state, handle, event);
+                    handle.run_callback(|handle| application.handle_event(state, handle, event));
                 }
             };
             match event {
@@ -345,7 +349,7 @@ impl<A: Application> Core<A> {
     }
 
     /// Removes a connection that has ended, and discards the packets that are queued for it.
-    fn remove_ended(&mut self, slot: Slot) -> Option<Entry<A::State>> {
+    pub(crate) fn remove_ended(&mut self, slot: Slot) -> Option<Entry<A::State>> {
         let mut entry = self.table.remove(slot)?;
         let packets = self.fair_queue.remove_connection(&mut entry.metadata);
         self.counters.discarded_packets += packets.len() as u64;
@@ -359,6 +363,7 @@ impl<A: Application> Core<A> {
         let key = entry.metadata.key;
         entry.metadata.application_timer = Instant::NEVER;
         entry.metadata.close_state = None;
+        self.log.remove_unit(key, &mut entry.metadata.protection);
         let closes = &mut self.counters.closes;
         match self.table.replace_session(slot, ApplicationSession::Closed) {
             Some(ApplicationSession::Established(state)) => {
@@ -411,7 +416,10 @@ impl<A: Application> Core<A> {
             transport: connection,
             buffers: &mut self.transport.buffers,
             requests: &mut self.requests,
+            log: &mut self.log,
+            is_stateless: false,
         });
+        (self.log).add_unit(now, metadata.key, &mut metadata.protection);
         self.table
             .replace_session(slot, ApplicationSession::Established(state));
         self.counters.accepted_connections += 1;
@@ -432,6 +440,17 @@ impl<A: Application> Core<A> {
             }
             let packet_count = usize::from(received_length.is_some());
             self.meter.charge(account, (packet_count, 0), output);
+        }
+    }
+
+    /// Notes for the replication log that the connection `key` starts or ends a join or a membership.
+    pub(crate) fn record_membership_change(&mut self, key: ConnectionKey) {
+        if self.log.is_open()
+            && let Some(entry) = self.table.get_by_key(key)
+            && let Some(protection) = &mut entry.metadata.protection
+        {
+            protection.is_membership_changed = true;
+            self.log.record_state_change(key, protection);
         }
     }
 

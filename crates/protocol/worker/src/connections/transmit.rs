@@ -8,6 +8,7 @@ use quic_handoff_types::{Instant, Purpose};
 use super::{Core, Slot};
 use crate::egress::Egress;
 use crate::output::Output;
+use crate::replication::HeldDatagram;
 
 /// After this many datagrams a connection goes to the back of the queue.
 const MAX_DATAGRAMS_PER_TURN: usize = 32;
@@ -68,6 +69,24 @@ impl<A: Application> Core<A> {
                 Some(other) => (Some(other), Purpose::Detour),
                 None => (route.get_ingress(transmit.destination), transmit.purpose),
             };
+            let protection = metadata.protection.as_deref_mut();
+            if let Some(entry) = self
+                .log
+                .check_connection(metadata.key, protection, connection)
+            {
+                let datagram = HeldDatagram {
+                    key: metadata.key,
+                    destination: transmit.destination,
+                    ingress: reply_ingress,
+                    ecn: transmit.ecn,
+                    purpose,
+                    length: transmit.length,
+                };
+                let bytes = &self.scratch[..transmit.length];
+                let is_held = self.log.gate.hold_datagram(entry, datagram, bytes);
+                self.counters.dropped_packets += u64::from(!is_held);
+                continue;
+            }
             let is_sent = self.egress.send_to_client(
                 metadata.key,
                 (transmit.destination, reply_ingress),
@@ -78,6 +97,14 @@ impl<A: Application> Core<A> {
             );
             self.counters.sent_packets += u64::from(is_sent);
             self.counters.dropped_packets += u64::from(!is_sent);
+        }
+        if datagram_count == 0 && self.log.is_open() {
+            // The commit then precedes a delayed ACK.
+            (self.log).check_connection(
+                metadata.key,
+                metadata.protection.as_deref_mut(),
+                connection,
+            );
         }
         metadata.account.is_bulk = connection.has_send_backlog();
         if (1..max_datagram_count).contains(&datagram_count) && !metadata.account.is_bulk {

@@ -241,6 +241,7 @@ impl<A: Application> Groups<A> {
     ) {
         tracing::debug!(connection = %key, %error, "join failed");
         self.remove_join(key);
+        core.record_membership_change(key);
         core.send_notice(now, key, Notice::JoinFailed(error));
     }
 
@@ -258,6 +259,7 @@ impl<A: Application> Groups<A> {
                 let mut entry = GroupEntry::new(id, name, 0, now, Duration::ZERO);
                 tracing::debug!(group = ?entry.name, key = %entry.metadata.key, "group created");
                 entry.group = Some(group);
+                (core.log).add_unit(now, entry.metadata.key, &mut entry.metadata.protection);
                 self.insert(entry);
                 self.wake_joins(id.name);
                 for key in keys.into_iter().take(MAX_FOUNDER_COUNT) {
@@ -281,6 +283,7 @@ impl<A: Application> Groups<A> {
         key: ConnectionKey,
     ) {
         self.remove_join(key);
+        core.record_membership_change(key);
         self.keys_by_member.insert(key, group_key);
         let result = self.call_group(core, now, group_key, |group, members| {
             members.add_member(key);

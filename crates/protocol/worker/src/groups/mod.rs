@@ -6,6 +6,7 @@ mod join_moves;
 mod join_targets;
 mod joins;
 mod members;
+mod replication;
 mod suspension;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -315,6 +316,7 @@ impl<A: Application> Groups<A> {
                     Request::Send(range) => {
                         if let Some(group_key) = self.find_group(key) {
                             self.call_group(core, now, group_key, |group, members| {
+                                members.depend_on_member(key);
                                 group.handle_message(members, Some(key), &batch.bytes[range]);
                             });
                         }
@@ -327,6 +329,7 @@ impl<A: Application> Groups<A> {
 
     fn leave_group(&mut self, core: &mut Core<A>, now: Instant, member: ConnectionKey) {
         self.remove_join(member);
+        core.record_membership_change(member);
         if let Some(key) = self.find_group(member) {
             self.call_group(core, now, key, |group, members| {
                 group.leave(members, member);
@@ -340,9 +343,10 @@ impl<A: Application> Groups<A> {
 
     /// Frees the name of a running group, and returns any members that it still had.
     fn end_group(&mut self, core: &mut Core<A>, key: ConnectionKey) -> Vec<Slot> {
-        let Some(entry) = self.remove(key) else {
+        let Some(mut entry) = self.remove(key) else {
             return Vec::new();
         };
+        core.log.remove_unit(key, &mut entry.metadata.protection);
         tracing::debug!(group = ?entry.name, %key, "group ended");
         self.directory.end_group(entry.id);
         core.count_panic(key, |_| drop(entry.group));

@@ -115,10 +115,12 @@ impl<A: Application> Groups<A> {
     /// Stops the running group `key` until [`Self::attach_group`].
     pub(crate) fn detach_group(
         &mut self,
+        core: &mut Core<A>,
         now: Instant,
         key: ConnectionKey,
     ) -> Option<DetachedGroup<A::State>> {
         let entry = self.entries.get_mut(&key)?;
+        core.log.remove_unit(key, &mut entry.metadata.protection);
         let metadata = &entry.metadata;
         let timer = Some(metadata.application_timer).filter(|timer| *timer != Instant::NEVER);
         Some(DetachedGroup {
@@ -187,6 +189,7 @@ impl<A: Application> Groups<A> {
             .get_mut(&key)
             .expect("a suspended group has an entry");
         entry.group = Some(group);
+        core.log.add_unit(now, key, &mut entry.metadata.protection);
         entry.metadata.cooldown_end = now + compute_cooldown(frozen_for);
         let (id, epoch) = (entry.id, entry.metadata.epoch);
         self.directory.hold_group(id, HolderState::Running(epoch));

@@ -250,7 +250,7 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
     /// Runs a connection that was suspended. Its held packets come before any timer.
     fn run_connection(
         &mut self,
-        metadata: Metadata,
+        mut metadata: Metadata,
         mut connection: Box<Connection>,
         state: Option<A::State>,
         held: HeldPackets,
@@ -261,6 +261,9 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
             (None, Some(initial_id)) => ApplicationSession::Handshaking { initial_id },
             (None, None) => ApplicationSession::Closed,
         };
+        if matches!(session, ApplicationSession::Established(_)) {
+            (self.core.log).add_unit(now, metadata.key, &mut metadata.protection);
+        }
         if !self.admission.is_accepting {
             connection
                 .limit_handshake_deadline(now + self.transfers.get_drain_handshake_timeout(&[]));

@@ -100,13 +100,9 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
     }
 
     fn attach_join(&self, key: ConnectionKey, snapshot: Snapshot) -> Snapshot {
-        let Some((name, deadline)) = self.groups.get_join(key) else {
+        let Some(content) = self.groups.save_join(self.now, key) else {
             return snapshot;
         };
-        let content = Content::Join(snapshot::Join {
-            name: name.to_owned(),
-            timeout_micros: (deadline - self.now).as_micros() as u64,
-        });
         Snapshot {
             bytes: Bundle::encode(content, &[(key.to_bits(), &snapshot.bytes)]),
             ..snapshot
@@ -144,7 +140,8 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             epoch,
             ages,
             group,
-        } = (self.groups.detach_group(self.now, key)).ok_or(Refusal::ApplicationDelayed)?;
+        } = (self.groups.detach_group(self.core, self.now, key))
+            .ok_or(Refusal::ApplicationDelayed)?;
         let mut application = snapshot::Application {
             name: self.transfers.descriptor.name.clone(),
             version: self.transfers.descriptor.state_version,

@@ -1,9 +1,12 @@
 //! Carries out the handoffs of a worker: its connections and groups leave and arrive here.
 
+#[allow(dead_code, reason = "the pairs do not call it yet")]
+mod capture;
 mod connection;
 mod copies;
 mod copy_host;
 mod copy_size;
+mod delta;
 mod group;
 mod owner_history;
 mod parts;
@@ -13,6 +16,8 @@ mod preparation;
 mod saved_state;
 mod snapshot;
 mod source_host;
+#[allow(dead_code, reason = "the pairs do not call it yet")]
+mod takeover;
 mod target_host;
 mod unit;
 
@@ -27,6 +32,8 @@ pub(crate) use self::owner_history::OwnerHistory;
 use self::parts::SnapshotParts;
 use self::preparation::Preparations;
 pub(crate) use self::snapshot::build_snapshot;
+#[allow(unused_imports, reason = "the pairs do not call it yet")]
+pub(crate) use self::takeover::Takeover;
 use self::unit::{FrozenUnit, PreparedUnit};
 use crate::admission::Admission;
 use crate::connections::Core;
@@ -37,6 +44,8 @@ use crate::registrations::Registrations;
 pub(crate) struct Transfers<A: Application> {
     pub(crate) descriptor: Descriptor,
     copies: Copies,
+    /// Holds an application's state while it is written to the replication log.
+    state_buffer: Vec<u8>,
     parts: SnapshotParts<A::State>,
     pub(crate) preparations: Preparations,
     pub(crate) owner_history: OwnerHistory,
@@ -52,6 +61,7 @@ impl<A: Application> Transfers<A> {
         Self {
             descriptor,
             copies: Copies::default(),
+            state_buffer: Vec::new(),
             parts: SnapshotParts::default(),
             preparations: Preparations::default(),
             owner_history,

@@ -57,6 +57,7 @@ impl<A: Application> Transfers<A> {
             unreachable!("slot {slot} was handshaking, or could freeze");
         };
         core.timers.set(slot, Instant::NEVER);
+        core.log.remove_unit(metadata.key, &mut metadata.protection);
         let mut held = HeldPackets::default();
         for packet in core.fair_queue.remove_connection(&mut metadata) {
             let is_held = core.hold_budget.hold(&mut held, packet);

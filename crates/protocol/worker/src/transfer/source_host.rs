@@ -80,6 +80,9 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
     }
 
     fn resume(&mut self, key: ConnectionKey, frozen: Self::Frozen, frozen_for: Duration) {
+        if self.core.log.is_replaced(key) {
+            return self.drop_replaced_frozen(key, frozen);
+        }
         match frozen {
             Unit::Connection(connection) => {
                 tracing::debug!(connection = %key, ?frozen_for, "handoff aborted");
@@ -96,13 +99,19 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
     }
 
     fn poll_output(&mut self, key: ConnectionKey, mark: u64) -> bool {
-        let members = self.groups.get_members(key);
-        (members.iter().chain([&key])).all(|key| self.output.poll_output(*key, mark))
+        let (members, log) = (self.groups.get_members(key), &self.core.log);
+        // The standby must have dropped its replicas, or it could take them over after COMMIT.
+        let mark = mark.max(log.release_mark);
+        !log.is_removal_pending(key)
+            && !log.is_replaced(key)
+            && (members.iter().chain([&key])).all(|key| self.output.poll_output(*key, mark))
     }
 
     fn is_output_blocked(&mut self, key: ConnectionKey) -> bool {
         let members = self.groups.get_members(key);
-        (members.iter().chain([&key])).any(|key| self.output.is_output_blocked(self.now, *key))
+        self.core.log.is_replaced(key)
+            || (members.iter().chain([&key]))
+                .any(|key| self.output.is_output_blocked(self.now, *key))
     }
 
     fn commit(&mut self, key: ConnectionKey, frozen: Self::Frozen, target: WorkerId) -> Duration {

@@ -33,6 +33,7 @@ use crate::ingress::{Ingress, PredecessorReceiver, UndeliveredPackets};
 use crate::load::Deferrable;
 use crate::output::Output;
 use crate::registrations::Registrations;
+use crate::replication::Effect;
 use crate::transfer::{OwnerHistory, Protocols, Transfers, WorkerHost};
 
 /// One thread's share of a node.
@@ -230,6 +231,7 @@ impl<A: Application> Worker<A> {
         };
         let application_deadline = core.poll_application(now, is_descriptor_readable);
         let event_count = core.event_count;
+        self.poll_effects(now);
         self.poll_groups(now, output);
         let core = &mut self.core;
         core.serve_scheduled(now, max_turn_count, output);
@@ -243,7 +245,10 @@ impl<A: Application> Worker<A> {
         core.flush_application();
         (core.egress).flush_due(now, self.receiver.congestion_mut(), output);
         // An event that came after the application's poll may have given it more work.
-        if core.event_count != event_count || !core.fair_queue.is_empty() {
+        if core.event_count != event_count
+            || !core.fair_queue.is_empty()
+            || !core.log.gate.released_effects.is_empty()
+        {
             return now;
         }
         let next_turn = if core.run_queue.is_empty() {
@@ -263,6 +268,19 @@ impl<A: Application> Worker<A> {
             .min(self.registrations.next_timeout())
             .min(self.transfers.preparations.next_timeout())
             .min(self.protocols.next_timeout())
+    }
+
+    /// Carries out the effects that have waited for the replication log.
+    #[inline]
+    fn poll_effects(&mut self, now: Instant) {
+        let core = &mut self.core;
+        for _ in 0..core.log.gate.released_effects.len() {
+            match core.log.gate.released_effects.pop_front() {
+                Some(Effect::Notice(key)) => self.groups.report_commit(core, now, key),
+                Some(Effect::Message(..)) | None => {}
+            }
+            core.event_count += 1;
+        }
     }
 
     /// Runs the groups, the joins and the messages. It costs one comparison in a worker without any.

@@ -1,0 +1,213 @@
+//! The owner's side of a replication log: which connections and groups it protects, which of them
+//! have changed, and the output that waits for the standby (`docs/replication.md`).
+//!
+//! Each entry is a consistent cut of all protected units. So a change only needs to be noted, and
+//! belongs to the next entry. `transfer::capture` writes the entries.
+
+mod enrollment;
+mod gate;
+mod protection;
+
+use quic_handoff_transport::Connection;
+use quic_handoff_types::{ConnectionKey, Instant};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::enrollment::Enrollment;
+pub(crate) use self::enrollment::TakeoverAges;
+pub(crate) use self::gate::{Effect, HeldDatagram, OutputGate};
+pub(crate) use self::protection::Protection;
+
+/// The number of a log entry. It starts at 1, and goes on rising in a later log.
+pub(crate) type EntryNumber = u64;
+
+#[derive(Default)]
+pub(crate) struct Log {
+    is_open: bool,
+    /// The latest entry that was written.
+    written_entry: EntryNumber,
+    /// The units that the next entry has.
+    pub(crate) changed_keys: Vec<ConnectionKey>,
+    /// The units that the next entry removes, before its other records.
+    pub(crate) removed_keys: Vec<ConnectionKey>,
+    /// The entry that removes each unit which the standby may still have.
+    removals: FxHashMap<ConnectionKey, EntryNumber>,
+    /// The frozen units that the standby may have taken over. They may neither move nor resume.
+    replaced_keys: FxHashSet<ConnectionKey>,
+    /// An output mark that covers the released packets of all frozen connections.
+    pub(crate) release_mark: u64,
+    pub(crate) enrollment: Enrollment,
+    pub(crate) gate: OutputGate,
+    /// The connections and groups that have a [`Protection`].
+    protected_count: usize,
+}
+
+impl Log {
+    #[inline]
+    pub(crate) fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    /// Whether the next entry has a record.
+    #[inline]
+    pub(crate) fn has_changes(&self) -> bool {
+        !self.changed_keys.is_empty() || !self.removed_keys.is_empty()
+    }
+
+    /// The connections and groups that are in the log, or due in its next entry.
+    pub(crate) fn count_protected(&self) -> usize {
+        self.protected_count
+    }
+
+    #[inline]
+    pub(crate) fn get_next_entry(&self) -> EntryNumber {
+        self.written_entry + 1
+    }
+
+    pub(crate) fn open(&mut self) {
+        self.is_open = true;
+    }
+
+    /// Ends the next entry, and returns its number.
+    pub(crate) fn finish_entry(&mut self) -> EntryNumber {
+        self.written_entry += 1;
+        self.written_entry
+    }
+
+    /// Forgets the units, whose protections the caller drops, and lets all held output leave.
+    pub(crate) fn close(&mut self) {
+        (self.is_open, self.protected_count) = (false, 0);
+        self.changed_keys.clear();
+        self.removed_keys.clear();
+        self.removals.clear();
+        self.enrollment.clear();
+        let last_entry = self.finish_entry();
+        self.gate.record_commit(last_entry);
+    }
+
+    /// Records that the standby has the entries up to `number`.
+    pub(crate) fn record_commit(&mut self, number: EntryNumber) {
+        self.gate.record_commit(number.min(self.written_entry));
+    }
+
+    /// Forgets the removals whose output has been released, and returns whether there were any.
+    pub(crate) fn finish_removals(&mut self) -> bool {
+        let count = self.removals.len();
+        if count > 0 {
+            (self.removals).retain(|_, entry| !self.gate.is_released(*entry));
+        }
+        self.removals.len() < count
+    }
+
+    /// Makes the next entry start a replica of `key`, and holds the unit's output until its commit.
+    pub(crate) fn protect(&mut self, key: ConnectionKey, protection: &mut Option<Box<Protection>>) {
+        self.protected_count += usize::from(protection.is_none());
+        let protection = protection.get_or_insert_default();
+        protection.request_start();
+        protection.required_entry = self.list_unit(key, protection);
+    }
+
+    /// Protects a unit that starts to run on this worker: at once, unless it must wait for its enrollment.
+    #[inline]
+    pub(crate) fn add_unit(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        protection: &mut Option<Box<Protection>>,
+    ) {
+        if self.is_open && !self.enrollment.defer_unit(now, key) {
+            self.protect(key, protection);
+        }
+    }
+
+    /// Removes a unit that has ended or is frozen. Its output waits for that entry.
+    #[inline]
+    pub(crate) fn remove_unit(
+        &mut self,
+        key: ConnectionKey,
+        protection: &mut Option<Box<Protection>>,
+    ) {
+        if protection.take().is_some() {
+            self.protected_count -= 1;
+            self.removed_keys.push(key);
+            self.removals.insert(key, self.get_next_entry());
+        }
+    }
+
+    /// Whether the standby may still have a replica of `key`, which [`Self::remove_unit`] has removed.
+    #[inline]
+    pub(crate) fn is_removal_pending(&self, key: ConnectionKey) -> bool {
+        !self.removals.is_empty() && self.removals.contains_key(&key)
+    }
+
+    pub(crate) fn list_pending_removals(&self) -> impl Iterator<Item = ConnectionKey> {
+        self.removals.keys().copied()
+    }
+
+    pub(crate) fn mark_replaced(&mut self, key: ConnectionKey) {
+        self.replaced_keys.insert(key);
+    }
+
+    #[inline]
+    pub(crate) fn is_replaced(&self, key: ConnectionKey) -> bool {
+        !self.replaced_keys.is_empty() && self.replaced_keys.contains(&key)
+    }
+
+    pub(crate) fn take_replaced(&mut self, key: ConnectionKey) -> bool {
+        self.is_replaced(key) && self.replaced_keys.remove(&key)
+    }
+
+    /// Adds the unit `key` to the next entry, and returns that entry's number.
+    #[inline]
+    pub(crate) fn list_unit(
+        &mut self,
+        key: ConnectionKey,
+        protection: &mut Protection,
+    ) -> EntryNumber {
+        if !std::mem::replace(&mut protection.is_listed, true) {
+            protection.transport.prefetch();
+            self.changed_keys.push(key);
+        }
+        self.get_next_entry()
+    }
+
+    /// Notes that the application may have changed the state or the timer of the unit `key`.
+    #[inline]
+    pub(crate) fn record_state_change(&mut self, key: ConnectionKey, protection: &mut Protection) {
+        protection.is_state_changed = true;
+        protection.required_entry = self.list_unit(key, protection);
+    }
+
+    /// Notes the durable changes of `connection`, and renews its reservation early. Returns the
+    /// entry that its packets so far must wait for, unless they may leave now.
+    #[inline]
+    pub(crate) fn check_connection(
+        &mut self,
+        key: ConnectionKey,
+        protection: Option<&mut Protection>,
+        connection: &Connection,
+    ) -> Option<EntryNumber> {
+        let Some(protection) = protection else {
+            return (self.is_removal_pending(key)).then(|| self.removals[&key]);
+        };
+        let numbers = connection.get_packet_numbers();
+        if connection.has_durable_change(&protection.transport)
+            || !numbers.is_reserved_by(protection.logged_numbers)
+        {
+            protection.required_entry = self.list_unit(key, protection);
+        } else if numbers.needs_renewal_of(protection.logged_numbers) {
+            self.list_unit(key, protection);
+        }
+        if self.gate.is_released(protection.logged_entry) {
+            protection.committed_numbers = protection.logged_numbers;
+        } else if !numbers.is_reserved_by(protection.committed_numbers) {
+            protection.required_entry = protection.required_entry.max(protection.logged_entry);
+        }
+        Some(protection.required_entry).filter(|&entry| !self.gate.is_released(entry))
+    }
+
+    /// Holds `effect` until the commit of all changes so far.
+    pub(crate) fn hold_effect(&mut self, effect: Effect) {
+        let entry = self.written_entry + u64::from(self.has_changes());
+        self.gate.hold_effect(entry, effect);
+    }
+}

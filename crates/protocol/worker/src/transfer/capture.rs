@@ -1,0 +1,286 @@
+//! Writes the entries of the replication log: a consistent cut of the units that have changed.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use quic_handoff_application::{Application, Group};
+use quic_handoff_routing::IngressId;
+use quic_handoff_snapshot::{
+    self as snapshot, Bundle, LOG_FORMAT_VERSION, RecordKind, append_record, bundle_header::Content,
+};
+use quic_handoff_transport::PacketNumbers;
+use quic_handoff_types::{ConnectionKey, SecretBytes};
+
+use super::delta::{StateSource, append_delayed_close, append_state, append_unit_fields};
+use super::{WorkerHost, build_snapshot};
+use crate::connections::{ApplicationSession, Metadata, Slot};
+use crate::output::Output;
+use crate::replication::EntryNumber;
+
+/// Bounds the time that an entry waits for groups whose callbacks keep causing requests.
+const MAX_REQUEST_ROUNDS: usize = 128;
+
+struct ConnectionState<'a, A: Application>(&'a A, &'a mut A::State);
+
+impl<A: Application> StateSource for ConnectionState<'_, A> {
+    fn checkpoint(&self, output: &mut Vec<u8>) {
+        self.0.checkpoint(self.1, output);
+    }
+
+    fn save_changes(&mut self, output: &mut Vec<u8>) -> bool {
+        self.0.save_changes(self.1, output)
+    }
+}
+
+impl<State> StateSource for Box<dyn Group<State>> {
+    fn checkpoint(&self, output: &mut Vec<u8>) {
+        Group::checkpoint(&**self, output);
+    }
+
+    fn save_changes(&mut self, output: &mut Vec<u8>) -> bool {
+        Group::save_changes(&mut **self, output)
+    }
+}
+
+impl<A: Application, O: Output> WorkerHost<'_, A, O> {
+    /// Starts to protect the worker's connections and groups, if the application supports that.
+    pub(crate) fn open_log(&mut self) {
+        if self.core.application.supports_replication() {
+            self.core.log.open();
+            self.restart_enrollment();
+        }
+    }
+
+    /// Queues every unit, so that later entries write it whole. Protected units stay protected.
+    pub(crate) fn restart_enrollment(&mut self) {
+        if !self.core.log.is_open() {
+            return;
+        }
+        let enrollment = &mut self.core.log.enrollment;
+        enrollment.clear();
+        // A member enters the log with its group.
+        let connections = (self.core.table.iter().map(|(_, entry)| entry.metadata.key))
+            .filter(|&key| self.groups.find_group(key).is_none());
+        for key in self.groups.list_running_groups().chain(connections) {
+            enrollment.push_unit(self.now, key);
+        }
+    }
+
+    /// Appends the next entry to `entry`, and returns its number. It has all changes, and then
+    /// enrolls units until they have added `enrollment_budget` bytes.
+    pub(crate) fn write_entry(
+        &mut self,
+        enrollment_budget: usize,
+        entry: &mut Vec<u8>,
+    ) -> EntryNumber {
+        entry.push(LOG_FORMAT_VERSION);
+        self.write_changes(entry);
+        let max_length = entry.len().saturating_add(enrollment_budget);
+        while entry.len() < max_length
+            && let Some(key) = self.core.log.enrollment.pop_unit(self.now)
+        {
+            if self.groups.find_group(key).is_none() {
+                self.protect_unit(key);
+                for member in self.groups.get_members(key).to_vec() {
+                    self.protect_unit(member);
+                }
+                self.write_changes(entry);
+            }
+        }
+        self.core.log.finish_entry()
+    }
+
+    /// Releases the output of the entries up to `number`, which the standby has.
+    pub(crate) fn commit_entries(&mut self, number: EntryNumber) {
+        self.core.log.record_commit(number);
+        self.core.release_output(self.now, self.output);
+    }
+
+    /// Continues without a standby, which can no longer take over. All held output leaves.
+    pub(crate) fn close_log(&mut self) {
+        let keys = self.core.table.iter().map(|(_, entry)| entry.metadata.key);
+        for key in Vec::from_iter(keys.chain(self.groups.list_running_groups())) {
+            if let Some(metadata) = self.find_running_unit(key) {
+                metadata.protection = None;
+            }
+        }
+        self.core.log.close();
+        self.core.release_output(self.now, self.output);
+        self.core.mark_released_output(self.now, self.output);
+    }
+
+    /// The metadata of the running group or established connection `key`.
+    pub(super) fn find_running_unit(&mut self, key: ConnectionKey) -> Option<&mut Metadata> {
+        let Some(slot) = self.core.table.find_by_key(key) else {
+            return Some(self.groups.get_running_group(key)?.metadata);
+        };
+        let (metadata, _, session) = self.core.table.get_running(slot)?;
+        matches!(session, ApplicationSession::Established(_)).then_some(metadata)
+    }
+
+    /// Makes this entry start the replica of `key`, if that unit runs.
+    fn protect_unit(&mut self, key: ConnectionKey) {
+        if let Some(metadata) = self.find_running_unit(key) {
+            let mut protection = metadata.protection.take();
+            self.core.log.protect(key, &mut protection);
+            if let Some(metadata) = self.find_running_unit(key) {
+                metadata.protection = protection;
+            }
+        }
+    }
+
+    /// A replica of a group must have all its members, and one of a member its group.
+    fn protect_related_unit(&mut self, key: ConnectionKey) {
+        if (self.find_running_unit(key)).is_some_and(|it| it.protection.is_none()) {
+            self.protect_unit(key);
+        }
+    }
+
+    #[inline]
+    fn write_changes(&mut self, entry: &mut Vec<u8>) {
+        loop {
+            // A member's state shows its requests as made, so its group must have handled them.
+            for _ in 0..MAX_REQUEST_ROUNDS {
+                if self.core.requests.is_empty() {
+                    break;
+                }
+                self.groups.handle_requests(self.core, self.now);
+            }
+            let log = &mut self.core.log;
+            for key in log.removed_keys.drain(..) {
+                append_record(entry, RecordKind::Remove, key, |_| {});
+            }
+            if log.changed_keys.is_empty() {
+                return;
+            }
+            let mut keys = std::mem::take(&mut log.changed_keys);
+            for key in keys.drain(..) {
+                self.write_unit(key, entry);
+            }
+            if self.core.log.changed_keys.is_empty() {
+                self.core.log.changed_keys = keys;
+            }
+        }
+    }
+
+    #[inline]
+    fn write_unit(&mut self, key: ConnectionKey, entry: &mut Vec<u8>) {
+        let (slot, length) = (self.core.table.find_by_key(key), entry.len());
+        let result = catch_unwind(AssertUnwindSafe(|| match slot {
+            Some(slot) => self.write_connection(slot, entry),
+            None => self.write_group(key, entry),
+        }));
+        if result.is_err() {
+            entry.truncate(length);
+            match slot {
+                Some(slot) => self.core.close_after_panic(self.now, slot),
+                None => self.groups.end_after_panic(self.core, self.now, key),
+            }
+        }
+    }
+
+    #[inline]
+    fn write_connection(&mut self, slot: Slot, entry: &mut Vec<u8>) {
+        let (now, core) = (self.now, &mut *self.core);
+        let Some((metadata, connection, ApplicationSession::Established(state))) =
+            core.table.get_running(slot)
+        else {
+            return;
+        };
+        let Some(mut protection) = metadata.protection.take_if(|it| it.is_listed) else {
+            return;
+        };
+        let (key, start) = (metadata.key, entry.len());
+        let is_start = protection.begin_records();
+        let needs_base = is_start
+            || protection.is_membership_changed
+            || connection.needs_base(&protection.transport);
+        if needs_base {
+            let transport = connection.capture_base(now, &mut protection.transport);
+            let mut base = build_snapshot(now, &self.transfers.descriptor, metadata, transport);
+            let ingress = (metadata.reply_route).get_ingress(connection.client_address());
+            base.ingress = ingress.map_or(0, IngressId::to_bits);
+            base.owners = self.transfers.owner_history.list_owners(key);
+            let mut base = base.encode();
+            if let Some(join) = self.groups.save_join(now, key) {
+                base = Bundle::encode(join, &[(key.to_bits(), &base)]);
+            }
+            append_base(entry, is_start, key, &base);
+            // It may continue on the standby after it has ended here, so its IDs must never be reset.
+            core.transport.issuer.0.start_generation();
+        }
+        let takeovers = is_start.then(|| core.log.enrollment.get_takeover_ages(key));
+        let changes = (is_start, protection.is_state_changed);
+        let (scratch, source) = (
+            &mut self.transfers.state_buffer,
+            &mut ConnectionState(&core.application, state),
+        );
+        let delayed_close = metadata.get_delayed_close().cloned();
+        append_record(entry, RecordKind::Delta, key, |output| {
+            append_unit_fields(output, now, metadata, &mut protection, takeovers);
+            // After a panic of the application, the protection must be there to be removed.
+            let protection = metadata.protection.insert(protection);
+            append_state(output, scratch, source, changes);
+            append_delayed_close(output, delayed_close.as_ref());
+            connection.write_delta(&mut protection.transport, output);
+            let numbers = connection.get_packet_numbers();
+            protection.finish_records(core.log.get_next_entry(), output.len() - start, numbers);
+        });
+        if needs_base && let Some(group) = self.groups.find_group(key) {
+            self.protect_related_unit(group);
+        }
+    }
+
+    fn write_group(&mut self, key: ConnectionKey, entry: &mut Vec<u8>) {
+        let Some(running) = self.groups.get_running_group(key) else {
+            return;
+        };
+        let metadata = running.metadata;
+        let Some(mut protection) = metadata.protection.take_if(|it| it.is_listed) else {
+            return;
+        };
+        let (log, descriptor, start) = (&self.core.log, &self.transfers.descriptor, entry.len());
+        let is_start = protection.begin_records();
+        let mut members = Vec::new();
+        if is_start || protection.is_membership_changed {
+            members = running.members.to_vec();
+            let content = Content::Group(snapshot::Group {
+                name: running.name.to_owned(),
+                nonce: running.nonce,
+                epoch: metadata.epoch,
+                copy_id: 0,
+                application: Some(snapshot::Application {
+                    name: descriptor.name.clone(),
+                    version: descriptor.state_version,
+                    ..snapshot::Application::default()
+                }),
+            });
+            let parts = Vec::from_iter(members.iter().map(|member| (member.to_bits(), &[][..])));
+            append_base(entry, is_start, key, &Bundle::encode(content, &parts));
+        }
+        let takeovers = is_start.then(|| log.enrollment.get_takeover_ages(key));
+        let changes = (is_start, protection.is_state_changed);
+        append_record(entry, RecordKind::Delta, key, |output| {
+            append_unit_fields(output, self.now, metadata, &mut protection, takeovers);
+            let protection = metadata.protection.insert(protection);
+            append_state(
+                output,
+                &mut self.transfers.state_buffer,
+                running.group,
+                changes,
+            );
+            let length = output.len() - start;
+            protection.finish_records(log.get_next_entry(), length, PacketNumbers::default());
+        });
+        for member in members {
+            self.protect_related_unit(member);
+        }
+    }
+}
+
+fn append_base(entry: &mut Vec<u8>, is_start: bool, key: ConnectionKey, base: &SecretBytes) {
+    let kind = match is_start {
+        true => RecordKind::Start,
+        false => RecordKind::Base,
+    };
+    append_record(entry, kind, key, |output| output.extend_from_slice(base));
+}
