@@ -1,0 +1,5 @@
+//! Runs asynchronous servers on production workers, in virtual time.
+
+mod groups;
+mod requests;
+mod support;
