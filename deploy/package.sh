@@ -20,7 +20,7 @@ install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service dep
 install -D -m 644 deploy/systemd/sysusers.conf "$root/usr/lib/sysusers.d/quic-handoff.conf"
 install -D -m 644 deploy/systemd/sysctl.conf "$root/usr/lib/sysctl.d/60-quic-handoff.conf"
 install -D -m 644 -t "$root/usr/share/doc/quic-handoff" ./*.md LICENSE-* deploy/grafana-dashboard.json \
-    deploy/prometheus/alerts.yml
+    deploy/prometheus/alerts.yml deploy/systemd/own-program.conf
 cp -R docs "$root/usr/share/doc/quic-handoff"
 for role in node router connector; do
     install -D deploy/systemd/needrestart.sh "$root/etc/needrestart/restart.d/quic-handoff-$role.service"

@@ -108,7 +108,7 @@ fn open_history(settings: &TestSettings) -> Result<ApplicationHistory, Applicati
     Ok(ApplicationHistory::from_writer(writer.into_buffered()))
 }
 
-fn start_process<A: Application>(
+pub fn start_process<A: Application>(
     config_path: &Path,
     takes_over: bool,
     create_application: impl Fn(WorkerContext) -> Result<A, ApplicationError> + Send + Sync + 'static,

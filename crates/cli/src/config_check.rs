@@ -12,6 +12,7 @@ use quic_handoff_gateway::ConnectorConfig;
 
 use crate::application::BuiltinApplication;
 use crate::output::{format_list, print_outcome};
+use crate::program::Program;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -32,10 +33,10 @@ pub enum Command {
     },
 }
 
-pub fn run_config(command: Command) -> Result<()> {
+pub fn run_config(command: Command, program: &Program<'_>) -> Result<()> {
     match command {
         Command::Check { config } => {
-            print_outcome(format_args!("valid: {}", check_config(&config)?))
+            print_outcome(format_args!("valid: {}", check_config(&config, program)?))
         }
         Command::Export { config, directory } => export_files(&config, &directory)?,
     }
@@ -53,16 +54,16 @@ fn export_files(path: &Path, directory: &Path) -> Result<()> {
 }
 
 /// Returns a description of the file.
-fn check_config(path: &Path) -> Result<String> {
+fn check_config(path: &Path, program: &Program<'_>) -> Result<String> {
     let name_key = |key| format!("{}: key {key}", path.display());
     let describe_expiry =
         |time: SystemTime| format!("first certificate expiry {}", format_rfc3339_seconds(time));
     Ok(match AnyConfig::load(path)? {
         AnyConfig::Node(config) => {
             let mut application = config.application.name.clone();
-            if BuiltinApplication::NAMES.contains(&application.as_str()) {
+            if program.builtin_names.contains(&application.as_str()) {
                 BuiltinApplication::parse(&config, path)?;
-            } else {
+            } else if !program.builtin_names.is_empty() {
                 application = format!(
                     "{application:?} (not one of the built-in applications {}; its own program checks application.settings)",
                     format_list(BuiltinApplication::NAMES)

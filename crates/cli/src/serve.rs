@@ -7,11 +7,10 @@ use quic_handoff_config::{NodeConfig, RouterConfig};
 
 use quic_handoff_gateway::{ConnectorConfig, connector};
 
-use crate::allocator::start_purge_thread;
-use crate::application::BuiltinApplication;
 use crate::drain::EXIT_LOST;
 use crate::logging::LogOptions;
 use crate::output::print_progress;
+use crate::program::Program;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,20 +54,16 @@ pub fn exit_process(result: Result<()>) -> ! {
     signal_hook::low_level::exit(status.into())
 }
 
-pub fn run_node(arguments: &Arguments) -> Result<()> {
+pub fn run_node(arguments: &Arguments, program: Program<'_>) -> Result<()> {
     arguments.log_options.install_subscriber()?;
-    start_purge_thread()?;
+    (program.prepare_process)()?;
     let config = NodeConfig::load(&arguments.config)?;
-    BuiltinApplication::parse(&config, &arguments.config)?.run_node(
-        &config,
-        &arguments.config,
-        arguments.take_over,
-    )
+    (program.run_node)(&config, &arguments.config, arguments.take_over)
 }
 
-pub fn run_connector(arguments: &ConnectorArguments) -> Result<()> {
+pub fn run_connector(arguments: &ConnectorArguments, program: Program<'_>) -> Result<()> {
     arguments.common.log_options.install_subscriber()?;
-    start_purge_thread()?;
+    (program.prepare_process)()?;
     let config = ConnectorConfig::load(&arguments.common.config)?;
     if arguments.common.take_over {
         connector::take_over_connector(&config, arguments.inherit_log)
@@ -77,9 +72,9 @@ pub fn run_connector(arguments: &ConnectorArguments) -> Result<()> {
     }
 }
 
-pub fn run_router(arguments: &Arguments) -> Result<()> {
+pub fn run_router(arguments: &Arguments, program: Program<'_>) -> Result<()> {
     arguments.log_options.install_subscriber()?;
-    start_purge_thread()?;
+    (program.prepare_process)()?;
     let config = RouterConfig::load(&arguments.config)?;
     match arguments.take_over {
         true => quic_handoff_router::take_over_router(&config),

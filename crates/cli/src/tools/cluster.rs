@@ -47,23 +47,22 @@ pub struct UpArguments {
     /// How late routers apply membership changes
     #[arg(long, value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..=30_000))]
     routing_lag_ms: u64,
-    /// The application that nodes run
-    #[arg(
-        long,
-        value_name = "NAME",
-        default_value = "probe",
-        requires_if("gateway", "backends")
-    )]
-    application: String,
+    /// The application that nodes run [default: the file name of --program, or else probe]
+    #[arg(long, value_name = "NAME", requires_if("gateway", "backends"))]
+    application: Option<String>,
+    /// Run each node as `FILE node --config NODE_FILE`, for a program with its own application
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
     #[command(flatten)]
     backends: Backends,
 }
 
 pub fn run_cluster(command: Command) -> Result<()> {
     let Command::Up(arguments) = command;
-    arguments
-        .backends
-        .check_application(&arguments.application)?;
+    let program = (arguments.program.as_deref().map(std::path::absolute)).transpose()?;
+    let program_name = (program.as_ref()).and_then(|path| path.file_name()?.to_str());
+    let application = (arguments.application).unwrap_or(program_name.unwrap_or("probe").into());
+    arguments.backends.check_application(&application)?;
     let _lock = lock_directory(&arguments.directory)?;
     let description_path = arguments.directory.join(ClusterDescription::FILE_NAME);
     // A script must not mistake an earlier cluster's file for this one's.
@@ -77,7 +76,7 @@ pub fn run_cluster(command: Command) -> Result<()> {
         workers: arguments.workers.unwrap_or(default_workers),
         router_workers: arguments.router_workers.unwrap_or(default_workers),
         routing_lag: Duration::from_millis(arguments.routing_lag_ms),
-        application: arguments.application,
+        application,
         ..ClusterOptions::new(
             std::env::current_exe()?,
             &arguments.directory,
@@ -91,7 +90,12 @@ pub fn run_cluster(command: Command) -> Result<()> {
             LocalConnector::start_with(&mut layout, &addresses, 1, create_settings)
         })
         .transpose()?;
-    let mut cluster = Cluster::launch(layout)?;
+    let mut cluster = Cluster::prepare(layout)?;
+    if let Some(program) = &program {
+        (cluster.nodes.iter_mut()).for_each(|node| node.binary = program.clone());
+    }
+    cluster.start_members()?;
+    cluster.wait_until_serving()?;
 
     // Until here a signal ends this process at once, and the kernel ends its children.
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;

@@ -1,6 +1,7 @@
-//! The `quic-handoff` program. Each module implements one command or a few related ones.
+//! The commands of the `quic-handoff` program. [`run_program`] gives them to a program whose nodes run
+//! its own application.
 
-mod allocator;
+// Each module implements one command or a few related ones.
 mod application;
 mod config_check;
 mod connection;
@@ -16,6 +17,7 @@ mod logging;
 mod missing_nodes;
 mod node_control;
 mod output;
+mod program;
 mod rebalance;
 mod rollout;
 mod serve;
@@ -31,6 +33,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
+pub use crate::program::{run_builtin_program, run_program, run_program_with_config};
+
+use crate::program::Program;
 use crate::site::NodeSelection;
 
 /// Moves live QUIC connections between machines, so that a server can be drained and stopped.
@@ -102,21 +107,23 @@ enum Command {
     },
 }
 
-fn main() -> ExitCode {
-    run_command(Arguments::parse().command).unwrap_or_else(|error| {
+fn run_command_line(program: Program<'_>) -> ExitCode {
+    run_command(Arguments::parse().command, program).unwrap_or_else(|error| {
         output::print_progress(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
 }
 
-fn run_command(command: Command) -> Result<ExitCode> {
+fn run_command(command: Command, program: Program<'_>) -> Result<ExitCode> {
     match command {
         #[cfg(feature = "tools")]
         Command::Tool(command) => return tools::run_tool(command),
         Command::Init(arguments) => init::run_init(arguments)?,
-        Command::Node(arguments) => serve::exit_process(serve::run_node(&arguments)),
-        Command::Router(arguments) => serve::exit_process(serve::run_router(&arguments)),
-        Command::Connector(arguments) => serve::exit_process(serve::run_connector(&arguments)),
+        Command::Node(arguments) => serve::exit_process(serve::run_node(&arguments, program)),
+        Command::Router(arguments) => serve::exit_process(serve::run_router(&arguments, program)),
+        Command::Connector(arguments) => {
+            serve::exit_process(serve::run_connector(&arguments, program))
+        }
         Command::Upgrade(arguments) => return upgrade::run_upgrade(&arguments),
         Command::WatchUpgrade(arguments) => return supervision::run_watcher(&arguments),
         Command::Drain(arguments) => return drain::run_drain(&arguments),
@@ -132,7 +139,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Reload(selection) => node_control::run_reload(&selection)?,
         Command::Keys(arguments) => keys::run_keys(&arguments)?,
         Command::Certificate(command) => init::run_certificate(command)?,
-        Command::Config(command) => config_check::run_config(command)?,
+        Command::Config(command) => config_check::run_config(command, &program)?,
         Command::Completions { shell } => print_completions(shell)?,
     }
     Ok(ExitCode::SUCCESS)
