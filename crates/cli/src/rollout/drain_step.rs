@@ -9,6 +9,7 @@ use quic_handoff_admin::{
 
 use super::hold::{Withdrawal, identify_finished_drain, is_held};
 use super::patch::{NodePatch, Outcome, POLL_INTERVAL};
+use super::report::describe_losses;
 use super::schedule::Schedule;
 use super::session::{Probe, Session};
 use crate::output::print_progress;
@@ -48,9 +49,9 @@ impl NodePatch<'_> {
             record.withdrawal = Some(withdrawal);
         })?;
         let mut drain = self.run_drain(session, status)?;
+        let new_status = session.get_status();
         self.judge_failed_targets(&mut drain);
         self.record_drain(&drain);
-        let new_status = session.get_status();
         self.update_record(|record| {
             record.draining_incarnation = None;
             record.withdrawal = Some(match &new_status {
@@ -100,7 +101,7 @@ impl NodePatch<'_> {
             {
                 if Instant::now() >= deadline {
                     executor.monitor.check_patched_node(executor, target);
-                    if let Some(failure) = executor.ledger.lock_entries().report.failures.last() {
+                    if let Some(failure) = executor.ledger.get_stop_reason() {
                         bail!("not drained, because {failure}");
                     }
                     break;
@@ -156,15 +157,19 @@ impl NodePatch<'_> {
         if !(executor.ledger.lock_entries().state.nodes).contains_key(&target.server_id) {
             return false;
         }
+        let has_machine_failed =
+            || (executor.machine_failures).excuse_lost_process(executor, target.server_id, false);
         target.reason = match self.probe_node(executor.ledger.get_node(target.server_id)) {
             Probe::Answering(_, status) if status.uptime_ms as f64 > drain_ms => {
                 "it was silent for a time, and answers again"
             }
-            Probe::Answering(..) => return false,
+            Probe::Answering(..) if !has_machine_failed() => return false,
+            Probe::Answering(..) => "its machine has restarted",
             _ if executor.monitor.has_stopped(executor, target.server_id) => {
                 "it has drained and stopped"
             }
             Probe::Silent(_) => "it does not answer",
+            Probe::Down(_) if has_machine_failed() => "its machine has failed",
             Probe::Down(_) => return false,
         }
         .into();
@@ -214,8 +219,8 @@ impl NodePatch<'_> {
             ),
             (Some(_), Some(drain)) if drain.phase.is_finished() => {
                 let mut drain = drain.clone();
-                self.judge_failed_targets(&mut drain);
-                self.record_drain(&drain);
+self.judge_failed_targets(&mut drain);
+self.record_drain(&drain);
             }
             _ => return Ok(()),
         }
@@ -232,11 +237,24 @@ impl NodePatch<'_> {
         })
     }
 
-    /// Losses stop the rollout. The node is empty, so it is still patched.
+    /// Losses stop the rollout, unless absent targets explain them. The node is empty, so it is still
+    /// patched.
     pub fn record_drain(&self, drain: &DrainProgress) {
-        let server_id = self.node.server_id;
+        let (executor, server_id) = (self.executor, self.node.server_id);
         print_progress(format_args!("node {server_id}: {drain}"));
-        (self.executor.ledger.lock_entries().report).add_drain(server_id, drain);
+        executor.ledger.lock_entries().report.add_drain(drain);
+        if !drain.has_losses() {
+            return;
+        }
+        let failure = describe_losses(server_id, drain);
+        if drain.failed_targets.is_empty() {
+            return executor.ledger.record_failure(failure);
+        }
+        // A failed target without an excuse has stopped the rollout.
+        executor.ledger.record_tolerated_failure(failure);
+        if drain.lost + drain.lost_groups == 0 && !drain.has_unknown_losses {
+            (executor.machine_failures).add_unresolved_drain(server_id, drain.clone());
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use quic_handoff_types::ServerId;
 use super::Arguments;
 use super::handshakes::Roots;
 use super::ledger::{Ledger, lock_mutex};
+use super::machine_failures::MachineFailures;
 use super::monitor::{MONITOR_INTERVAL, Monitor};
 use super::patch::{NodePatch, Outcome};
 use super::report::Report;
@@ -28,6 +29,7 @@ pub struct Executor<'a> {
     pub site: &'a Site,
     pub ledger: Ledger<'a>,
     pub monitor: Monitor,
+    pub machine_failures: MachineFailures,
     /// The release of the nodes that an earlier run has patched.
     pub earlier_release: Option<String>,
     pub silence_timeout: Duration,
@@ -61,6 +63,7 @@ impl<'a> Executor<'a> {
             earlier_release: state.release.clone(),
             ledger: Ledger::new(state_path, state, queue),
             monitor: Monitor::new(members),
+            machine_failures: MachineFailures::default(),
             silence_timeout: SILENCE_TIMEOUT.min(arguments.restart_timeout),
             roots,
             schedule: Mutex::new(schedule),
@@ -75,7 +78,8 @@ impl<'a> Executor<'a> {
             scope.spawn(move || self.monitor.watch_site(self, &stop_receiver));
             self.run_schedule();
             drop(stop_sender);
-            if !self.ledger.has_failure() {
+            self.machine_failures.resolve_drains(self);
+            if self.ledger.get_stop_reason().is_none() {
                 self.monitor.check_all_patched_nodes(self);
             }
         });
@@ -102,7 +106,7 @@ impl<'a> Executor<'a> {
     fn run_schedule(&self) {
         let (sender, receiver) = mpsc::channel();
         std::thread::scope(|scope| {
-            while !self.ledger.has_failure() {
+            while self.ledger.get_stop_reason().is_none() {
                 let serving_nodes = self.monitor.list_serving_nodes();
                 let step = (self.lock_schedule()).take_step(|id| serving_nodes.contains(&id));
                 match step {
@@ -144,7 +148,7 @@ impl<'a> Executor<'a> {
             Ok(Outcome::Unreachable(error)) => defer(format!("{error:#}")),
             Ok(Outcome::Stopped) => {
                 self.record_stop(server_id);
-                Completion::Dropped
+                Completion::Deferred
             }
             Err(error) => {
                 (self.ledger).record_failure(format!("node {server_id}: {error:#}"));

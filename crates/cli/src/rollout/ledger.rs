@@ -22,6 +22,8 @@ pub struct Entries {
     pub state: RolloutState,
     pub report: Report,
     version: u64,
+    /// The first failure that has stopped the rollout.
+    stop_reason: Option<String>,
 }
 
 impl<'a> Ledger<'a> {
@@ -39,6 +41,7 @@ impl<'a> Ledger<'a> {
             path,
             entries: Mutex::new(Entries {
                 state,
+                stop_reason: report.failures.first().cloned(),
                 report,
                 version: 0,
             }),
@@ -57,6 +60,12 @@ impl<'a> Ledger<'a> {
     pub fn get_node(&self, server_id: ServerId) -> NodeAddress {
         let address = self.get_record(server_id).address;
         NodeAddress { server_id, address }
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeAddress> {
+        (self.lock_entries().state.nodes.iter())
+            .map(|(&server_id, &NodeRecord { address, .. })| NodeAddress { server_id, address })
+            .collect()
     }
 
     /// Returns once the change is on disk. One write serves all threads that wait meanwhile.
@@ -82,6 +91,12 @@ impl<'a> Ledger<'a> {
 
     /// Stops the rollout: nodes in progress are finished, and no other is started.
     pub fn record_failure(&self, failure: String) {
+        (self.lock_entries().stop_reason).get_or_insert_with(|| failure.clone());
+        self.record_tolerated_failure(failure);
+    }
+
+    /// The rollout continues, and reports `failure` at its end.
+    pub fn record_tolerated_failure(&self, failure: String) {
         let failures = &mut self.lock_entries().report.failures;
         if !failures.contains(&failure) {
             print_progress(&failure);
@@ -89,8 +104,8 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    pub fn has_failure(&self) -> bool {
-        !self.lock_entries().report.failures.is_empty()
+    pub fn get_stop_reason(&self) -> Option<String> {
+        self.lock_entries().stop_reason.clone()
     }
 
     /// Saves the state without the results, which the caller must then print.

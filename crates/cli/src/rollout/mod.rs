@@ -6,6 +6,7 @@ mod handshakes;
 mod hold;
 mod in_place;
 mod ledger;
+mod machine_failures;
 mod monitor;
 mod patch;
 mod report;

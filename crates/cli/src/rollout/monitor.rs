@@ -128,7 +128,8 @@ impl Monitor {
                 scope.spawn(move || self.check_patched_node(executor, server_id));
             }
         });
-        self.report_silent_nodes(executor, 1, Duration::ZERO);
+        let silent_ids = self.lock_view().list_silent_nodes(Duration::ZERO);
+        report_silent_nodes(executor, silent_ids);
     }
 
     /// Asks the node itself, because heartbeats may lag. One that has died or restarted stops the
@@ -139,11 +140,21 @@ impl Monitor {
         };
         let node = executor.ledger.get_node(server_id);
         let mut is_silent = false;
+        let has_machine_failed = || {
+            let silent_ids = self.lock_view().list_silent_nodes(Duration::ZERO);
+            let was_silent = silent_ids.contains(&server_id);
+            (executor.machine_failures).excuse_lost_process(executor, server_id, was_silent)
+        };
         match Session::probe_node(executor.site, node, executor.silence_timeout) {
             Probe::Answering(_, status) if status.incarnation != incarnation => {
-                executor.ledger.record_failure(format!(
-                    "patched node {server_id} has restarted since it was patched"
-                ))
+                let failure =
+                    format!("patched node {server_id} has restarted since it was patched");
+                if has_machine_failed() {
+                    executor.ledger.record_tolerated_failure(failure);
+                    self.add_patched_node(server_id, status.incarnation);
+                } else {
+                    executor.ledger.record_failure(failure);
+                }
             }
             Probe::Answering(mut session, status) => {
                 if let Err(error) = check_counters(executor, &mut session, &status) {
@@ -152,9 +163,9 @@ impl Monitor {
                 }
             }
             _ if self.has_stopped(executor, server_id) => self.record_stop(executor, server_id),
-            Probe::Down(error) => (executor.ledger)
+            Probe::Down(error) if !has_machine_failed() => (executor.ledger)
                 .record_failure(format!("patched node {server_id} is down: {error:#}")),
-            Probe::Silent(_) => {
+            Probe::Silent(_) | Probe::Down(_) => {
                 is_silent = true;
                 executor.lock_schedule().avoid_target(server_id);
             }
@@ -184,26 +195,37 @@ impl Monitor {
         }
     }
 
-    /// Silent nodes leave fewer that may be unavailable. The rollout fails if they leave none for long.
+    /// Silent nodes leave fewer that may be unavailable, and none if they are on several machines.
+    /// The rollout fails if they leave none for long.
     fn check_silent_nodes(&self, executor: &Executor) {
-        let silent_count = self.lock_view().list_silent_nodes(Duration::ZERO).len();
-        executor.lock_schedule().silent_count = silent_count;
         let max_unavailable = executor.arguments.max_unavailable.into();
-        self.report_silent_nodes(executor, max_unavailable, executor.silence_timeout);
-    }
-
-    fn report_silent_nodes(&self, executor: &Executor, min_count: usize, min_duration: Duration) {
-        let server_ids = self.lock_view().list_silent_nodes(min_duration);
-        if server_ids.len() >= min_count {
-            executor.ledger.record_failure(format!(
-                "patched node {} is down, paused or cut off: it does not answer",
-                format_list(server_ids)
-            ));
+        let count_unavailable = |server_ids: &[ServerId]| {
+            let nodes = server_ids.iter().map(|&it| executor.ledger.get_node(it));
+            match BTreeSet::from_iter(nodes.map(|node| node.address.ip())).len() {
+                0 | 1 => server_ids.len(),
+                _ => max_unavailable,
+            }
+        };
+        let silent_ids = self.lock_view().list_silent_nodes(Duration::ZERO);
+        let silent_count = count_unavailable(&silent_ids);
+        executor.lock_schedule().silent_count = silent_count;
+        let overdue_ids = self.lock_view().list_silent_nodes(executor.silence_timeout);
+        if count_unavailable(&overdue_ids) >= max_unavailable {
+            report_silent_nodes(executor, overdue_ids);
         }
     }
 
     fn lock_view(&self) -> MutexGuard<'_, View> {
         lock_mutex(&self.view)
+    }
+}
+
+fn report_silent_nodes(executor: &Executor, server_ids: Vec<ServerId>) {
+    if !server_ids.is_empty() {
+        executor.ledger.record_failure(format!(
+            "patched node {} is down, paused or cut off: it does not answer",
+            format_list(server_ids)
+        ));
     }
 }
 

@@ -91,10 +91,31 @@ impl<'a> NodePatch<'a> {
             Err(_) if self.executor.site.connect(self.node).is_err() && self.has_stopped() => {
                 return Ok(Outcome::Stopped);
             }
-            Err(error) => return Err(error),
+            Err(error) => return self.judge_drain_error(error, &session, &status),
         }
         let watcher = HoldWatcher::start(session.into_client(), get_hold_count(&status));
         self.replace_process(Some(&status), Some(&watcher), target_check)
+    }
+
+    /// A node that has failed with its machine gets another turn, after all others.
+    fn judge_drain_error(
+        &self,
+        error: anyhow::Error,
+        session: &Session,
+        old_status: &NodeStatus,
+    ) -> Result<Outcome> {
+        let (executor, server_id) = (self.executor, self.node.server_id);
+        let is_running = (executor.site.connect(self.node))
+            .is_ok_and(|(_, status)| status.incarnation == old_status.incarnation);
+        let failures = &executor.machine_failures;
+        if is_running || !failures.excuse_lost_process(executor, server_id, session.has_timed_out) {
+            return Err(error);
+        }
+        executor.ledger.record_tolerated_failure(format!(
+            "node {server_id}: its machine failed during its drain, so an unknown number of connections may be lost"
+        ));
+        self.update_record(|record| record.draining_incarnation = None)?;
+        Ok(Outcome::Unreachable(error))
     }
 
     pub fn get_record(&self) -> NodeRecord {
@@ -203,6 +224,7 @@ impl<'a> NodePatch<'a> {
         (executor.monitor).add_patched_node(server_id, status.incarnation);
         let report = &mut executor.ledger.lock_entries().report;
         report.patched.push(server_id);
+        report.stopped.retain(|&it| it != server_id);
         report.remaining.retain(|&it| it != server_id);
         let (outcome, text) = match status.state {
             NodeState::Serving => (Outcome::Serving, "serving again".to_owned()),

@@ -35,7 +35,7 @@ impl Report {
         self.remaining.extend(revoked);
     }
 
-    pub fn add_drain(&mut self, source: ServerId, drain: &DrainProgress) {
+    pub fn add_drain(&mut self, drain: &DrainProgress) {
         self.moved += drain.moved;
         self.confirmed += drain.confirmed;
         self.unconfirmed += drain.moved.saturating_sub(drain.confirmed);
@@ -43,13 +43,12 @@ impl Report {
         self.lost += drain.lost;
         self.closed += drain.closed;
         self.max_freeze_ms = self.max_freeze_ms.max(drain.max_freeze_ms);
-        if drain.has_losses() {
-            self.failures.push(format!(
-                "node {source}: {} connections were lost in the drain",
-                drain.lost + drain.unrecovered
-            ));
-        }
     }
+}
+
+pub fn describe_losses(source: ServerId, drain: &DrainProgress) -> String {
+    let lost_count = drain.lost + drain.unrecovered;
+    format!("node {source}: {lost_count} connections were lost in the drain")
 }
 
 impl fmt::Display for Report {

@@ -11,6 +11,8 @@ use quic_handoff_types::ServerId;
 const TARGET_COUNT: usize = 8;
 /// How often one node's drain is started at most.
 const MAX_ATTEMPT_COUNT: u32 = 8;
+/// The site struggles if one in this many drains goes badly. Fewer only show slow machines.
+const TROUBLED_DRAIN_DIVISOR: usize = 4;
 
 pub struct Schedule {
     queue: VecDeque<ServerId>,
@@ -27,6 +29,8 @@ pub struct Schedule {
     /// How many nodes may be in progress now. It halves when the site struggles, and grows by one
     /// with each drain that goes well.
     concurrency: usize,
+    /// Whether each of the latest `concurrency` drains since the halving went well.
+    recent_outcomes: VecDeque<bool>,
     start_count: usize,
     /// The `start_count` at the latest halving. Earlier drains ran under the old load.
     reduction_index: usize,
@@ -60,8 +64,6 @@ pub enum Completion {
     Unfinished,
     /// It was not touched, and may be ready later.
     Deferred,
-    /// It was not touched, and needs no further turn.
-    Dropped,
     /// It is no target, and needs no further turn.
     Ended,
 }
@@ -78,6 +80,7 @@ impl Schedule {
             attempt_counts: BTreeMap::new(),
             max_unavailable,
             concurrency: max_unavailable,
+            recent_outcomes: VecDeque::new(),
             start_count: 0,
             reduction_index: 0,
             silent_count: 0,
@@ -154,9 +157,17 @@ impl Schedule {
             return None;
         }
         let previous = self.concurrency;
+        self.recent_outcomes.push_front(is_calm);
+        self.recent_outcomes.truncate(previous);
+        let troubled_count = self
+            .recent_outcomes
+            .iter()
+            .filter(|is_calm| !**is_calm)
+            .count();
         if is_calm {
             self.concurrency = (previous + 1).min(self.max_unavailable);
-        } else {
+        } else if troubled_count * TROUBLED_DRAIN_DIVISOR >= previous {
+            self.recent_outcomes.clear();
             (self.concurrency, self.reduction_index) = ((previous / 2).max(1), self.start_count);
         }
         (self.concurrency < previous).then_some(self.concurrency)
@@ -181,11 +192,9 @@ impl Schedule {
             Completion::Deferred if self.deferred.insert(server_id) => {
                 self.queue.push_back(server_id)
             }
-            Completion::Deferred | Completion::Dropped | Completion::Ended => {}
+            Completion::Deferred | Completion::Ended => {}
         }
-        if assignment.has_empty_target
-            && matches!(completion, Completion::Deferred | Completion::Dropped)
-        {
+        if assignment.has_empty_target && completion == Completion::Deferred {
             (self.empty_targets).push_front(assignment.preferred_targets[0]);
         }
     }
@@ -250,6 +259,17 @@ mod tests {
             wave.len()
         });
         assert_eq!(wave_sizes, [40, 20, 10, 5, 10, 20, 40]);
+    }
+
+    #[test]
+    fn few_slow_machines_do_not_reduce_the_concurrency() {
+        let mut schedule = create_schedule(400, 40);
+        for _ in 0..10 {
+            let wave = start_wave(&mut schedule);
+            assert_eq!(wave.len(), 40);
+            finish_wave(&mut schedule, &wave[..37], true);
+            finish_wave(&mut schedule, &wave[37..], false);
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 pub mod handshakes;
 mod holds;
 mod interruptions;
+mod machine_failures;
 mod slow_sites;
 mod target_checks;
 
