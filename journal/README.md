@@ -34,6 +34,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Overload and large sites
 
 - [A site that lost packets for a second never recovered](overload-collapse.md)
+- [400 nodes and 6 million connections on separate machines](fleet-runs.md)
 - [Membership under loss](membership-under-loss.md)
 - [Handshake storms](handshake-storms.md)
 - [Thousands of joins of one room](join-storm.md)

@@ -5,3 +5,41 @@
 0.1.1 collapsed at this size. [The amplifiers that were found](overload-collapse.md) were removed on one machine and in the simulator, and 400 loaded nodes do not fit on one machine.
 Does the site now stay stable with 6 million connections, does `rollout --max-unavailable 40` patch it without a loss, and where does its time go? Only the failed runs' own shape can answer that:
 160 machines of 4 vCPUs, of which 80 run five nodes each, and 80 a router and 75,000 clients each.
+
+[The scripts](../tests/fleet/README.md) use the failed runs' settings and workload. The machines are joined by software tunnels, with round trips of 3 to 8 ms, and of 30 to 100 ms on a few
+whose hosts are busy. Each run below is a single one.
+
+## Run 1: `6059b69f`
+
+**The site did not collapse. All 400 nodes were patched, and none of the 6,000,000 connections was lost.** It took 100.6 s, against a target of 54 s and a limit of 27 s, and 14 drains took over 10 s.
+
+| Measure | Result |
+|---|---|
+| Drains ended: half, 90%, last | 43, 81, 97 s after the first began |
+| One drain: median, 90%, slowest | 5.0, 7.2, 22.2 s |
+| One node's turn, medians | 0.27 s of checks, 4.44 s of moves, 0.45 s until safe to stop, 1.32 s down, 0.68 s to join, 0.22 s of checks |
+| Node machines during the rollout | 41% idle, 12% stolen, 18% the five nodes, 28% the tunnels and the rest |
+| Datagrams of a node machine each second: before, during | 10,040; 11,700 to 12,400 (0.1.1: 13,000; 86,000) |
+| A request's delay: median, slowest 1%, 0.1% | 4.8, 110, 2,023 ms. The generators' lag was 0.3, 12 and 191 ms |
+| Largest delay in 20 s, of the median generator: before, during | 265 ms; 211 to 1,480 ms |
+
+The machines mostly waited. A source moved 3,700 connections a second with only 33 frozen on average, because its limit of 128 counted connections that waited for credit, were frozen or were in doubt,
+which is three round trips. The last ones were last for three reasons:
+
+- **Slow machines.** With round trips of 60 ms, the READY timeout of at most 100 ms aborted up to 1,319 attempts of one drain.
+- **One slow router.** While it dropped packets for 15 s, every drain took 11 to 15 s, and moved 30 to 60 silent clients back, although no target was at fault.
+- **The rollout** halved its concurrency twice, each time for one slow drain of 40. It now takes a quarter of the latest drains.
+
+## Run 2: the same with faults
+
+One machine was paused for 10 s, another was cut off for 10 s, and a third lost power. **82,987 connections were lost, which is exactly what the dead machine's five nodes had last reported.**
+Traffic peaked at 1.4 times its usual level, and returned to it.
+
+The rollout stopped after 211 nodes, and wrongly. Two drains had left 769 and 452 connections on a target that was cut off, and counted them as lost, although that target came back with all of them.
+It now continues past silent targets, and asks them again at its end. For processes that are really gone we considered three rules:
+
+| Rule | Why not |
+|---|---|
+| Any loss stops the rollout | With 400 machines, one failure during a rollout is ordinary |
+| Failed nodes only count against `--max-unavailable` | A release that crashes would take 40 nodes' clients before it is stopped |
+| **One machine may fail. A crash beside a running process, or a second machine, stops it** | Chosen. A kernel patch that hangs machines costs two of them |

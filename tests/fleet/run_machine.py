@@ -126,7 +126,7 @@ class Machine:
                 members[name] = {
                     key: float(value)
                     for key, value in series
-                    if "_bucket" not in key and float(value)
+                    if not re.search("_bucket|build_info", key) and float(value)
                 }
         return {"members": members}
 
