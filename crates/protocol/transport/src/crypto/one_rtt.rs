@@ -260,11 +260,12 @@ impl OneRttKeys {
             .schedule
             .previous_read
             .as_ref()
-            .filter(|_| number < self.first_received)
+            .filter(|_| number < self.first_received && !self.skips_generation(&packet))
         {
             // The previous and the next generation have the same Key Phase bit, so the packet
             // number selects: https://www.rfc-editor.org/rfc/rfc9001#section-6.5
             let Some(payload) = packet.decrypt(&previous.key) else {
+                self.add_failures((self.first_received == NONE_RECEIVED).into());
                 return self.count_failure();
             };
             self.schedule.min_packet_number = self.schedule.min_packet_number.max(number + 1);
@@ -288,6 +289,14 @@ impl OneRttKeys {
             self.record_first_received(number, now + lifetime)?;
         }
         Ok(payload)
+    }
+
+    /// Whether `packet` has the next keys although none with the current ones has arrived. quinn 0.11
+    /// starts an update without an acknowledgment of the previous one, whose packets an outage can lose.
+    #[cold]
+    fn skips_generation(&self, packet: &UnmaskedPacket<'_>) -> bool {
+        self.first_received == NONE_RECEIVED
+            && packet.is_authentic_as(packet.number, &self.schedule.next_read.key)
     }
 
     #[cold]

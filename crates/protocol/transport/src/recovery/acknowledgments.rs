@@ -60,12 +60,13 @@ impl Recovery {
             .is_none_or(|state| state.received.is_duplicate(number))
     }
 
-    /// Whether the 1-RTT packet `number` is the first for a second, and earlier ones are missing.
+    /// Whether the 1-RTT packet `number` is the first for a second or since a takeover, and earlier ones are missing.
     #[inline]
     pub fn is_gap_after_silence(&self, number: u64, now: Instant) -> bool {
         let received = &self.application.received;
         (1..number).contains(&received.end_number())
-            && now - received.largest_received_at >= Duration::from_secs(1)
+            && (received.is_end_uncertain
+                || now - received.largest_received_at >= Duration::from_secs(1))
     }
 
     /// Acknowledges a keep-alive at once. No reply follows that could carry the ACK, so a delay

@@ -55,7 +55,7 @@ pub(super) struct ReceivedPackets {
     /// A packet that elicits no ACK revealed a gap, so the next one that does is urgent.
     has_unreported_gap: bool,
     /// Nothing has arrived since a takeover, before which higher numbers may have been acknowledged.
-    is_end_uncertain: bool,
+    pub is_end_uncertain: bool,
     policy: AckPolicy,
 }
 

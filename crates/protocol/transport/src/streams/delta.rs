@@ -268,7 +268,7 @@ impl<'a> ReplayedStreams<'a> {
         (saved.written_bytes, saved.received_bytes) = (written_bytes, received_bytes);
         (saved.max_data, saved.blocked) = (max_data, blocked as i32);
         (saved.is_input_held, saved.is_available_event_pending) = (flags & 1 != 0, flags & 2 != 0);
-        saved.window = Some(build_window(limit, size, 0)?);
+        saved.window = Some(build_window(limit, size, true)?);
         let directions = [&mut saved.bidirectional, &mut saved.unidirectional];
         for (index, saved) in directions.into_iter().enumerate() {
             let saved = saved.as_mut()?;
@@ -283,14 +283,14 @@ impl<'a> ReplayedStreams<'a> {
         }
         saved.segment_stream_count = 0;
         saved.streams = (self.streams.into_iter())
-            .map(|(id, stream)| stream.into_snapshot(id, saved.initial_stream_window))
+            .map(|(id, stream)| stream.into_snapshot(id))
             .collect::<Option<_>>()?;
         Some(())
     }
 }
 
 impl ReplayedStream<'_> {
-    fn into_snapshot(self, id: u64, initial_window: u32) -> Option<snapshot::Stream> {
+    fn into_snapshot(self, id: u64) -> Option<snapshot::Stream> {
         let [
             start,
             end,
@@ -341,7 +341,7 @@ impl ReplayedStream<'_> {
                     data,
                     copied_ranges: Vec::new(),
                 }),
-                window: Some(build_window(limit, size, initial_window)?),
+                window: Some(build_window(limit, size, read_offset > 0)?),
                 received_length: received_offset.checked_sub(read_offset)?,
                 is_size_known: is_set(flag::IS_SIZE_KNOWN),
                 reset_code: is_set(flag::IS_RESET).then_some(error_code),
@@ -353,12 +353,12 @@ impl ReplayedStream<'_> {
     }
 }
 
-/// A window whose `limit` is advertised again, unless it is the `initial_limit` of the handshake.
-fn build_window(limit: u64, size: u64, initial_limit: u32) -> Option<snapshot::ReceiveWindow> {
+/// With `is_update_pending` the successor advertises the limit, which may be lost or due to rise.
+fn build_window(limit: u64, size: u64, is_update_pending: bool) -> Option<snapshot::ReceiveWindow> {
     Some(snapshot::ReceiveWindow {
         limit,
         size: size.try_into().ok()?,
-        is_update_pending: limit != u64::from(initial_limit),
+        is_update_pending,
     })
 }
 

@@ -63,7 +63,7 @@ pub enum End {
 }
 
 /// What one side observed, without the details that depend on timing.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transcript {
     pub received: BTreeMap<StreamId, (Vec<u8>, End)>,
     pub sent: BTreeMap<StreamId, End>,
@@ -83,8 +83,8 @@ trait Side {
 
 /// One side's application. It touches a stream only while events say that it is ready, so a lost
 /// event stalls the exchange.
-#[derive(Default)]
-struct Script {
+#[derive(Clone, Default)]
+pub struct Script {
     opened_counts: [u64; 2],
     is_open_blocked: bool,
     /// The streams in progress, with the bytes written and read so far.
@@ -363,6 +363,23 @@ impl Exchange {
 
     /// Runs to the end, and returns the transcripts of the server and the client.
     pub fn run_to_end(&mut self) -> Result<[Transcript; 2], String> {
+        self.run_with(|_| {})
+    }
+
+    /// The state of the server's application, with the events that it has yet to handle.
+    pub fn save_application(&self) -> (Script, Vec<Event>) {
+        (self.server_script.clone(), self.pair.server.events.clone())
+    }
+
+    pub fn restore_application(&mut self, saved: (Script, Vec<Event>)) {
+        (self.server_script, self.pair.server.events) = saved;
+    }
+
+    /// Like [`Self::run_to_end`], with a call of `after_step` after each step.
+    pub fn run_with(
+        &mut self,
+        mut after_step: impl FnMut(&mut Self),
+    ) -> Result<[Transcript; 2], String> {
         while !(self.server_script.is_complete() && self.client_script.is_complete()) {
             if self.pair.elapsed > TIMEOUT {
                 let (server, client) = (&self.server_script, &self.client_script);
@@ -375,6 +392,7 @@ impl Exchange {
                 ));
             }
             self.run_step()?;
+            after_step(self);
         }
         Ok([&mut self.server_script, &mut self.client_script]
             .map(|script| std::mem::take(&mut script.transcript)))

@@ -7,6 +7,7 @@ mod exchange;
 mod pair;
 mod scripted;
 mod server;
+mod takeover;
 mod traffic;
 
 mod ack_frequency;
@@ -37,6 +38,7 @@ mod recovery;
 mod resource_limits;
 mod resumption;
 mod snapshots;
+mod standby;
 mod stream_signals;
 mod streams;
 mod violations;

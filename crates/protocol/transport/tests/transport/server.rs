@@ -15,6 +15,8 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair}
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 
+use crate::standby::Standby;
+
 pub const PROTOCOL: &[u8] = b"test/1";
 pub const SERVER_NAME: &str = "localhost";
 pub const SITE_KEY: [u8; 32] = [7; 32];
@@ -166,6 +168,8 @@ pub struct Server {
     pub handler: EventHandler,
     /// Every event so far.
     pub events: Vec<Event>,
+    /// If it is present, every datagram passes its output gate.
+    pub standby: Option<Standby>,
     responses: Vec<(Transmit, Vec<u8>)>,
 }
 
@@ -178,6 +182,7 @@ impl Server {
             connection: None,
             handler: Box::new(echo),
             events: Vec::new(),
+            standby: None,
             responses: Vec::new(),
         }
     }
@@ -186,6 +191,10 @@ impl Server {
         self.connection
             .as_mut()
             .expect("the server has a connection")
+    }
+
+    pub fn standby(&mut self) -> &mut Standby {
+        self.standby.as_mut().expect("the server has a standby")
     }
 
     pub fn handle_datagram(
@@ -242,6 +251,16 @@ impl Server {
 
     /// Runs expired timers and the application, and returns the next datagram.
     pub fn poll_transmit(&mut self, elapsed: Duration) -> Option<(Transmit, Vec<u8>)> {
+        while let Some(datagram) = self.write_datagram(elapsed) {
+            match (&mut self.standby, &self.connection) {
+                (Some(standby), Some(connection)) => standby.push_datagram(connection, datagram),
+                _ => return Some(datagram),
+            }
+        }
+        self.standby.as_mut()?.pop_released()
+    }
+
+    fn write_datagram(&mut self, elapsed: Duration) -> Option<(Transmit, Vec<u8>)> {
         let Some(connection) = &mut self.connection else {
             return self.responses.pop();
         };
