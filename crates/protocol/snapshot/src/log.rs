@@ -7,6 +7,9 @@
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::FxHashMap;
 
+use crate::bundle_header::Content;
+use crate::{Bundle, Group};
+
 /// The first byte of each entry.
 pub const LOG_FORMAT_VERSION: u8 = 1;
 /// The memory of a replica besides its bytes.
@@ -23,8 +26,6 @@ pub enum RecordKind {
     Delta = 3,
     /// Removes the replica.
     Remove = 4,
-    /// Sets the replica's annotation, or clears it if the body is empty.
-    Annotate = 5,
 }
 
 /// Appends a record whose body `write_body` appends. Returns the length of that body.
@@ -46,12 +47,12 @@ pub fn append_record(
 
 #[inline]
 fn read_record<'a>(input: &mut &'a [u8]) -> Option<(RecordKind, ConnectionKey, &'a [u8])> {
-    use RecordKind::{Annotate, Base, Delta, Remove, Start};
+    use RecordKind::{Base, Delta, Remove, Start};
 
     let (head, rest) = input.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    let kind = *[Start, Base, Delta, Remove, Annotate].get(usize::from(head[0]).checked_sub(1)?)?;
+    let kind = *[Start, Base, Delta, Remove].get(usize::from(head[0]).checked_sub(1)?)?;
     *input = rest;
     let key = ConnectionKey::from_bits(u64::from_le_bytes(*head) >> 8);
     Some((kind, key, body))
@@ -87,6 +88,16 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// The header and the members of a group's replica, or `None` for a connection's.
+    pub fn decode_group(&self) -> Option<(Group, Vec<ConnectionKey>)> {
+        let bundle = Bundle::decode(&self.base).ok()??;
+        let members = bundle.parts.iter().map(|it| ConnectionKey::from_bits(it.0));
+        match bundle.content {
+            Content::Group(group) => Some((group, members.collect())),
+            Content::Join(_) => None,
+        }
+    }
+
     fn count_bytes(&self) -> usize {
         REPLICA_OVERHEAD + self.base.len() + self.deltas.len()
     }
@@ -96,7 +107,6 @@ impl Replica {
 pub struct ReplicaStore {
     /// Nodes draw keys at random, so a fast hash is safe.
     replicas: FxHashMap<ConnectionKey, Replica>,
-    annotations: FxHashMap<ConnectionKey, Box<[u8]>>,
     size: usize,
     max_size: usize,
 }
@@ -106,7 +116,6 @@ impl ReplicaStore {
     pub fn new(max_size: usize) -> Self {
         Self {
             replicas: FxHashMap::default(),
-            annotations: FxHashMap::default(),
             size: 0,
             max_size,
         }
@@ -154,13 +163,6 @@ impl ReplicaStore {
                 replica.deltas.extend_from_slice(body);
                 replica.updated_at = now;
             }
-            RecordKind::Annotate => {
-                let previous = match body {
-                    [] => self.annotations.remove(&key),
-                    _ => self.annotations.insert(key, body.into()),
-                };
-                self.size = self.size + body.len() - previous.map_or(0, |it| it.len());
-            }
             _ => replica.base = body.to_vec().into(),
         }
         if kind == RecordKind::Start {
@@ -171,22 +173,29 @@ impl ReplicaStore {
         self.size += replica.count_bytes();
     }
 
-    /// Removes the replica of `key` and its annotation.
+    /// Removes the replica of `key`.
     pub fn take_replica(&mut self, key: ConnectionKey) -> Option<Replica> {
         let replica = self.replicas.remove(&key)?;
-        let annotation = self.annotations.remove(&key);
-        self.size -= replica.count_bytes() + annotation.map_or(0, |it| it.len());
+        self.size -= replica.count_bytes();
         Some(replica)
+    }
+
+    /// Moves the replicas of `keys`, and those of each group's members, into a store of their own.
+    pub fn split_off(&mut self, keys: &[ConnectionKey]) -> Self {
+        let (mut other, mut keys) = (Self::new(self.max_size), keys.to_vec());
+        while let Some(key) = keys.pop() {
+            if let Some(replica) = self.take_replica(key) {
+                keys.extend(replica.decode_group().into_iter().flat_map(|it| it.1));
+                other.size += replica.count_bytes();
+                other.replicas.insert(key, replica);
+            }
+        }
+        other
     }
 
     /// The replicas, with their keys.
     pub fn iter(&self) -> impl Iterator<Item = (ConnectionKey, &Replica)> {
         self.replicas.iter().map(|(key, replica)| (*key, replica))
-    }
-
-    /// The annotations, with the keys of their replicas.
-    pub fn iter_annotations(&self) -> impl Iterator<Item = (ConnectionKey, &[u8])> {
-        self.annotations.iter().map(|(key, it)| (*key, &**it))
     }
 
     /// The keys of all connections and groups.
@@ -217,7 +226,7 @@ impl ReplicaStore {
 
 #[cfg(test)]
 mod tests {
-    use super::RecordKind::{Annotate, Base, Delta, Remove, Start};
+    use super::RecordKind::{Base, Delta, Remove, Start};
     use super::*;
 
     const KEY: ConnectionKey = ConnectionKey::from_bits(7);
@@ -234,14 +243,13 @@ mod tests {
     #[test]
     fn replica_has_the_latest_base_and_the_deltas_since_its_start() {
         let mut store = ReplicaStore::new(1000);
-        let early = encode_entry(&[(Delta, b"0"), (Base, b"0"), (Annotate, b"0"), (Remove, b"")]);
+        let early = encode_entry(&[(Delta, b"0"), (Base, b"0"), (Remove, b"")]);
         store.apply_entry(NOW, &early).unwrap();
         assert!(store.is_empty());
         let first = encode_entry(&[(Start, b"a"), (Delta, b"1"), (Start, b"b"), (Delta, b"2")]);
-        let second = encode_entry(&[(Base, b"c"), (Annotate, b"note"), (Delta, b"3")]);
+        let second = encode_entry(&[(Base, b"c"), (Delta, b"3")]);
         store.apply_entry(NOW, &first).unwrap();
         store.apply_entry(NOW, &second).unwrap();
-        assert!(store.iter_annotations().eq([(KEY, &b"note"[..])]));
         let replica = store.take_replica(KEY).unwrap();
         assert_eq!([&replica.base[..], &replica.deltas], [&b"c"[..], b"23"]);
         assert_eq!(store.count_bytes(), 0);

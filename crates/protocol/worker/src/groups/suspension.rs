@@ -120,7 +120,7 @@ impl<A: Application> Groups<A> {
         key: ConnectionKey,
     ) -> Option<DetachedGroup<A::State>> {
         let entry = self.entries.get_mut(&key)?;
-        core.log.remove_unit(key, &mut entry.metadata.protection);
+        core.log.freeze_unit(key, &mut entry.metadata.protection);
         let metadata = &entry.metadata;
         let timer = Some(metadata.application_timer).filter(|timer| *timer != Instant::NEVER);
         Some(DetachedGroup {

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_types::{ConnectionKey, Instant};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A client repeats its unacknowledged input within about three round trips of a takeover.
 const PROBATION: Duration = Duration::from_millis(500);
@@ -33,6 +33,8 @@ struct Takeover {
 #[derive(Default)]
 pub(crate) struct Enrollment {
     queue: VecDeque<ConnectionKey>,
+    /// The units that cannot be written again before their handoff ends.
+    blocked_keys: FxHashSet<ConnectionKey>,
     /// The units that enter `queue` at the end of their probation.
     probations: BTreeSet<(Instant, ConnectionKey)>,
     /// The takeovers by this worker within [`TAKEOVER_WINDOW`], and when each expires.
@@ -56,7 +58,7 @@ impl Enrollment {
         end.is_some()
     }
 
-    pub(crate) fn pop_unit(&mut self, now: Instant) -> Option<ConnectionKey> {
+    pub(super) fn pop_unit(&mut self, now: Instant) -> Option<ConnectionKey> {
         self.queue.pop_front().or_else(|| {
             self.probations.first().filter(|first| first.0 <= now)?;
             self.probations.pop_first().map(|(_, key)| key)
@@ -74,11 +76,27 @@ impl Enrollment {
 
     /// Whether every queued unit that is not on probation has been written.
     pub(crate) fn is_complete(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.is_empty() && self.blocked_keys.is_empty()
     }
 
-    pub(crate) fn clear(&mut self) {
+    pub(super) fn block_unit(&mut self, key: ConnectionKey) {
+        self.blocked_keys.insert(key);
+    }
+
+    pub(super) fn unblock_unit(&mut self, key: ConnectionKey) {
+        self.blocked_keys.remove(&key);
+    }
+
+    #[inline]
+    pub(super) fn forget_takeovers(&mut self, key: ConnectionKey) {
+        if !self.takeovers.is_empty() {
+            self.takeovers.remove(&key);
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
         self.queue.clear();
+        self.blocked_keys.clear();
         self.probations.clear();
     }
 

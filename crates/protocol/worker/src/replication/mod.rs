@@ -9,7 +9,7 @@ mod gate;
 mod protection;
 
 use quic_handoff_transport::Connection;
-use quic_handoff_types::{ConnectionKey, Instant};
+use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::enrollment::Enrollment;
@@ -23,13 +23,22 @@ pub(crate) type EntryNumber = u64;
 #[derive(Default)]
 pub(crate) struct Log {
     is_open: bool,
+    /// Whether a unit has been frozen since the latest entry.
+    is_entry_awaited: bool,
     /// The latest entry that was written.
     written_entry: EntryNumber,
     /// The units that the next entry has.
     pub(crate) changed_keys: Vec<ConnectionKey>,
     /// The units that the next entry removes, before its other records.
     pub(crate) removed_keys: Vec<ConnectionKey>,
-    /// The entry that removes each unit which the standby may still have.
+    /// Whether a frozen unit keeps its replica until its handoff ends, so that the standby must
+    /// learn of each COMMIT first. Otherwise the freeze removes it.
+    pub(crate) keeps_frozen_replicas: bool,
+    /// The frozen and committed units that have a replica.
+    frozen_keys: FxHashSet<ConnectionKey>,
+    /// Their last records, with which the next entry starts.
+    pub(crate) frozen_records: SecretBytes,
+    /// The entry that the last output of each ended or frozen unit waits for.
     removals: FxHashMap<ConnectionKey, EntryNumber>,
     /// The frozen units that the standby may have taken over. They may neither move nor resume.
     replaced_keys: FxHashSet<ConnectionKey>,
@@ -50,7 +59,10 @@ impl Log {
     /// Whether the next entry has a record.
     #[inline]
     pub(crate) fn has_changes(&self) -> bool {
-        !self.changed_keys.is_empty() || !self.removed_keys.is_empty()
+        !self.changed_keys.is_empty()
+            || !self.removed_keys.is_empty()
+            || self.is_entry_awaited
+            || !self.frozen_records.is_empty()
     }
 
     /// The connections and groups that are in the log, or due in its next entry.
@@ -69,6 +81,7 @@ impl Log {
 
     /// Ends the next entry, and returns its number.
     pub(crate) fn finish_entry(&mut self) -> EntryNumber {
+        self.is_entry_awaited = false;
         self.written_entry += 1;
         self.written_entry
     }
@@ -79,6 +92,8 @@ impl Log {
         self.changed_keys.clear();
         self.removed_keys.clear();
         self.removals.clear();
+        self.frozen_keys.clear();
+        self.frozen_records = SecretBytes::default();
         self.enrollment.clear();
         let last_entry = self.finish_entry();
         self.gate.record_commit(last_entry);
@@ -114,12 +129,12 @@ impl Log {
         key: ConnectionKey,
         protection: &mut Option<Box<Protection>>,
     ) {
-        if self.is_open && !self.enrollment.defer_unit(now, key) {
+        if self.is_open && (self.thaw_unit(key) || !self.enrollment.defer_unit(now, key)) {
             self.protect(key, protection);
         }
     }
 
-    /// Removes a unit that has ended or is frozen. Its output waits for that entry.
+    /// Removes a unit that has ended. Its output waits for that entry.
     #[inline]
     pub(crate) fn remove_unit(
         &mut self,
@@ -133,14 +148,64 @@ impl Log {
         }
     }
 
-    /// Whether the standby may still have a replica of `key`, which [`Self::remove_unit`] has removed.
+    /// Follows the last records of a unit that is being frozen. Its COMMIT waits for the next entry.
+    #[inline]
+    pub(crate) fn freeze_unit(
+        &mut self,
+        key: ConnectionKey,
+        protection: &mut Option<Box<Protection>>,
+    ) {
+        if !self.keeps_frozen_replicas {
+            self.remove_unit(key, protection);
+        } else if protection.take().is_some() {
+            self.protected_count -= 1;
+            self.frozen_keys.insert(key);
+            self.removals.insert(key, self.get_next_entry());
+            self.is_entry_awaited = true;
+        }
+    }
+
+    /// Returns whether `key` was frozen with a replica.
+    fn thaw_unit(&mut self, key: ConnectionKey) -> bool {
+        self.enrollment.unblock_unit(key);
+        self.frozen_keys.remove(&key)
+    }
+
+    /// Forgets a unit whose handoff has ended without its return.
+    #[inline]
+    pub(crate) fn finish_handoff(&mut self, key: ConnectionKey) {
+        self.take_replaced(key);
+        self.enrollment.forget_takeovers(key);
+        if self.is_open && self.thaw_unit(key) {
+            self.removed_keys.push(key);
+        }
+    }
+
+    /// Empties the enrollment, which then waits for the handoffs of the frozen units.
+    pub(crate) fn restart_enrollment(&mut self) {
+        self.enrollment.clear();
+        (self.frozen_keys.iter()).for_each(|&key| self.enrollment.block_unit(key));
+    }
+
+    /// The next unit to enroll that is not frozen.
+    pub(crate) fn pop_enrollment(&mut self, now: Instant) -> Option<ConnectionKey> {
+        loop {
+            match self.enrollment.pop_unit(now)? {
+                key if self.frozen_keys.contains(&key) => self.enrollment.block_unit(key),
+                key => return Some(key),
+            }
+        }
+    }
+
+    /// Whether the entry of [`Self::remove_unit`] or [`Self::freeze_unit`] for `key` is not released.
     #[inline]
     pub(crate) fn is_removal_pending(&self, key: ConnectionKey) -> bool {
         !self.removals.is_empty() && self.removals.contains_key(&key)
     }
 
-    pub(crate) fn list_pending_removals(&self) -> impl Iterator<Item = ConnectionKey> {
-        self.removals.keys().copied()
+    /// The units that have no protection, and that the standby may still have.
+    pub(crate) fn list_absent_units(&self) -> impl Iterator<Item = ConnectionKey> {
+        self.removals.keys().chain(&self.frozen_keys).copied()
     }
 
     pub(crate) fn mark_replaced(&mut self, key: ConnectionKey) {

@@ -8,11 +8,12 @@ use quic_handoff_snapshot::{
     self as snapshot, Bundle, LOG_FORMAT_VERSION, RecordKind, append_record, bundle_header::Content,
 };
 use quic_handoff_transport::PacketNumbers;
-use quic_handoff_types::{ConnectionKey, SecretBytes};
+use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 
 use super::delta::{StateSource, append_delayed_close, append_state, append_unit_fields};
-use super::{WorkerHost, build_snapshot};
-use crate::connections::{ApplicationSession, Metadata, Slot};
+use super::{Transfers, WorkerHost, build_snapshot};
+use crate::connections::{ApplicationSession, Core, Metadata, Slot};
+use crate::groups::Groups;
 use crate::output::Output;
 use crate::replication::EntryNumber;
 
@@ -55,8 +56,8 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         if !self.core.log.is_open() {
             return;
         }
+        self.core.log.restart_enrollment();
         let enrollment = &mut self.core.log.enrollment;
-        enrollment.clear();
         // A member enters the log with its group.
         let connections = (self.core.table.iter().map(|(_, entry)| entry.metadata.key))
             .filter(|&key| self.groups.find_group(key).is_none());
@@ -73,10 +74,11 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         entry: &mut Vec<u8>,
     ) -> EntryNumber {
         entry.push(LOG_FORMAT_VERSION);
+        entry.extend_from_slice(&std::mem::take(&mut self.core.log.frozen_records));
         self.write_changes(entry);
         let max_length = entry.len().saturating_add(enrollment_budget);
         while entry.len() < max_length
-            && let Some(key) = self.core.log.enrollment.pop_unit(self.now)
+            && let Some(key) = self.core.log.pop_enrollment(self.now)
         {
             if self.groups.find_group(key).is_none() {
                 self.protect_unit(key);
@@ -146,9 +148,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
                 self.groups.handle_requests(self.core, self.now);
             }
             let log = &mut self.core.log;
-            for key in log.removed_keys.drain(..) {
-                append_record(entry, RecordKind::Remove, key, |_| {});
-            }
+            append_removals(entry, &mut log.removed_keys);
             if log.changed_keys.is_empty() {
                 return;
             }
@@ -164,30 +164,75 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
 
     #[inline]
     fn write_unit(&mut self, key: ConnectionKey, entry: &mut Vec<u8>) {
-        let (slot, length) = (self.core.table.find_by_key(key), entry.len());
-        let result = catch_unwind(AssertUnwindSafe(|| match slot {
-            Some(slot) => self.write_connection(slot, entry),
-            None => self.write_group(key, entry),
-        }));
-        if result.is_err() {
-            entry.truncate(length);
-            match slot {
-                Some(slot) => self.core.close_after_panic(self.now, slot),
-                None => self.groups.end_after_panic(self.core, self.now, key),
+        if (self.transfers).write_unit(self.core, self.groups, self.now, key, entry) {
+            let members = self.groups.get_members(key).iter().copied();
+            for key in Vec::from_iter(members.chain(self.groups.find_group(key))) {
+                self.protect_related_unit(key);
             }
         }
     }
+}
+
+impl<A: Application> Transfers<A> {
+    /// Writes the last changes of a unit that is about to be frozen, for the next entry.
+    #[inline]
+    pub(super) fn capture_before_freeze(
+        &mut self,
+        core: &mut Core<A>,
+        groups: &mut Groups<A>,
+        now: Instant,
+        key: ConnectionKey,
+    ) {
+        if core.log.is_open() && core.log.keeps_frozen_replicas {
+            let mut records = std::mem::take(&mut core.log.frozen_records);
+            // The unit may have left and returned since the latest entry.
+            append_removals(&mut records, &mut core.log.removed_keys);
+            self.write_unit(core, groups, now, key, &mut records);
+            core.log.frozen_records = records;
+        }
+    }
+
+    /// Appends the records of `key` if it has changed. Returns whether they include a base.
+    #[inline]
+    fn write_unit(
+        &mut self,
+        core: &mut Core<A>,
+        groups: &mut Groups<A>,
+        now: Instant,
+        key: ConnectionKey,
+        entry: &mut Vec<u8>,
+    ) -> bool {
+        let (slot, length) = (core.table.find_by_key(key), entry.len());
+        let result = catch_unwind(AssertUnwindSafe(|| match slot {
+            Some(slot) => self.write_connection(core, groups, now, slot, entry),
+            None => self.write_group(core, groups, now, key, entry),
+        }));
+        result.unwrap_or_else(|_| {
+            entry.truncate(length);
+            match slot {
+                Some(slot) => core.close_after_panic(now, slot),
+                None => groups.end_after_panic(core, now, key),
+            }
+            false
+        })
+    }
 
     #[inline]
-    fn write_connection(&mut self, slot: Slot, entry: &mut Vec<u8>) {
-        let (now, core) = (self.now, &mut *self.core);
+    fn write_connection(
+        &mut self,
+        core: &mut Core<A>,
+        groups: &Groups<A>,
+        now: Instant,
+        slot: Slot,
+        entry: &mut Vec<u8>,
+    ) -> bool {
         let Some((metadata, connection, ApplicationSession::Established(state))) =
             core.table.get_running(slot)
         else {
-            return;
+            return false;
         };
         let Some(mut protection) = metadata.protection.take_if(|it| it.is_listed) else {
-            return;
+            return false;
         };
         let (key, start) = (metadata.key, entry.len());
         let is_start = protection.begin_records();
@@ -196,12 +241,12 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             || connection.needs_base(&protection.transport);
         if needs_base {
             let transport = connection.capture_base(now, &mut protection.transport);
-            let mut base = build_snapshot(now, &self.transfers.descriptor, metadata, transport);
+            let mut base = build_snapshot(now, &self.descriptor, metadata, transport);
             let ingress = (metadata.reply_route).get_ingress(connection.client_address());
             base.ingress = ingress.map_or(0, IngressId::to_bits);
-            base.owners = self.transfers.owner_history.list_owners(key);
+            base.owners = self.owner_history.list_owners(key);
             let mut base = base.encode();
-            if let Some(join) = self.groups.save_join(now, key) {
+            if let Some(join) = groups.save_join(now, key) {
                 base = Bundle::encode(join, &[(key.to_bits(), &base)]);
             }
             append_base(entry, is_start, key, &base);
@@ -211,7 +256,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let takeovers = is_start.then(|| core.log.enrollment.get_takeover_ages(key));
         let changes = (is_start, protection.is_state_changed);
         let (scratch, source) = (
-            &mut self.transfers.state_buffer,
+            &mut self.state_buffer,
             &mut ConnectionState(&core.application, state),
         );
         let delayed_close = metadata.get_delayed_close().cloned();
@@ -225,24 +270,28 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             let numbers = connection.get_packet_numbers();
             protection.finish_records(core.log.get_next_entry(), output.len() - start, numbers);
         });
-        if needs_base && let Some(group) = self.groups.find_group(key) {
-            self.protect_related_unit(group);
-        }
+        needs_base
     }
 
-    fn write_group(&mut self, key: ConnectionKey, entry: &mut Vec<u8>) {
-        let Some(running) = self.groups.get_running_group(key) else {
-            return;
+    fn write_group(
+        &mut self,
+        core: &Core<A>,
+        groups: &mut Groups<A>,
+        now: Instant,
+        key: ConnectionKey,
+        entry: &mut Vec<u8>,
+    ) -> bool {
+        let Some(running) = groups.get_running_group(key) else {
+            return false;
         };
         let metadata = running.metadata;
         let Some(mut protection) = metadata.protection.take_if(|it| it.is_listed) else {
-            return;
+            return false;
         };
-        let (log, descriptor, start) = (&self.core.log, &self.transfers.descriptor, entry.len());
+        let (log, descriptor, start) = (&core.log, &self.descriptor, entry.len());
         let is_start = protection.begin_records();
-        let mut members = Vec::new();
-        if is_start || protection.is_membership_changed {
-            members = running.members.to_vec();
+        let needs_base = is_start || protection.is_membership_changed;
+        if needs_base {
             let content = Content::Group(snapshot::Group {
                 name: running.name.to_owned(),
                 nonce: running.nonce,
@@ -254,26 +303,31 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
                     ..snapshot::Application::default()
                 }),
             });
-            let parts = Vec::from_iter(members.iter().map(|member| (member.to_bits(), &[][..])));
+            let parts = Vec::from_iter(
+                running
+                    .members
+                    .iter()
+                    .map(|member| (member.to_bits(), &[][..])),
+            );
             append_base(entry, is_start, key, &Bundle::encode(content, &parts));
         }
         let takeovers = is_start.then(|| log.enrollment.get_takeover_ages(key));
         let changes = (is_start, protection.is_state_changed);
         append_record(entry, RecordKind::Delta, key, |output| {
-            append_unit_fields(output, self.now, metadata, &mut protection, takeovers);
+            append_unit_fields(output, now, metadata, &mut protection, takeovers);
             let protection = metadata.protection.insert(protection);
-            append_state(
-                output,
-                &mut self.transfers.state_buffer,
-                running.group,
-                changes,
-            );
+            append_state(output, &mut self.state_buffer, running.group, changes);
             let length = output.len() - start;
             protection.finish_records(log.get_next_entry(), length, PacketNumbers::default());
         });
-        for member in members {
-            self.protect_related_unit(member);
-        }
+        needs_base
+    }
+}
+
+#[inline]
+fn append_removals(entry: &mut Vec<u8>, keys: &mut Vec<ConnectionKey>) {
+    for key in keys.drain(..) {
+        append_record(entry, RecordKind::Remove, key, |_| {});
     }
 }
 

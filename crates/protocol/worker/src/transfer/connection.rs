@@ -109,9 +109,13 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         {
             return Err(Refusal::Handshake);
         }
-        let (frozen, saved_state) =
-            self.transfers
-                .freeze_connection(self.core, self.now, slot, self.output)?;
+        let (frozen, saved_state) = self.transfers.freeze_connection(
+            self.core,
+            self.groups,
+            self.now,
+            slot,
+            self.output,
+        )?;
         self.core.meter.record_handoff();
         self.transfers.owner_history.record_freeze(key, target);
         // This follows the freeze, because the connection's last output can issue IDs.
@@ -139,6 +143,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             self.activate_restored(key, epoch, restored, frozen_for);
             return;
         }
+        self.core.log.finish_handoff(key);
         let held = self.core.table.remove_suspended(key).held;
         if matches!(outcome, Outcome::Released { .. }) {
             self.core.counters.dropped_packets += held.packets.len() as u64;

@@ -131,6 +131,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         key: ConnectionKey,
         target: ServerId,
     ) -> Result<(FrozenUnit<A::State>, Snapshot), Refusal> {
+        (self.transfers).capture_before_freeze(self.core, self.groups, self.now, key);
         let state = self
             .save_group_state(key)
             .ok_or(Refusal::ApplicationDelayed)?;
@@ -243,6 +244,9 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         else {
             return self.drop_unit(key, outcome);
         };
+        if self.core.log.is_replaced(key) {
+            return self.drop_unit(key, Outcome::Lost);
+        }
         let restored = match Bundle::decode(snapshot) {
             Ok(None) => return self.finish_connection(key, outcome),
             Ok(Some(bundle)) => self.restore_bundle(key, &bundle, |host, member, bytes| {
@@ -261,6 +265,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
 
     fn drop_unit(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
         self.groups.remove_join(key);
+        self.core.log.finish_handoff(key);
         for member in self.groups.release_group(key).unwrap_or_else(|| vec![key]) {
             self.finish_connection(member, outcome);
         }

@@ -13,6 +13,7 @@ use super::Transfers;
 use super::copies::SavedState;
 use super::unit::{FrozenConnection, Restored};
 use crate::connections::{ApplicationSession, Core, Entry, Metadata, Owner, Phase, Slot};
+use crate::groups::Groups;
 use crate::output::Output;
 use crate::packet::HeldPackets;
 
@@ -27,12 +28,16 @@ impl<A: Application> Transfers<A> {
     pub(super) fn freeze_connection(
         &mut self,
         core: &mut Core<A>,
+        groups: &mut Groups<A>,
         now: Instant,
         slot: Slot,
         output: &mut impl Output,
     ) -> Result<(FrozenConnection<A::State>, SavedState), Refusal> {
         if (core.table.get(slot)).is_some_and(|entry| entry.metadata.is_waiting()) {
             core.serve_connection(now, slot, output);
+        }
+        if let Some(entry) = core.table.get(slot) {
+            self.capture_before_freeze(core, groups, now, entry.metadata.key);
         }
         let running = core.table.get_running(slot);
         let is_handshake = running.is_some_and(|(_, connection, _)| connection.is_handshaking());
@@ -57,7 +62,7 @@ impl<A: Application> Transfers<A> {
             unreachable!("slot {slot} was handshaking, or could freeze");
         };
         core.timers.set(slot, Instant::NEVER);
-        core.log.remove_unit(metadata.key, &mut metadata.protection);
+        core.log.freeze_unit(metadata.key, &mut metadata.protection);
         let mut held = HeldPackets::default();
         for packet in core.fair_queue.remove_connection(&mut metadata) {
             let is_held = core.hold_budget.hold(&mut held, packet);

@@ -31,7 +31,7 @@ impl Takeover {
     pub(crate) fn new(store: ReplicaStore) -> Self {
         let mut groups_by_member = FxHashMap::default();
         for (key, replica) in store.iter() {
-            if let Some((_, members)) = decode_group(replica) {
+            if let Some((_, members)) = replica.decode_group() {
                 groups_by_member.extend(members.into_iter().map(|member| (member, key)));
             }
         }
@@ -53,16 +53,6 @@ impl Takeover {
 
     pub(crate) fn is_complete(&self) -> bool {
         self.pending_keys.is_empty()
-    }
-}
-
-/// The header and the members of a group's replica, or `None` for a connection's.
-fn decode_group(replica: &Replica) -> Option<(snapshot::Group, Vec<ConnectionKey>)> {
-    let bundle = Bundle::decode(&replica.base).ok()??;
-    let members = bundle.parts.iter().map(|it| ConnectionKey::from_bits(it.0));
-    match bundle.content {
-        Content::Group(group) => Some((group, members.collect())),
-        Content::Join(_) => None,
     }
 }
 
@@ -151,7 +141,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let Some(replica) = takeover.store.take_replica(key) else {
             return Vec::new();
         };
-        let result = match decode_group(&replica) {
+        let result = match replica.decode_group() {
             Some((group, keys)) => {
                 let take_member = |key| Some((key, takeover.store.take_replica(key)?));
                 let members = Vec::from_iter(keys.into_iter().filter_map(take_member));
@@ -237,7 +227,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
     /// Ends the log of a worker that its standby has replaced. The held output and every unit that
     /// the standby may have are dropped, without a packet. Returns the keys of those units.
     pub(crate) fn abandon_log(&mut self) -> Vec<ConnectionKey> {
-        let mut keys = Vec::from_iter(self.core.log.list_pending_removals());
+        let mut keys = Vec::from_iter(self.core.log.list_absent_units());
         let running_keys = self.core.table.iter().map(|(_, entry)| entry.metadata.key);
         for key in Vec::from_iter(running_keys.chain(self.groups.list_running_groups())) {
             let protection = (self.find_running_unit(key)).and_then(|it| it.protection.as_ref());
@@ -266,7 +256,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let phase = self.core.table.get_by_key(key).map(|entry| &entry.phase);
         match phase {
             Some(Phase::Running(..)) => self.drop_replaced_connection(key),
-            Some(Phase::Suspended(it)) if it.owner == Owner::Local => {
+            Some(Phase::Suspended(it)) if it.owner != Owner::Source => {
                 self.core.log.mark_replaced(key)
             }
             _ if self.groups.get_running_metadata(key).is_some() => {
