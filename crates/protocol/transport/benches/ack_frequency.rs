@@ -11,6 +11,8 @@
 mod pair;
 #[path = "../tests/transport/server.rs"]
 mod server;
+#[path = "../tests/transport/standby.rs"]
+mod standby;
 #[path = "../tests/transport/traffic.rs"]
 mod traffic;
 

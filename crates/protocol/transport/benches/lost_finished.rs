@@ -13,6 +13,8 @@ mod delayed_handshake;
 mod pair;
 #[path = "../tests/transport/server.rs"]
 mod server;
+#[path = "../tests/transport/standby.rs"]
+mod standby;
 
 use std::fmt::Debug;
 use std::time::Duration;

@@ -16,6 +16,8 @@
 mod scripted;
 #[path = "../tests/transport/server.rs"]
 mod server;
+#[path = "../tests/transport/standby.rs"]
+mod standby;
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};

@@ -13,6 +13,8 @@ mod bottleneck;
 mod pair;
 #[path = "../tests/transport/server.rs"]
 mod server;
+#[path = "../tests/transport/standby.rs"]
+mod standby;
 #[path = "../tests/transport/traffic.rs"]
 mod traffic;
 
