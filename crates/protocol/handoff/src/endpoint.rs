@@ -11,6 +11,7 @@ use crate::context::{Context, Shared};
 use crate::host::{SourceHost, TargetHost};
 use crate::message::Message;
 use crate::offer::MAX_OFFER_COUNT;
+use crate::reason::{MoveReason, MoveRequest};
 use crate::source::Source;
 use crate::statistics::{DrainStatus, Statistics};
 use crate::target::Target;
@@ -111,6 +112,23 @@ impl<F, R> HandoffEndpoint<F, R> {
         self.shared.config.limit_divisor = divisor;
     }
 
+    /// Queues a move, or renews it. The queue repeats its attempts until the deadline.
+    pub fn request_move(&mut self, request: MoveRequest) {
+        self.source.request_move(request);
+        self.needs_poll = true;
+    }
+
+    /// Starts no further attempt to move `unit` for `reason`.
+    pub fn withdraw_move(&mut self, unit: ConnectionKey, reason: MoveReason) {
+        self.source.withdraw_move(unit, reason);
+        self.needs_poll = true;
+    }
+
+    /// Whether `unit` is queued for a move, or is in one.
+    pub fn is_move_pending(&self, unit: ConnectionKey) -> bool {
+        self.source.is_move_pending(unit)
+    }
+
     /// Whether the worker drains, or has a batch that is planned, frozen or in doubt.
     pub fn is_moving_connections(&self) -> bool {
         !self.source.is_idle() || self.source.has_planned_moves()
@@ -129,7 +147,7 @@ impl<F, R> HandoffEndpoint<F, R> {
         self.source.prioritize_group(key);
     }
 
-    /// Moves `key` next if the drain waits for its [preparation](SourceHost::prepare_freeze).
+    /// Moves `key` next if its move waits for its [preparation](SourceHost::prepare_freeze).
     pub fn handle_prepared(&mut self, key: ConnectionKey) {
         self.source.handle_prepared(key);
         self.needs_poll = true;

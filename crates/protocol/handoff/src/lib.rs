@@ -42,7 +42,7 @@ pub use capacity::{
 pub use config::{Config, GroupPriority, compute_cooldown};
 pub use endpoint::HandoffEndpoint;
 pub use host::{Candidate, CopyHost, HandoffHost, Outcome, Snapshot, SourceHost, TargetHost};
-pub use reason::MoveReason;
+pub use reason::{MoveReason, MoveRequest};
 pub use refusal::Refusal;
 pub use stack::{Host, ProtocolStack};
 pub use statistics::{Distribution, DrainStatus, Statistics, TableSizes};

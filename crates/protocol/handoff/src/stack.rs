@@ -12,7 +12,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::endpoint::{self, HandoffEndpoint};
 use crate::host::{SourceHost, TargetHost};
-use crate::reason::MoveReason;
+use crate::reason::{MoveReason, MoveRequest};
 use crate::source::Source;
 use crate::statistics::TableSizes;
 use crate::target::Target;
@@ -105,23 +105,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         self.health.end_drain();
     }
 
-    /// Makes one attempt to move `keys` to `worker`, apart from any drain.
-    /// It skips those that cannot freeze now, and does nothing without a link.
-    pub fn move_connections(
-        &mut self,
-        now: Instant,
-        reason: MoveReason,
-        worker: WorkerId,
-        keys: &[ConnectionKey],
-        host: &mut impl Host<P, F, R>,
-    ) {
-        let (context, source, _) = &mut self.borrow_handoff(now, host);
-
-        source.move_connections(context, reason, worker, keys);
-        self.handoff.needs_poll = true;
-    }
-
-    /// Makes one attempt to move the connections of [`ConfirmationStatus::unreached_arrival_count`].
+    /// Requests the moves of the connections of [`ConfirmationStatus::unreached_arrival_count`].
     pub fn move_unreached_arrivals(&mut self, target: ServerId) {
         self.unreached_arrival_target = Some(target);
         self.handoff.needs_poll = true;
@@ -181,7 +165,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
                     &plaintext,
                     find_departure,
                 )?;
-                source.move_connections(context, MoveReason::Recall, origin, &recalled_keys);
+                request_moves(context, source, MoveReason::Recall, origin, &recalled_keys);
             }
             protocol => return Some(Some((protocol, peer, plaintext))),
         }
@@ -219,7 +203,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
             let index = context.shared.local.index % worker_count;
             let keys = context.health.list_unreached_keys();
             let worker = WorkerId { server_id, index };
-            source.move_connections(context, MoveReason::UnreachedClient, worker, &keys);
+            request_moves(context, source, MoveReason::UnreachedClient, worker, &keys);
         }
 
         source.poll(context);
@@ -282,5 +266,23 @@ impl<P, F, R> ProtocolStack<P, F, R> {
             health: &mut self.health,
         };
         (context, &mut self.handoff.source, &mut self.handoff.target)
+    }
+}
+
+/// Queues the moves of the connections `keys`, each with its group. Their requester repeats them.
+fn request_moves<H: SourceHost>(
+    context: &mut Context<'_, H>,
+    source: &mut Source<H::Frozen>,
+    reason: MoveReason,
+    destination: WorkerId,
+    keys: &[ConnectionKey],
+) {
+    for &key in keys {
+        source.request_move(MoveRequest {
+            unit: context.host.find_group(key).unwrap_or(key),
+            reason,
+            destination,
+            deadline: context.now + context.shared.config.max_ready_timeout,
+        });
     }
 }

@@ -426,10 +426,15 @@ impl Capacity {
         let ((seconds, count), (initial_time, initial_count)) =
             (self.handoff_totals, INITIAL_HANDOFF_TIME);
         let handoff_time = (seconds + initial_time * initial_count) / (count + initial_count);
-        let unavailable_cpu = self.load.used.cpu + self.load.withheld_cpu;
-        let idle_fraction = 1.0 - unavailable_cpu as f64 / self.core_capacity as f64;
-        let interval = handoff_time * FOLLOW_UP_FACTOR / (HANDOFF_SHARE * idle_fraction.max(0.01));
+        let idle_fraction = self.compute_idle_fraction().max(0.01);
+        let interval = handoff_time * FOLLOW_UP_FACTOR / (HANDOFF_SHARE * idle_fraction);
         Duration::from_secs_f64(interval).min(max_interval)
+    }
+
+    /// The part of its core that the worker could get, and that its connections do not use.
+    pub(crate) fn compute_idle_fraction(&self) -> f64 {
+        let unavailable_cpu = self.load.used.cpu + self.load.withheld_cpu;
+        (1.0 - unavailable_cpu as f64 / self.core_capacity as f64).max(0.0)
     }
 
     /// How far the worker is behind its client packets.

@@ -20,8 +20,8 @@ pub trait SourceHost: HandoffHost + CopyHost {
 
     /// Asks the application to finish its work for the [busy](Candidate::Busy) `key`, and then calls
     /// [`handle_prepared`](crate::HandoffEndpoint::handle_prepared). The request expires unless it is
-    /// repeated. Balancing repeats no move, so the worker does that for `balancing_target`.
-    fn prepare_freeze(&mut self, _key: ConnectionKey, _balancing_target: Option<WorkerId>) {}
+    /// repeated.
+    fn prepare_freeze(&mut self, _key: ConnectionKey) {}
 
     /// Withdraws any [`prepare_freeze`](Self::prepare_freeze) of the running `key`.
     fn cancel_freeze(&mut self, _key: ConnectionKey) {}

@@ -8,9 +8,9 @@ use quic_handoff_peer::{
 };
 use quic_handoff_types::Instant;
 
+use super::plan::Purpose;
 use super::precopy::ChunkSender;
-use super::queue::DrainQueue;
-use super::scheduler::Purpose;
+use super::queue::MoveQueue;
 use crate::config::compute_cooldown;
 use crate::context::Context;
 use crate::host::{Outcome, SourceHost};
@@ -195,21 +195,21 @@ impl Batch {
     pub fn resume<H: SourceHost>(
         &self,
         context: &mut Context<'_, H>,
-        queue: &mut DrainQueue,
+        queue: &mut MoveQueue,
         entry: &OfferEntry,
         frozen: H::Frozen,
         reason: Refusal,
     ) {
         let frozen_for = context.refresh_clock() - self.frozen_at;
         context.host.resume(entry.key, frozen, frozen_for);
-        record_return(context, queue, entry, frozen_for, reason);
+        self.record_return(context, queue, entry, frozen_for, reason);
     }
 
     /// Restores the connections after RELEASE.
     pub fn finish_released<H: SourceHost>(
         &self,
         context: &mut Context<'_, H>,
-        queue: &mut DrainQueue,
+        queue: &mut MoveQueue,
     ) {
         for entry in &self.entries {
             let frozen_for = context.refresh_clock() - self.frozen_at;
@@ -232,7 +232,7 @@ impl Batch {
                     .health
                     .record_activation(context.now, key, epoch.saturating_add(2));
             }
-            record_return(
+            self.record_return(
                 context,
                 queue,
                 entry,
@@ -246,7 +246,7 @@ impl Batch {
     pub fn finish_done<H: SourceHost>(
         &self,
         context: &mut Context<'_, H>,
-        queue: &mut DrainQueue,
+        queue: &mut MoveQueue,
         done: Option<Decision>,
     ) {
         let frozen_for =
@@ -262,7 +262,7 @@ impl Batch {
             context.shared.statistics.moved_count += entry.count_connections();
             // Any departure helps to empty a node, but a limit counts only moves to the drain's own targets.
             let helps_drain =
-                queue.remove(entry.key) && !queue.is_limited() && self.leaves_node(context);
+                queue.remove(entry.key) && queue.drain_limit.is_none() && self.leaves_node(context);
             if self.reason.is_directed() && !helps_drain {
                 context.shared.statistics.directed_count += entry.count_connections();
                 continue;
@@ -293,32 +293,36 @@ impl Batch {
 
     /// Drops the connections of a batch whose outcome is unknown. Their redirects stay, because
     /// the target may own them.
-    pub fn finish_lost<H: SourceHost>(&self, context: &mut Context<'_, H>, queue: &mut DrainQueue) {
+    pub fn finish_lost<H: SourceHost>(&self, context: &mut Context<'_, H>, queue: &mut MoveQueue) {
         for entry in &self.entries {
             context.host.finish(entry.key, Outcome::Lost);
             record_loss(context, queue, entry);
         }
     }
+
+    /// Counts a unit that runs on the source again, and queues its next attempt.
+    fn record_return<H>(
+        &self,
+        context: &mut Context<'_, H>,
+        queue: &mut MoveQueue,
+        entry: &OfferEntry,
+        frozen_for: Duration,
+        reason: Refusal,
+    ) {
+        context.shared.statistics.aborted_count += entry.count_connections();
+        queue.status.aborted_count += entry.count_connections();
+        queue.status.freeze_times.record_duration(frozen_for);
+        if self.reason.is_directed() {
+            queue.fail_request(entry.key);
+        }
+        let retry_at = context.now + compute_cooldown(frozen_for);
+        queue.delay_until(context, entry.key, reason, retry_at);
+    }
 }
 
-fn record_loss<H>(context: &mut Context<'_, H>, queue: &mut DrainQueue, entry: &OfferEntry) {
+fn record_loss<H>(context: &mut Context<'_, H>, queue: &mut MoveQueue, entry: &OfferEntry) {
     context.shared.statistics.lost_count += entry.count_connections();
     context.shared.statistics.lost_group_count += u64::from(entry.members.is_some());
     queue.remove(entry.key);
     queue.status.lost_count += entry.count_connections();
-}
-
-/// Counts a connection that runs on the source again, and queues its next attempt.
-fn record_return<H>(
-    context: &mut Context<'_, H>,
-    queue: &mut DrainQueue,
-    entry: &OfferEntry,
-    frozen_for: Duration,
-    reason: Refusal,
-) {
-    context.shared.statistics.aborted_count += entry.count_connections();
-    queue.status.aborted_count += entry.count_connections();
-    queue.status.freeze_times.record_duration(frozen_for);
-    let retry_at = context.now + compute_cooldown(frozen_for);
-    queue.delay_until(context, entry.key, reason, retry_at);
 }

@@ -1,30 +1,35 @@
 //! The source's side of a handoff, from the freeze to the outcome.
 
 mod batch;
+mod drain;
 mod overruns;
 mod path;
+mod placement;
+mod plan;
 mod precopy;
 mod queue;
 mod queueing;
 mod scheduler;
+mod selection;
 mod spares;
 
 use std::time::Duration;
 
 use quic_handoff_peer::{Peer, RetryTimer, Route, SEAL_OVERHEAD, StreamAck};
-use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 
 use self::batch::Batch;
-use self::overruns::Overruns;
+use self::drain::exceeds_limit;
+use self::plan::{Loads, Plan, Purpose};
 use self::precopy::{ChunkSender, Precopies, Precopy};
 use crate::host::{Candidate, Snapshot, SourceHost};
-use crate::reason::MoveReason;
+use crate::reason::{MoveReason, MoveRequest};
 use crate::refusal::Refusal;
 use crate::statistics::DrainStatus;
 use crate::step::Step;
 
-use self::queue::is_any_member_held;
-use self::scheduler::{Loads, Plan, Purpose, Scheduler};
+use self::scheduler::Scheduler;
+use self::selection::{Selection, is_any_member_held};
 use crate::context::Context;
 use crate::machine::{
     HandoffId, Preparation, ReadyAction, Resolution, Resolved, SourceMachine, SourceState,
@@ -46,7 +51,6 @@ pub(crate) struct Source<F> {
     machine: SourceMachine<Vec<F>, Batch>,
     scheduler: Scheduler,
     copies: Precopies,
-    overruns: Overruns,
 }
 
 impl<F> Source<F> {
@@ -55,16 +59,15 @@ impl<F> Source<F> {
             machine: SourceMachine::default(),
             scheduler: Scheduler::default(),
             copies: Precopies::default(),
-            overruns: Overruns::default(),
         }
     }
 
     pub fn start_drain(&mut self, now: Instant, limit: Option<usize>) {
-        self.scheduler.start(now, limit);
+        self.scheduler.start_round(now, limit);
     }
 
     pub fn set_targets(&mut self, targets: Vec<ServerId>) {
-        self.scheduler.targets = targets;
+        self.scheduler.targets.server_ids = targets;
     }
 
     pub fn prioritize_group(&mut self, key: ConnectionKey) {
@@ -76,45 +79,26 @@ impl<F> Source<F> {
     }
 
     pub fn cancel_drain(&mut self) {
-        self.scheduler.cancel();
+        self.scheduler.end_round();
     }
 
-    pub fn move_connections<H: SourceHost<Frozen = F>>(
-        &mut self,
-        context: &mut Context<'_, H>,
-        reason: MoveReason,
-        worker: WorkerId,
-        keys: &[ConnectionKey],
-    ) {
-        let find_unit = |key: &ConnectionKey| context.host.find_group(*key).unwrap_or(*key);
-        let mut keys: Vec<_> = keys.iter().map(find_unit).collect();
-        keys.sort_unstable();
-        keys.dedup();
-        keys.retain(|key| self.check_new_move(context, *key).is_ok());
-        self.scheduler
-            .plan_directed_batches(context, reason, worker, &keys);
+    pub fn request_move(&mut self, request: MoveRequest) {
+        self.scheduler.queue.request(request);
     }
 
-    /// Checks that a move of the running connection `key` may start. It runs on during its copy, so
-    /// a drain or a directed move could otherwise start a second one.
-    fn check_new_move<H>(
-        &self,
-        context: &Context<'_, H>,
-        key: ConnectionKey,
-    ) -> Result<(), Refusal> {
-        let is_close_near = context.shared.capacity.needs_reserve;
-        if self.copies.contains_key(&key) {
-            Err(Refusal::Cooldown)
-        } else if self.overruns.is_delayed(context.now, key, is_close_near) {
-            Err(Refusal::StallBudget)
-        } else {
-            Ok(())
-        }
+    pub fn withdraw_move(&mut self, unit: ConnectionKey, reason: MoveReason) {
+        self.scheduler.queue.withdraw(unit, reason);
+    }
+
+    pub fn is_move_pending(&self, unit: ConnectionKey) -> bool {
+        self.scheduler.queue.contains(unit)
     }
 
     /// Notes that a connection has started to run on the worker.
     pub fn handle_arrival(&mut self) {
-        self.scheduler.queue.request_listing();
+        let queue = &mut self.scheduler.queue;
+        queue.needs_listing = true;
+        queue.status.is_finished &= self.scheduler.round.is_none();
     }
 
     /// Makes every unanswered COMMIT due now. A target that has just become drained is about to
@@ -139,7 +123,7 @@ impl<F> Source<F> {
     }
 
     pub fn is_drain_limited(&self) -> bool {
-        self.scheduler.queue.is_limited()
+        self.scheduler.queue.drain_limit.is_some()
     }
 
     pub fn drain_status(&self) -> &DrainStatus {
@@ -147,11 +131,14 @@ impl<F> Source<F> {
     }
 
     pub fn has_planned_moves(&self) -> bool {
-        self.scheduler.queue.is_active || self.scheduler.needs_credit()
+        let scheduler = &self.scheduler;
+        scheduler.round.is_some()
+            || scheduler.has_planned_units()
+            || scheduler.queue.list_ready(..).next().is_some()
     }
 
     fn is_awaiting_target(&self) -> bool {
-        self.scheduler.has_planned_connections()
+        self.scheduler.has_planned_units()
             || (self.machine.list_batches())
                 .any(|(state, _)| !matches!(state, SourceState::Committed(_)))
     }
@@ -358,8 +345,7 @@ impl<F> Source<F> {
         });
         if !is_encoding {
             self.freeze_granted_plans(context);
-            let (scheduler, overruns) = (&mut self.scheduler, &mut self.overruns);
-            if let Some((plan, chunks)) = self.copies.poll(context, scheduler, overruns) {
+            if let Some((plan, chunks)) = self.copies.poll(context, &mut self.scheduler) {
                 self.freeze_plan(context, plan, Some(chunks), Instant::NEVER);
             }
         }
@@ -388,7 +374,8 @@ impl<F> Source<F> {
             load.add(batch.purpose, counts.sum(), byte_count);
         }
         self.scheduler.poll(context, loads);
-        self.scheduler.queue.status.is_finished = self.is_idle() && self.scheduler.is_empty();
+        self.scheduler.queue.status.is_finished =
+            self.is_idle() && self.scheduler.is_round_finished();
         self.scheduler.queue.status.is_awaiting_target = self.is_awaiting_target();
     }
 
@@ -480,7 +467,7 @@ impl<F> Source<F> {
             context.host.end_copy(batch.handoff_id.to_copy_id());
         }
         if self.machine.is_empty() {
-            queue.request_listing();
+            self.handle_arrival();
         }
     }
 
@@ -489,14 +476,9 @@ impl<F> Source<F> {
             return;
         };
         let deadline = context.compute_work_deadline(granted_at);
-        while let Some(mut plan) = self.scheduler.take_granted_plan() {
-            plan.keys.retain(|&key| {
-                (self.check_new_move(context, key))
-                    .map_err(|reason| self.scheduler.queue.delay(context, key, reason))
-                    .is_ok()
-            });
+        while let Some(plan) = self.scheduler.take_granted_plan() {
             if let (1.., &[key]) = (plan.copy_bytes, &plan.keys[..]) {
-                // Another batch may have frozen it since the plan was made.
+                // It may have closed, or joined a group, since the plan was made.
                 if context.host.check_candidate(key) != Candidate::Gone {
                     self.copies.0.push(Precopy::start(context, plan, key));
                     continue;
@@ -528,7 +510,7 @@ impl<F> Source<F> {
             let copy_id = chunks.is_some().then(|| plan.handoff_id.to_copy_id());
             (connections, snapshots) = self.freeze_connections(context, &plan, copy_id, deadline);
         } else {
-            self.scheduler.requeue(&plan.keys);
+            self.scheduler.requeue(plan.reason, &plan.keys);
         }
         let is_rate_probe = is_credit_fresh && plan.purpose == Purpose::RateProbe;
         if snapshots.is_empty() && !is_rate_probe {
@@ -594,23 +576,23 @@ impl<F> Source<F> {
         let mut snapshots = Vec::with_capacity(plan.keys.len());
         for (index, &key) in plan.keys.iter().enumerate() {
             if index >= MIN_BATCH_COUNT && context.now >= deadline {
-                self.scheduler.requeue(&plan.keys[index..]);
+                self.scheduler.requeue(plan.reason, &plan.keys[index..]);
                 break;
             }
             let queue = &mut self.scheduler.queue;
             let target = plan.target.worker.server_id;
             if is_any_member_held(context, key, |it, key| it.must_avoid(key, target)) {
                 queue.delay(context, key, Refusal::Cooldown);
-            } else if !plan.reason.is_directed() && queue.exceeds_limit(context.host, key) {
+            } else if !plan.reason.is_directed() && exceeds_limit(context.host, queue, key) {
                 queue.remove(key);
-            } else if queue.check_candidate(context, key, max_size).is_some() {
+            } else if Selection::default().take_unit(context, queue, key, max_size) {
                 let start_time = context.refresh_clock();
                 let result = match copy_id {
                     Some(copy_id) => context.host.freeze_with_copy(copy_id, key, target),
                     None => context.host.freeze(key, target),
                 };
                 if context.refresh_clock() - start_time >= context.shared.config.stall_budget {
-                    self.overruns.record_overrun(context.now, key);
+                    queue.overruns.record_overrun(context.now, key);
                 }
                 match result {
                     Ok((frozen, snapshot)) => {

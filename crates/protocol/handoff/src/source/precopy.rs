@@ -10,9 +10,9 @@ use std::time::Duration;
 use quic_handoff_peer::{Priority, Route, StreamAck, StreamKind, StreamSender};
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes, ServerId};
 
-use super::overruns::Overruns;
 use super::path::Path;
-use super::scheduler::{Plan, Scheduler};
+use super::plan::Plan;
+use super::scheduler::Scheduler;
 use crate::config::RESERVATION_LIFETIME;
 use crate::context::Context;
 use crate::host::SourceHost;
@@ -349,10 +349,6 @@ impl Precopy {
 pub(super) struct Precopies(pub Vec<Precopy>);
 
 impl Precopies {
-    pub fn contains_key(&self, key: &ConnectionKey) -> bool {
-        self.0.iter().any(|copy| copy.plan.keys.contains(key))
-    }
-
     pub fn next_timeout(&self) -> Option<Instant> {
         self.0.iter().map(Precopy::next_timeout).min()
     }
@@ -389,7 +385,6 @@ impl Precopies {
         &mut self,
         context: &mut Context<'_, H>,
         scheduler: &mut Scheduler,
-        overruns: &mut Overruns,
     ) -> Option<(Plan, ChunkSender)> {
         if self.0.is_empty() {
             return None;
@@ -399,14 +394,14 @@ impl Precopies {
         let mut index = 0;
         while let Some(copy) = self.0.get(index) {
             let worker = copy.plan.target.worker;
-            let is_cancelled = !scheduler.queue.is_active && !copy.plan.reason.is_directed();
+            let is_cancelled = scheduler.round.is_none() && !copy.plan.reason.is_directed();
             let in_flight_bytes = (in_flight_by_node.entry(worker.server_id))
                 .or_insert_with(|| self.count_in_flight_bytes(worker.server_id));
             let path = scheduler.get_path(context, worker.server_id);
             let reason = match self.0[index].poll(context, path, in_flight_bytes, &mut budget) {
                 Progress::Refused(reason) => {
                     for &key in &self.0[index].plan.keys {
-                        overruns.record_overrun(context.refresh_clock(), key);
+                        (scheduler.queue.overruns).record_overrun(context.refresh_clock(), key);
                     }
                     reason
                 }
@@ -432,6 +427,9 @@ impl Precopies {
             context.send(plan.target, Route::Direct, &Message::Abort(plan.handoff_id));
             context.host.end_copy(plan.handoff_id.to_copy_id());
             for &key in &plan.keys {
+                if plan.reason.is_directed() {
+                    scheduler.queue.fail_request(key);
+                }
                 scheduler.queue.delay(context, key, reason);
             }
         }

@@ -1,574 +1,422 @@
-//! The connections of a drain that wait, still running, for their batch.
+//! The one queue of a worker's moves (`journal/move-queue.md`).
+//!
+//! A unit, which is a connection or a group, has at most one entry. So it is in at most one batch, and
+//! has one retry timer, whatever the reasons to move it:
+//!
+//! ```text
+//! request, admit ──► Ready ──► Taken ──► moved, lost or gone
+//!                      ▲         │
+//!                      └ Delayed ┴─────► refused, or past its deadline
+//! ```
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
-use quic_handoff_health::HealthMonitor;
-use quic_handoff_locator::{get_first_position, get_position, select_worker};
-use quic_handoff_types::{ConnectionKey, Instant};
+use quic_handoff_locator::get_position;
+use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::overruns::Overruns;
 use crate::context::Context;
-use crate::host::{Candidate, SourceHost};
+use crate::reason::{MoveReason, MoveRequest};
 use crate::refusal::Refusal;
 use crate::statistics::DrainStatus;
 
-/// The time between listings of the worker's connections, while none is ready to move.
-const LISTING_INTERVAL: Duration = Duration::from_millis(20);
-/// For how long after its first listing a limited drain admits further connections. The first listing
-/// lacks those that are between two workers.
-const LIMITED_ADMISSION_PERIOD: Duration = Duration::from_secs(1);
-/// A listing is sorted in slices of this many connections and at this interval, about 0.3 ms each.
-const SORTING_SLICE: (usize, Duration) = (512, Duration::from_millis(1));
-/// A worker with fewer connections keeps the pace of this many, so a small drain finishes early.
-const MIN_PACED_COUNT: usize = 2_400;
-/// A worker with more connections keeps the pace of this many, so a large drain takes longer
-/// instead of taking the CPU time that clients need.
-const MAX_PACED_COUNT: usize = 12_000;
-/// The connections among which the first for a target is chosen.
-const CANARY_SAMPLE_COUNT: usize = 64;
-/// A connection that uses this much of a core moves first and alone, while workers have room.
-const HOT_CONNECTION_CORES: f64 = 0.01;
-/// The same on a worker that is far behind, and has no time for a batch for each connection.
-const STARVED_HOT_CONNECTION_CORES: f64 = 0.1;
-/// A drain ends with its last confirmation, so clients that should confirm within this time move
-/// last. At most one in [`PROMPT_SHARE_DIVISOR`] does, because silent clients need the evidence of
-/// the others.
-const MAX_PROMPT_DELAY: Duration = Duration::from_millis(80);
-const PROMPT_SHARE_DIVISOR: usize = 3;
+/// The interval of a unit's attempts is a quarter of its wait so far, within these bounds.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A blocked transmit queue stays empty only briefly before new packets block it again.
-const MAX_TRANSMIT_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// The least time between the preparations of two connections. Calls of 150 ms then pause at most 1,000
-/// of a worker's connections at once, and 15,000 take 2.3 s (`journal/prepare-freeze.md`).
-const MIN_PREPARATION_INTERVAL: Duration = Duration::from_micros(150);
-/// For that interval, this many snapshot bytes count as a connection.
-const PREPARATION_BYTES: usize = 16 << 10;
 
-/// The preparations that have started since the scheduler last charged them to its pace.
-#[derive(Default)]
-pub(super) struct PreparationCost {
-    /// A group counts as one.
-    pub unit_count: usize,
-    /// The least time until the next preparation.
-    pub interval: Duration,
+/// The classes of ready units, in descending order of priority. All but the first belong to a drain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    /// Ranked by destination.
+    Requested(MoveReason),
+    /// Their applications have paused for the move, so they wait for no pace.
+    Prepared,
+    /// Units that a join waits for. Each travels alone, and only capacity paces them.
+    Awaited,
+    /// Each travels alone. They are ranked by descending cost.
+    Hot,
+    /// Units of about the same cost, the most expensive in class 0.
+    Batched(u8),
+    /// Clients that confirm a target soon, and so end a drain.
+    Prompt,
+    /// Large snapshots travel alone and beside the others. They are ranked by size.
+    PreparedLarge,
+    Large,
 }
 
-/// The connections that a limited drain may move, in any of its rounds. Its node still takes new
-/// clients, which would otherwise prolong a drain that cannot reach its limit.
-#[derive(Default)]
-struct EligibleKeys {
-    keys: FxHashSet<ConnectionKey>,
-    /// From this time on, `keys` does not grow.
-    admission_end: Option<Instant>,
+/// A class, and the rank in it. Unless the class says otherwise, the rank is the key's position, so that
+/// the units for one target worker are adjacent.
+pub(super) type Rank = (Class, u32);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Ready(Rank),
+    Delayed(Instant),
+    /// It is being checked, or is in a plan, a copy or a batch.
+    Taken,
 }
 
-impl EligibleKeys {
-    /// Adds `keys` within [`LIMITED_ADMISSION_PERIOD`] of the first call. A later call removes the others from `keys`.
-    fn filter_listing(&mut self, now: Instant, keys: &mut Vec<ConnectionKey>) {
-        if now < *(self.admission_end).get_or_insert(now + LIMITED_ADMISSION_PERIOD) {
-            self.keys.extend(keys.iter());
-        } else {
-            keys.retain(|key| self.keys.contains(key));
-        }
-    }
+struct Entry {
+    state: State,
+    request: Option<(MoveReason, WorkerId, Instant)>,
+    /// Set if the unit is in the drain.
+    drain_rank: Option<Rank>,
+    first_delayed_at: Instant,
+    /// Whether its application has been asked to prepare the freeze.
+    is_preparing: bool,
 }
 
-/// The queue and the counters of one drain.
-#[derive(Default)]
-pub(super) struct DrainQueue {
-    pub status: DrainStatus,
-    pub is_active: bool,
-    limit: usize,
-    eligible: EligibleKeys,
-    /// Every connection that is queued, in a batch or refused, with the time of its first delay.
-    admitted: FxHashMap<ConnectionKey, Instant>,
-    /// Listed connections that are not in a queue yet, and when their next slice is due.
-    unsorted: Vec<ConnectionKey>,
-    sort_at: Instant,
-    /// Connections by position, so those for one target worker are adjacent.
-    ready: BTreeSet<(u32, ConnectionKey)>,
-    /// Connections that wait for the end of the drain, and how many more may join them.
-    prompt: Vec<(u32, ConnectionKey)>,
-    prompt_quota: usize,
-    /// Groups that a join waits for. Each also has its entry in one of the queues.
-    awaited: BTreeSet<ConnectionKey>,
-    /// The CPU cost of each hot connection, and those of them that are ready.
-    hot_costs: FxHashMap<ConnectionKey, u64>,
-    hot: BTreeSet<(u64, ConnectionKey)>,
-    /// Connections that travel alone: the prepared ones (`false`) first, and then by snapshot size.
-    pub large: BTreeSet<(bool, usize, ConnectionKey)>,
-    /// Connections whose application has been asked to prepare their freeze, each with the time of
-    /// its latest entry in `delayed`. They have had their turn, so they move first and at once.
-    preparing: FxHashMap<ConnectionKey, Instant>,
-    /// Like `ready`, for those of them that are not hot.
-    prepared: BTreeSet<(u32, ConnectionKey)>,
-    pub preparation_cost: PreparationCost,
-    /// Connections by the time of their next attempt.
-    delayed: BTreeSet<(Instant, ConnectionKey)>,
-    /// Connections that get no further attempt in this round, unless they would be closed.
-    refused: Vec<ConnectionKey>,
-    has_retried_refused: bool,
-    list_at: Instant,
-    has_listed: bool,
-    /// The least time between two connections' handoffs that `drain_duration` allows.
-    pub pacing_interval: Duration,
-}
-
-impl DrainQueue {
-    /// The queue of the drain's next round, or of a new drain's first round after [`Self::cancel`].
-    pub fn start_round(&mut self, limit: Option<usize>) -> Self {
+impl Default for Entry {
+    fn default() -> Self {
         Self {
-            is_active: true,
-            eligible: std::mem::take(&mut self.eligible),
-            limit: limit.unwrap_or(usize::MAX),
-            pacing_interval: Duration::MAX,
-            ..Self::default()
+            state: State::Taken,
+            request: None,
+            drain_rank: None,
+            first_delayed_at: Instant::NEVER,
+            is_preparing: false,
+        }
+    }
+}
+
+impl Entry {
+    fn compute_rank(&self, key: ConnectionKey) -> Option<Rank> {
+        let is_awaited = matches!(self.drain_rank, Some((Class::Awaited, _)));
+        match (self.request, self.drain_rank) {
+            (Some((reason, worker, _)), _) if reason < MoveReason::Join || !is_awaited => {
+                let rank = u32::from(worker.server_id.0) << 8 | u32::from(worker.index);
+                Some((Class::Requested(reason), rank))
+            }
+            (_, Some((Class::Hot, rank))) if self.is_preparing => Some((Class::Awaited, rank)),
+            (_, Some(_)) if self.is_preparing && !is_awaited => {
+                Some((Class::Prepared, get_position(key)))
+            }
+            (_, rank) => rank,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct MoveQueue {
+    entries: FxHashMap<ConnectionKey, Entry>,
+    ready: BTreeSet<(Rank, ConnectionKey)>,
+    delayed: BTreeSet<(Instant, ConnectionKey)>,
+    /// The ready units that share batches of the drain.
+    batched_count: usize,
+    /// The entries that are in the drain.
+    drain_count: usize,
+    /// Units that the drain's current round has given up on.
+    refused: FxHashSet<ConnectionKey>,
+    /// The most connections that the drain may move.
+    pub drain_limit: Option<usize>,
+    /// Whether the worker may run a unit that the drain should admit.
+    pub needs_listing: bool,
+    pub status: DrainStatus,
+    pub overruns: Overruns,
+}
+
+impl MoveQueue {
+    /// Adds or renews a request. A unit with one leaves a limited drain, which admits another instead.
+    pub fn request(&mut self, request: MoveRequest) {
+        let (key, value) = (request.unit, (request.reason, request.destination));
+        let entry = self.entries.entry(key).or_insert(Entry {
+            state: State::Delayed(Instant::NEVER),
+            ..Entry::default()
+        });
+        let previous = entry.request.map(|it| (it.0, it.1));
+        if previous.is_some_and(|it| it.0 < request.reason) {
+            return;
+        }
+        entry.request = Some((request.reason, request.destination, request.deadline));
+        if previous != Some(value) && entry.state != State::Taken {
+            if self.drain_limit.is_some() && entry.drain_rank.take().is_some() {
+                self.drain_count -= 1;
+                self.needs_listing = true;
+            }
+            self.requeue(key);
         }
     }
 
-    /// Empties the queue, and keeps the counters.
-    pub fn cancel(&mut self) {
-        *self = Self {
-            status: std::mem::take(&mut self.status),
-            ..Self::default()
-        };
+    /// Ends the request for `key` if it has `reason`. An attempt in progress continues.
+    pub fn withdraw(&mut self, key: ConnectionKey, reason: MoveReason) {
+        if let Some(entry) = self.entries.get_mut(&key)
+            && entry.request.take_if(|it| it.0 == reason).is_some()
+            && entry.state != State::Taken
+        {
+            self.requeue(key);
+        }
     }
 
-    /// Whether a drain with a limit is in progress.
-    pub fn is_limited(&self) -> bool {
-        self.is_active && self.limit != usize::MAX
+    /// Adds `key` to the drain.
+    pub fn admit(&mut self, key: ConnectionKey, rank: Rank) {
+        let is_new = !self.entries.contains_key(&key);
+        let entry = self.entries.entry(key).or_default();
+        self.drain_count += usize::from(entry.drain_rank.replace(rank).is_none());
+        if is_new {
+            self.requeue(key);
+        }
     }
 
-    pub fn has_ready(&self) -> bool {
-        self.unsorted.is_empty() && (self.count_ready() > 0 || !self.hot.is_empty())
+    /// Makes room for `count` further entries, so that the table does not grow during a freeze.
+    pub fn reserve(&mut self, count: usize) {
+        self.entries.reserve(count);
     }
 
-    pub fn count_ready(&self) -> usize {
-        self.ready.len() + self.prompt.len() + self.prepared.len()
+    /// Takes every unit out of the drain. Requests stay, and so do the units that are taken.
+    pub fn end_round(&mut self) {
+        (self.ready).split_off(&((Class::Prepared, 0), ConnectionKey::from_bits(0)));
+        self.entries.retain(|_, entry| {
+            entry.drain_rank = None;
+            entry.request.is_some() || entry.state == State::Taken
+        });
+        self.entries.shrink_to_fit();
+        self.delayed.retain(|it| self.entries.contains_key(&it.1));
+        (self.batched_count, self.drain_count) = (0, 0);
+        (self.refused, self.drain_limit) = Default::default();
+        // Their requests had yielded to the drain.
+        let overridden = (self.entries.iter()).filter(
+            |(_, it)| matches!(it.state, State::Ready((class, _)) if class >= Class::Prepared),
+        );
+        for key in overridden.map(|it| *it.0).collect::<Vec<_>>() {
+            self.requeue(key);
+        }
+    }
+
+    pub fn contains(&self, key: ConnectionKey) -> bool {
+        self.entries.contains_key(&key)
+    }
+
+    /// Whether the drain's round has admitted `key`, which it may have refused since.
+    pub fn is_admitted(&self, key: ConnectionKey) -> bool {
+        self.get_drain_class(key).is_some() || self.refused.contains(&key)
+    }
+
+    pub fn list_admitted(&self) -> impl Iterator<Item = ConnectionKey> {
+        let entries = self.entries.iter().filter(|it| it.1.drain_rank.is_some());
+        entries.map(|it| *it.0).chain(self.refused.iter().copied())
+    }
+
+    pub fn get_drain_class(&self, key: ConnectionKey) -> Option<Class> {
+        Some(self.entries.get(&key)?.drain_rank?.0)
+    }
+
+    /// The units that the drain has yet to move or refuse.
+    pub fn count_drain_units(&self) -> usize {
+        self.drain_count
+    }
+
+    /// The ready units that share batches of the drain.
+    pub fn count_batched(&self) -> usize {
+        self.batched_count
     }
 
     pub fn is_preparing(&self, key: ConnectionKey) -> bool {
-        self.preparing.contains_key(&key)
+        self.entries.get(&key).is_some_and(|it| it.is_preparing)
     }
 
-    /// Whether the next batch has connections whose preparation has started.
-    pub fn has_prepared(&self) -> bool {
-        !self.prepared.is_empty() || self.hot.last().is_some_and(|it| self.is_preparing(it.1))
-    }
-
-    /// The time between two handoffs at which those that remain take `duration`.
-    pub fn compute_max_interval(&self, duration: Duration) -> Duration {
-        duration / self.admitted.len().max(1) as u32
-    }
-
-    pub fn is_empty(&self) -> bool {
-        !self.has_ready()
-            && self.unsorted.is_empty()
-            && self.large.is_empty()
-            && self.delayed.is_empty()
+    /// The ready units of `ranks`, in their order.
+    pub fn list_ready(
+        &self,
+        ranks: impl RangeBounds<Rank>,
+    ) -> impl DoubleEndedIterator<Item = (Rank, ConnectionKey)> {
+        use std::ops::Bound::{Excluded, Included, Unbounded};
+        let [first, last] = [0, u64::MAX].map(ConnectionKey::from_bits);
+        let start = match ranks.start_bound() {
+            Included(&rank) => Included((rank, first)),
+            Excluded(&rank) => Excluded((rank, last)),
+            Unbounded => Unbounded,
+        };
+        let end = match ranks.end_bound() {
+            Included(&rank) => Included((rank, last)),
+            Excluded(&rank) => Excluded((rank, first)),
+            Unbounded => Unbounded,
+        };
+        self.ready.range((start, end)).copied()
     }
 
     pub fn next_timeout(&self) -> Instant {
-        let retry_at = self.delayed.first().map_or(Instant::NEVER, |first| first.0);
-        if !self.unsorted.is_empty() {
-            retry_at.min(self.sort_at)
-        } else if self.is_active && !self.has_ready() {
-            retry_at.min(self.list_at)
-        } else {
-            retry_at
-        }
+        self.delayed.first().map_or(Instant::NEVER, |first| first.0)
     }
 
-    /// Makes the next poll look for connections that have started to run.
-    pub fn request_listing(&mut self) {
-        self.list_at = Instant::default();
-        self.status.is_finished &= !self.is_active;
-    }
-
-    /// Queues the connections whose delay is over, and those that the drain has not seen.
-    pub fn poll<H: SourceHost>(&mut self, context: &mut Context<'_, H>) {
-        if context.shared.capacity.needs_reserve && !self.has_retried_refused {
-            self.retry_refused();
-        }
+    /// Makes the units ready whose delay has ended.
+    pub fn poll(&mut self, now: Instant) {
         while let Some(&(retry_at, key)) = self.delayed.first()
-            && retry_at <= context.now
+            && retry_at <= now
         {
-            self.delayed.pop_first();
-            self.requeue(key);
-        }
-        if self.is_active
-            && !self.has_ready()
-            && self.unsorted.is_empty()
-            && context.now >= self.list_at
-        {
-            self.list_connections(context);
-        }
-        if !self.unsorted.is_empty() && context.now >= self.sort_at {
-            self.sort_slice(context);
-        }
-    }
-
-    /// Gives every connection a whole `refusal_timeout` before the drain closes it. The next round
-    /// may be too late, because it waits for all other connections and their confirmations.
-    fn retry_refused(&mut self) {
-        self.has_retried_refused = true;
-        (self.admitted.values_mut()).for_each(|delayed_at| *delayed_at = Instant::NEVER);
-        for key in std::mem::take(&mut self.refused) {
             self.requeue(key);
         }
     }
 
-    fn list_connections<H: SourceHost>(&mut self, context: &mut Context<'_, H>) {
-        self.list_at = context.now + LISTING_INTERVAL;
-        let mut keys = Vec::new();
-        context.host.list_connections(&mut keys);
-        keys.retain(|key| !self.admitted.contains_key(key));
-        // The first listing is long, and each of its connections is checked when it is taken.
-        if std::mem::replace(&mut self.has_listed, true) {
-            keys.retain(|key| context.host.check_candidate(*key) != Candidate::Gone);
-        } else {
-            context.shared.capacity.set_drain_size(keys.len());
-            let first_batch_count = context.shared.config.max_batch_count;
-            self.prompt_quota = keys.len().saturating_sub(first_batch_count) / PROMPT_SHARE_DIVISOR;
-        }
-        if self.limit != usize::MAX {
-            self.eligible.filter_listing(context.now, &mut keys);
-            self.apply_limit(context.host, &mut keys);
-        }
-        let paced_count = keys.len().clamp(MIN_PACED_COUNT, MAX_PACED_COUNT);
-        let duration = (context.shared.config.drain_duration).max(context.shared.drain_duration);
-        let interval = duration / paced_count as u32;
-        self.pacing_interval = self.pacing_interval.min(interval);
-        let priority = &context.shared.group_priority;
-        if priority.min_member_count > 0 {
-            let sizes = priority.min_member_count..=priority.max_member_count;
-            keys.retain(|key| sizes.contains(&count_connections(context.host, *key)));
-        }
-        self.admitted.reserve(keys.len());
-        (self.unsorted, self.sort_at) = (keys, context.now);
+    /// Takes the ready `key`. The caller must then requeue, delay or remove it.
+    pub fn take(&mut self, key: ConnectionKey) {
+        self.set_state(key, State::Taken);
     }
 
-    fn sort_slice<H: SourceHost>(&mut self, context: &mut Context<'_, H>) {
-        let (count, interval) = SORTING_SLICE;
-        self.sort_at = context.now + interval;
-        let min_hot_cores = match context.shared.capacity.is_far_behind(context.now) {
-            true => STARVED_HOT_CONNECTION_CORES,
-            false => HOT_CONNECTION_CORES,
+    /// Like [`Self::take`], and returns the destination of its request. An expired request ends instead.
+    pub fn take_request(&mut self, now: Instant, key: ConnectionKey) -> Option<WorkerId> {
+        let entry = self.entries.get_mut(&key)?;
+        let is_preparing = entry.is_preparing;
+        entry.request.take_if(|it| now > it.2 && !is_preparing);
+        let destination = entry.request.map(|it| it.1);
+        match destination {
+            Some(_) => self.take(key),
+            None => self.requeue(key),
+        }
+        destination
+    }
+
+    /// Makes `key` ready, or forgets it if it has no reason left to move.
+    pub fn requeue(&mut self, key: ConnectionKey) {
+        match self.entries.get(&key).and_then(|it| it.compute_rank(key)) {
+            Some(rank) => self.set_state(key, State::Ready(rank)),
+            None => self.remove_entry(key),
+        }
+    }
+
+    /// Like [`Self::requeue`], for a unit whose snapshot has `size` bytes and must travel alone.
+    pub fn requeue_large(&mut self, key: ConnectionKey, size: usize) {
+        let class = match self.entries.get(&key).and_then(|it| it.compute_rank(key)) {
+            None | Some((Class::Requested(_), _)) => return self.requeue(key),
+            Some(_) if self.is_preparing(key) => Class::PreparedLarge,
+            Some(_) => Class::Large,
         };
-        for key in self
-            .unsorted
-            .split_off(self.unsorted.len().saturating_sub(count))
-        {
-            self.admitted.insert(key, Instant::NEVER);
-            let usage = context.host.get_usage(key);
-            // A limit counts connections, so it must take a fair sample of them.
-            if self.limit == usize::MAX && usage.cores >= min_hot_cores {
-                self.hot_costs
-                    .insert(key, context.shared.capacity.compute_cost(usage).cpu);
-            }
-            self.requeue(key);
-        }
+        let rank = size.try_into().unwrap_or(u32::MAX);
+        self.set_state(key, State::Ready((class, rank)));
     }
 
-    /// Keeps those of `keys` that fit the limit. A group counts as its members.
-    fn apply_limit(&self, host: &mut impl SourceHost, keys: &mut Vec<ConnectionKey>) {
-        let mut free_count = self.limit.saturating_sub(self.count_admitted(host));
-        keys.retain(|key| {
-            let rest = free_count
-                .checked_sub(count_connections(host, *key))
-                .filter(|_| free_count > 0);
-            rest.inspect(|rest| free_count = *rest).is_some()
-        });
-    }
-
-    /// The connections that have left in this drain, or are going to.
-    fn count_admitted(&self, host: &mut impl SourceHost) -> usize {
-        let counts = self
-            .admitted
-            .keys()
-            .map(|key| count_connections(host, *key));
-        counts.sum::<usize>() + (self.status.moved_count + self.status.lost_count) as usize
-    }
-
-    /// Whether `key` is a group of the drain, and joins since the listing have exceeded the limit.
-    pub fn exceeds_limit(&self, host: &mut impl SourceHost, key: ConnectionKey) -> bool {
-        self.limit != usize::MAX
-            && self.admitted.contains_key(&key)
-            && host.list_members(key).is_some()
-            && self.count_admitted(host) > self.limit
-    }
-
-    /// The position of the connection, among those from `position` on, whose client should confirm
-    /// a target soonest.
-    pub fn find_canary<H: SourceHost>(&mut self, host: &mut H, position: u32) -> Option<u32> {
-        self.ready.extend(self.prompt.drain(..));
-        let start = (position, ConnectionKey::from_bits(0));
-        let entries = self.ready.range(start..).chain(self.ready.range(..start));
-        let canary = entries.take(CANARY_SAMPLE_COUNT).min_by_key(|(_, key)| {
-            (host.poll_client_response(*key)).map_or(Duration::MAX, |client| client.expected_delay)
-        });
-        Some(canary?.0)
-    }
-
-    /// The CPU cost of the hottest connection that is ready, unless prepared ones come first.
-    pub fn get_hottest_cost(&self) -> Option<u64> {
-        Some(self.hot.last().filter(|_| self.prepared.is_empty())?.0)
-    }
-
-    pub fn is_hot(&self, key: ConnectionKey) -> bool {
-        self.hot_costs.contains_key(&key)
-    }
-
-    /// Takes the hottest connection if it is movable, and returns it with its size.
-    pub fn take_hottest<H: SourceHost>(
-        &mut self,
-        context: &mut Context<'_, H>,
-    ) -> Option<(Vec<ConnectionKey>, usize)> {
-        let (_, key) = self.hot.pop_last()?;
-        let max_size = context.shared.config.max_batch_bytes;
-        Some((vec![key], self.check_candidate(context, key, max_size)?))
-    }
-
-    /// Makes [`Self::take_awaited`] return the group `key`, if that is in the drain.
+    /// Moves `key` ahead of the drain's other units and of its configured pace, if it is in the drain.
     pub fn prioritize(&mut self, key: ConnectionKey) {
-        if self.admitted.contains_key(&key) {
-            self.awaited.insert(key);
-        }
-    }
-
-    /// Takes a ready and movable group that a join waits for, and returns it with its size.
-    pub fn take_awaited<H: SourceHost>(
-        &mut self,
-        context: &mut Context<'_, H>,
-    ) -> Option<(Vec<ConnectionKey>, usize)> {
-        let max_size = context.shared.config.max_batch_bytes;
-        while let Some(key) = self.awaited.pop_first() {
-            let entry = (get_position(key), key);
-            let is_ready = self.ready.remove(&entry)
-                || (self.prompt.extract_if(.., |it| *it == entry).next()).is_some();
-            if is_ready && let Some(size) = self.check_candidate(context, key, max_size) {
-                return Some((vec![key], size));
+        if let Some(entry) = self.entries.get_mut(&key)
+            && let Some((class, _)) = &mut entry.drain_rank
+        {
+            *class = Class::Awaited;
+            if matches!(entry.state, State::Ready((class, _)) if class < Class::PreparedLarge) {
+                self.requeue(key);
             }
         }
-        None
     }
 
-    /// Takes movable connections that all belong on one of `worker_count` workers: the first at
-    /// or after `position` that has any. Returns them with their total size, and advances
-    /// `position` to the next worker. Unless `needs_confirmations`, prompt clients stay for the end.
-    /// A group counts as its members, so the last one can exceed `max_count`. While any connection is
-    /// prepared, it takes no others.
-    pub fn take_batch<H: SourceHost>(
-        &mut self,
-        context: &mut Context<'_, H>,
-        position: &mut u32,
-        worker_count: u8,
-        (max_count, max_bytes): (usize, usize),
-        needs_confirmations: bool,
-    ) -> (Vec<ConnectionKey>, usize) {
-        let is_prepared = !self.prepared.is_empty();
-        if self.ready.is_empty() && !is_prepared {
-            (self.ready, self.prompt_quota) = (self.prompt.drain(..).collect(), 0);
-        }
-        let (mut keys, mut byte_count) = (Vec::new(), 0);
-        let start = (*position, ConnectionKey::from_bits(0));
-        let entries = self.get_entries(is_prepared);
-        let Some(&first) = entries.range(start..).next().or(entries.first()) else {
-            return (keys, byte_count);
+    /// Notes that the destination of the taken `key` has not taken it. A drain does not wait for a
+    /// second attempt: a join moves on with its connection. Returns whether the drain moves `key` next.
+    pub fn fail_request(&mut self, key: ConnectionKey) -> bool {
+        let entry = self.entries.get_mut(&key);
+        let Some(entry) = entry.filter(|it| it.drain_rank.is_some()) else {
+            return false;
         };
-        let worker_index = select_worker(first.1, worker_count);
-        *position = get_first_position(worker_index + 1, worker_count) as u32;
-        let mut connection_count = 0;
-        while connection_count + self.preparation_cost.unit_count < max_count
-            && byte_count < max_bytes
-            && let Some(&entry @ (_, key)) = self.get_entries(is_prepared).range(first..).next()
-            && select_worker(key, worker_count) == worker_index
-        {
-            self.get_entries(is_prepared).remove(&entry);
-            let max_size = context.shared.config.max_batch_bytes;
-            let can_wait = self.prompt_quota > 0 && !needs_confirmations && !is_prepared;
-            if can_wait && is_prompt(context.host, key) {
-                self.prompt_quota -= 1;
-                self.prompt.push(entry);
-            } else if let Some(size) = self.check_candidate(context, key, max_size) {
-                keys.push(key);
-                connection_count += count_connections(context.host, key).max(1);
-                byte_count += size;
-            }
-        }
-        (keys, byte_count)
+        entry.request = None;
+        self.prioritize(key);
+        true
     }
 
-    fn get_entries(&mut self, is_prepared: bool) -> &mut BTreeSet<(u32, ConnectionKey)> {
-        match is_prepared {
-            true => &mut self.prepared,
-            false => &mut self.ready,
-        }
-    }
-
-    /// The snapshot size of a connection that can be frozen now and is within `max_size`. Any
-    /// other connection returns to the queue that suits it.
-    pub fn check_candidate<H: SourceHost>(
-        &mut self,
-        context: &mut Context<'_, H>,
-        key: ConnectionKey,
-        max_size: usize,
-    ) -> Option<usize> {
-        match context.host.check_candidate(key) {
-            Candidate::Movable { .. } | Candidate::Busy { .. }
-                if is_any_member_held(context, key, HealthMonitor::is_probing) =>
-            {
-                self.delay(context, key, Refusal::Cooldown);
-            }
-            // COMMIT would wait for those packets, so the connection waits before its freeze.
-            Candidate::Movable { .. } if context.host.is_output_blocked(key) => {
-                self.delay(context, key, Refusal::TransmitQueue);
-            }
-            Candidate::Movable { snapshot_size } if snapshot_size <= max_size => {
-                return Some(snapshot_size.max(1));
-            }
-            Candidate::Movable { .. } | Candidate::Busy { .. }
-                if !self.admitted.contains_key(&key) => {}
-            Candidate::Busy { snapshot_size }
-                if snapshot_size <= max_size || self.is_preparing(key) =>
-            {
-                self.prepare(context, key, snapshot_size);
-            }
-            Candidate::Movable { snapshot_size } | Candidate::Busy { snapshot_size } => {
-                (self.large).insert((!self.is_preparing(key), snapshot_size, key));
-            }
-            Candidate::Delayed(reason) => self.delay(context, key, reason),
-            Candidate::Gone => _ = self.remove(key),
-        }
-        None
-    }
-
-    /// Starts or renews the preparation of the busy `key`, and delays it until [`Self::handle_prepared`]
-    /// or its next attempt.
-    pub fn prepare<H: SourceHost>(
-        &mut self,
-        context: &mut Context<'_, H>,
-        key: ConnectionKey,
-        snapshot_size: usize,
-    ) {
-        if let Some(retry_at) = self.preparing.remove(&key) {
-            self.delayed.remove(&(retry_at, key));
-        } else {
-            let weight = count_connections(context.host, key).max(1);
-            let weight = weight.max(snapshot_size / PREPARATION_BYTES);
-            self.preparation_cost.unit_count += 1;
-            self.preparation_cost.interval += MIN_PREPARATION_INTERVAL * weight as u32;
-        }
-        match self.delay_until(context, key, Refusal::ApplicationDelayed, context.now) {
-            Some(retry_at) => {
-                self.preparing.insert(key, retry_at);
-                context.host.prepare_freeze(key, None);
-            }
-            None => context.host.cancel_freeze(key),
-        }
-    }
-
-    /// Ends the delay of a connection whose application has finished its work.
-    pub fn handle_prepared(&mut self, key: ConnectionKey) {
-        if let Some(&retry_at) = self.preparing.get(&key)
-            && self.delayed.remove(&(retry_at, key))
-        {
-            self.requeue(key);
-        }
-    }
-
-    /// Queues a connection that was taken and not frozen, and returns whether it needs another turn.
-    pub fn requeue(&mut self, key: ConnectionKey) -> bool {
-        let is_prepared = self.is_preparing(key);
-        self.admitted.contains_key(&key)
-            && match self.hot_costs.get(&key) {
-                Some(&cpu) => self.hot.insert((cpu, key)),
-                None => (self.get_entries(is_prepared)).insert((get_position(key), key)),
-            }
-            && !is_prepared
-    }
-
-    /// Retries a connection later, or refuses it for `reason` if it has been delayed too long.
+    /// Retries the taken `key` later, or refuses it for `reason` if it has been delayed for too long.
     pub fn delay<H>(&mut self, context: &Context<'_, H>, key: ConnectionKey, reason: Refusal) {
         self.delay_until(context, key, reason, context.now);
     }
 
-    /// Like [`Self::delay`], with the retry at `earliest_retry_at` or later. Returns the time of any retry.
+    /// Like [`Self::delay`], with the retry at `earliest_retry_at` or later. Returns whether there is one.
     pub fn delay_until<H>(
         &mut self,
         context: &Context<'_, H>,
         key: ConnectionKey,
         reason: Refusal,
         earliest_retry_at: Instant,
-    ) -> Option<Instant> {
-        let now = context.now;
-        self.preparing.remove(&key);
-        let first_delayed_at = self.admitted.get_mut(&key)?;
-        *first_delayed_at = now.min(*first_delayed_at);
-        let delayed_for = now - *first_delayed_at;
-        if delayed_for >= context.shared.config.refusal_timeout {
-            *self.status.refused_counts.entry(reason).or_default() += 1;
-            self.refused.push(key);
-            None
-        } else {
-            let max_delay = match reason {
-                Refusal::TransmitQueue => MAX_TRANSMIT_QUEUE_RETRY_DELAY,
-                _ => MAX_RETRY_DELAY,
-            };
-            let delay = (delayed_for / 4).clamp(MIN_RETRY_DELAY, max_delay);
-            let retry_at = earliest_retry_at.max(now + delay);
-            self.delayed.insert((retry_at, key));
-            Some(retry_at)
+    ) -> bool {
+        let (now, Some(entry)) = (context.now, self.entries.get_mut(&key)) else {
+            return false;
+        };
+        (entry.is_preparing, entry.first_delayed_at) = (false, now.min(entry.first_delayed_at));
+        let delayed_for = now - entry.first_delayed_at;
+        if delayed_for >= context.shared.config.refusal_timeout || entry.compute_rank(key).is_none()
+        {
+            self.refuse(key, reason);
+            return false;
+        }
+        let max_delay = match reason {
+            // A blocked transmit queue stays empty only briefly before new packets block it again.
+            Refusal::TransmitQueue => 4 * MIN_RETRY_DELAY,
+            _ => MAX_RETRY_DELAY,
+        };
+        let delay = (delayed_for / 4).clamp(MIN_RETRY_DELAY, max_delay);
+        self.set_state(key, State::Delayed(earliest_retry_at.max(now + delay)));
+        true
+    }
+
+    /// Delays the taken `key` until [`Self::handle_prepared`] or its next attempt. Returns `false` if
+    /// it is refused instead.
+    pub fn await_preparation<H>(&mut self, context: &Context<'_, H>, key: ConnectionKey) -> bool {
+        let is_delayed = self.delay_until(context, key, Refusal::ApplicationDelayed, context.now);
+        (self.entries.entry(key)).and_modify(|entry| entry.is_preparing = true);
+        is_delayed
+    }
+
+    /// Ends the delay of a unit whose application has finished its work.
+    pub fn handle_prepared(&mut self, key: ConnectionKey) {
+        let entry = self.entries.get(&key);
+        if entry.is_some_and(|it| it.is_preparing && matches!(it.state, State::Delayed(_))) {
+            self.requeue(key);
         }
     }
 
-    /// Refuses every connection that waits for credit.
-    pub fn refuse_waiting(&mut self, reason: Refusal) {
-        let previous_count = self.refused.len();
-        let small = (std::mem::take(&mut self.ready).into_iter()).chain(self.prompt.drain(..));
-        self.refused.extend(small.map(|it| it.1));
-        (self.refused).extend(std::mem::take(&mut self.hot).into_iter().map(|it| it.1));
-        (self.refused).extend(std::mem::take(&mut self.large).into_iter().map(|it| it.2));
-        (self.refused).extend(
-            std::mem::take(&mut self.prepared)
-                .into_iter()
-                .map(|it| it.1),
-        );
-        let count = self.refused.len() - previous_count;
-        if count > 0 {
-            *self.status.refused_counts.entry(reason).or_default() += count as u64;
+    /// Refuses every ready unit of the drain.
+    pub fn refuse_ready(&mut self, reason: Refusal) {
+        for (_, key) in self.list_ready((Class::Prepared, 0)..).collect::<Vec<_>>() {
+            self.refuse(key, reason);
         }
     }
 
-    /// Forgets a connection that has left the worker, and returns whether it was in the drain.
+    /// Returns the refused units, and gives each other one a whole `refusal_timeout` from its next delay.
+    pub fn reset_refusals(&mut self) -> impl Iterator<Item = ConnectionKey> + use<> {
+        (self.entries.values_mut()).for_each(|entry| entry.first_delayed_at = Instant::NEVER);
+        std::mem::take(&mut self.refused).into_iter()
+    }
+
+    /// Forgets a unit that does not run on the worker any more, and returns whether it was in the drain.
     pub fn remove(&mut self, key: ConnectionKey) -> bool {
-        if let Some(retry_at) = self.preparing.remove(&key) {
-            self.delayed.remove(&(retry_at, key));
-        }
-        self.admitted.remove(&key).is_some()
+        let was_admitted = self.refused.remove(&key) || self.get_drain_class(key).is_some();
+        self.remove_entry(key);
+        was_admitted
     }
-}
 
-pub(super) fn count_connections(host: &mut impl SourceHost, key: ConnectionKey) -> usize {
-    host.list_members(key).map_or(1, |members| members.len())
-}
-
-fn is_prompt(host: &mut impl SourceHost, key: ConnectionKey) -> bool {
-    (host.poll_client_response(key)).is_some_and(|it| it.expected_delay <= MAX_PROMPT_DELAY)
-}
-
-/// Whether `is_held` applies to the connection `key`, or to a member of that group.
-pub(super) fn is_any_member_held<H: SourceHost>(
-    context: &mut Context<'_, H>,
-    key: ConnectionKey,
-    is_held: impl Fn(&HealthMonitor, ConnectionKey) -> bool,
-) -> bool {
-    let health = &*context.health;
-    health.has_control_probes()
-        && match context.host.list_members(key) {
-            Some(members) => members.iter().any(|(key, _)| is_held(health, *key)),
-            None => is_held(health, key),
+    fn refuse(&mut self, key: ConnectionKey, reason: Refusal) {
+        if self.remove(key) {
+            self.refused.insert(key);
+            *self.status.refused_counts.entry(reason).or_default() += 1;
         }
+    }
+
+    fn remove_entry(&mut self, key: ConnectionKey) {
+        self.take(key);
+        let entry = self.entries.remove(&key);
+        self.drain_count -= usize::from(entry.is_some_and(|it| it.drain_rank.is_some()));
+    }
+
+    /// Keeps `ready`, `delayed` and `batched_count` in step with the entry of `key`.
+    fn set_state(&mut self, key: ConnectionKey, state: State) {
+        let Some(entry) = self.entries.get_mut(&key) else {
+            return;
+        };
+        let count_batched = |(class, _): Rank| {
+            usize::from(matches!(
+                class,
+                Class::Prepared | Class::Batched(_) | Class::Prompt
+            ))
+        };
+        match std::mem::replace(&mut entry.state, state) {
+            State::Ready(rank) if self.ready.remove(&(rank, key)) => {
+                self.batched_count -= count_batched(rank);
+            }
+            State::Delayed(time) => _ = self.delayed.remove(&(time, key)),
+            State::Ready(_) | State::Taken => {}
+        }
+        match state {
+            State::Ready(rank) => {
+                self.ready.insert((rank, key));
+                self.batched_count += count_batched(rank);
+            }
+            State::Delayed(time) => _ = self.delayed.insert((time, key)),
+            State::Taken => {}
+        }
+    }
 }

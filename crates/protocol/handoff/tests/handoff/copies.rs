@@ -25,15 +25,12 @@ fn repeated_directed_moves_and_a_drain_share_one_copy() {
             if millis == drain_start_millis {
                 network.start_drain(0, &[2]);
             }
-            // Recalls, joins, stranded connections and the balancing of workers all ask like this.
-            let (now, source) = (network.now, network.get_process(0, 0));
             if millis >= 15 {
-                (source.stack).move_connections(
-                    now,
+                network.request_moves(
+                    get_worker_id(0, 0),
                     MoveReason::Join,
                     get_worker_id(1, 0),
                     &keys,
-                    &mut source.worker,
                 );
             }
             network.run_for(milliseconds(1));

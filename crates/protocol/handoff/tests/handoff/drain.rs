@@ -289,14 +289,12 @@ fn limited_drain_waits_for_its_own_confirmations_and_not_for_those_of_joins() {
     let now = network.now;
     (network.get_process(0, 0).stack).start_drain(now, &[ServerId(1)], Some(2));
     network.run_for(milliseconds(20));
-    let (now, source) = (network.now, network.get_process(0, 0));
-    let keys = Vec::from_iter(source.worker.entries.keys().copied());
-    (source.stack).move_connections(
-        now,
+    let keys = Vec::from_iter(network.get_process(0, 0).worker.entries.keys().copied());
+    network.request_moves(
+        get_worker_id(0, 0),
         MoveReason::Join,
         get_worker_id(1, 0),
         &keys,
-        &mut source.worker,
     );
     network.run_for(milliseconds(20));
     assert_eq!(network.count_running(1), 3);
@@ -413,18 +411,17 @@ fn close_after_a_join_does_not_count_against_a_target() {
             ..ClientResponse::default()
         });
         let keys = network.add_connections(0, 3, 1_000);
-        if !is_join {
+        if is_join {
+            network.request_moves(
+                get_worker_id(0, 0),
+                MoveReason::Join,
+                get_worker_id(1, 0),
+                &keys,
+            );
+        } else {
             network.start_drain(0, &[1]);
         }
-        // A join repeats its request until the connection has moved.
-        for _ in 0..50 {
-            let (now, source) = (network.now, network.get_process(0, 0));
-            if is_join {
-                let (stack, host) = (&mut source.stack, &mut source.worker);
-                stack.move_connections(now, MoveReason::Join, get_worker_id(1, 0), &keys, host);
-            }
-            network.run_for(milliseconds(10));
-        }
+        network.run_for(milliseconds(500));
         assert_eq!(network.count_running(1), 3, "is_join = {is_join}");
         let status = network.get_process(0, 0).stack.get_confirmation_status();
         assert_eq!(status.targets[&ServerId(1)].closed_count, expected_count);
@@ -442,17 +439,9 @@ fn limited_drain_does_not_count_a_join_within_its_node() {
     // The drain has no target yet, so the join moves the connection first.
     (network.get_process(0, owner.index).stack).start_drain(now, &[], Some(1));
     let other_worker = get_worker_id(0, 1 - owner.index);
-    for _ in 0..10 {
-        network.run_for(milliseconds(50));
-        let (now, source) = (network.now, network.get_process(0, owner.index));
-        (source.stack).move_connections(
-            now,
-            MoveReason::Join,
-            other_worker,
-            &[key],
-            &mut source.worker,
-        );
-    }
+    network.run_for(milliseconds(50));
+    network.request_moves(owner, MoveReason::Join, other_worker, &[key]);
+    network.run_for(milliseconds(450));
     assert_eq!(network.find_owner(0, key), other_worker);
     let status = network
         .get_process(0, owner.index)

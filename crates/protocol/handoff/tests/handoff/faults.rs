@@ -253,17 +253,8 @@ fn commit_to_a_worker_of_the_same_node_leaves_after_the_removal() {
             (process.stack).add_link(now, source.server_id, 2, &[9; 32]);
         }
         let target = get_worker_id(target_node, 1 - source.index);
-        for _ in 0..10 {
-            let (now, process) = (network.now, network.get_process(0, source.index));
-            (process.stack).move_connections(
-                now,
-                MoveReason::Join,
-                target,
-                &[key],
-                &mut process.worker,
-            );
-            network.run_for(milliseconds(50));
-        }
+        network.request_moves(source, MoveReason::Join, target, &[key]);
+        network.run_for(milliseconds(500));
         assert_eq!(network.find_owner(target_node, key), target);
         let worker = &network.get_process(0, source.index).worker;
         assert_eq!(worker.has_flushed_before_removal, expected);
@@ -276,19 +267,20 @@ fn target_that_is_behind_its_client_packets_grants_the_first_request_of_a_join()
         let mut network = Network::new(2, 1, 1);
         let keys = network.add_connections(0, 2, 300);
         let move_connection = |network: &mut Network, key| {
-            let (now, source) = (network.now, network.get_process(0, 0));
-            let (reason, target) = (MoveReason::Join, get_worker_id(1, 0));
-            (source.stack).move_connections(now, reason, target, &[key], &mut source.worker);
+            network.request_moves(
+                get_worker_id(0, 0),
+                MoveReason::Join,
+                get_worker_id(1, 0),
+                &[key],
+            );
         };
         if is_behind {
             let now = network.now;
             (network.get_process(1, 0).stack.handoff).set_input_watermark(now);
         }
         // The first move sets up the link.
-        for _ in 0..10 {
-            move_connection(&mut network, keys[0]);
-            network.run_for(milliseconds(100));
-        }
+        move_connection(&mut network, keys[0]);
+        network.run_for(milliseconds(1_000));
         let start = network.now;
         move_connection(&mut network, keys[1]);
         while network.count_running(1) < 2 && network.now - start < milliseconds(1_000) {

@@ -12,5 +12,6 @@ mod model;
 mod network;
 mod preparation;
 mod recalls;
+mod requests;
 mod slow_site;
 mod worker;

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quic_handoff_handoff::{Config, DrainStatus, LoadBoard, ProtocolStack, Step};
+use quic_handoff_handoff::{
+    Config, DrainStatus, LoadBoard, MoveReason, MoveRequest, ProtocolStack, Step,
+};
 use quic_handoff_locator::{
     LocatorConfig, Member, WorkerIndex, generate_connection_key, select_worker,
 };
@@ -228,6 +230,26 @@ impl Network {
 
     pub fn get_max_stall(&self) -> Duration {
         self.stalls.values().copied().max().unwrap_or_default()
+    }
+
+    /// Makes one request, which lasts 5 s, for each of `keys` on the worker `source`.
+    pub fn request_moves(
+        &mut self,
+        source: WorkerId,
+        reason: MoveReason,
+        destination: WorkerId,
+        keys: &[ConnectionKey],
+    ) {
+        let deadline = self.now + milliseconds(5_000);
+        let process = self.get_process(source.server_id.0, source.index);
+        for &unit in keys {
+            process.stack.handoff.request_move(MoveRequest {
+                unit,
+                reason,
+                destination,
+                deadline,
+            });
+        }
     }
 
     pub fn start_drain(&mut self, node: u16, targets: &[u16]) {

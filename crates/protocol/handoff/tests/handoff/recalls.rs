@@ -39,13 +39,11 @@ fn recall_follows_a_connection_to_another_worker_of_the_target() {
     let process = network.get_process(1, 0);
     let keys: Vec<_> = process.worker.entries.keys().copied().collect();
     assert!(!keys.is_empty());
-    process.worker.now = now;
-    (process.stack).move_connections(
-        now,
+    network.request_moves(
+        get_worker_id(1, 0),
         MoveReason::Join,
         get_worker_id(1, 1),
         &keys,
-        &mut process.worker,
     );
     network.run_for(Duration::from_secs(1));
     assert!(network.get_process(1, 0).worker.entries.is_empty());

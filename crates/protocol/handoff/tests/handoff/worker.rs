@@ -226,7 +226,7 @@ impl SourceHost for Worker {
         }
     }
 
-    fn prepare_freeze(&mut self, key: ConnectionKey, _: Option<WorkerId>) {
+    fn prepare_freeze(&mut self, key: ConnectionKey) {
         self.preparation_times.entry(key).or_insert(self.now);
     }
 

@@ -5,6 +5,7 @@
 //! from one and pass it to the other. The join moves with its connection.
 
 use quic_handoff_application::Application;
+use quic_handoff_handoff::{HandoffEndpoint, MoveReason, MoveRequest};
 use quic_handoff_routing::{MemberState, NodeEntry};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 use rand::seq::IteratorRandom;
@@ -16,24 +17,40 @@ use crate::connections::{ConnectionTable, Core};
 const MAX_UNCONFIRMED_TIMEOUT_COUNT: u8 = 4;
 
 impl<A: Application> Groups<A> {
-    /// Takes the joins that should move, and returns those that may, sorted by their targets. `has_link`
-    /// tells whether the worker has the key of a node's current process.
-    pub(crate) fn take_join_moves(
+    /// Queues the joins that should move and may, and withdraws those that have ended. `has_link` tells
+    /// whether the worker has the key of a node's current process.
+    pub(crate) fn request_join_moves<F, R>(
         &mut self,
         core: &mut Core<A>,
         now: Instant,
         has_link: impl Fn(&NodeEntry) -> bool,
-    ) -> Vec<(WorkerId, ConnectionKey)> {
-        let mut moves = std::mem::take(&mut self.joins.moves);
-        if moves.is_empty() {
-            return moves;
+        handoff: &mut HandoffEndpoint<F, R>,
+    ) {
+        let dependencies = match self.joins.changed_keys.is_empty() {
+            true => return,
+            false => core.list_dependencies(),
+        };
+        for unit in std::mem::take(&mut self.joins.changed_keys) {
+            match self.find_join_move(core, now, unit, &dependencies, &has_link) {
+                Some(request) => handoff.request_move(request),
+                None => handoff.withdraw_move(unit, MoveReason::Join),
+            }
         }
-        let dependencies = core.list_dependencies();
-        for (worker, key) in &mut moves {
-            *worker = (self.select_relay_node(core, now, *key, worker.server_id, &has_link))
-                .unwrap_or(*worker);
-        }
-        moves.retain(|&(worker, key)| match worker.server_id {
+    }
+
+    fn find_join_move(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+        dependencies: &[String],
+        has_link: &impl Fn(&NodeEntry) -> bool,
+    ) -> Option<MoveRequest> {
+        let join = self.joins.entries.get(&key)?;
+        let (holder, deadline) = (join.holder.filter(|it| *it != core.id)?, join.deadline);
+        let relay = self.select_relay_node(core, now, key, holder.server_id, has_link);
+        let destination = relay.unwrap_or(holder);
+        let may_move = match destination.server_id {
             peer if peer == core.id.server_id => {
                 can_change_worker(core, now, key)
                     || self.joins.is_overdue(now, key) && !may_be_recalled(core, key)
@@ -41,11 +58,15 @@ impl<A: Application> Groups<A> {
             peer => {
                 let families = find_families(&core.table, now, &[key]);
                 can_leave_node(core, now, key)
-                    && (self.join_targets).check_target(now, peer, &dependencies, families)
+                    && (self.join_targets).check_target(now, peer, dependencies, families)
             }
-        });
-        moves.sort_unstable();
-        moves
+        };
+        may_move.then_some(MoveRequest {
+            unit: key,
+            reason: MoveReason::Join,
+            destination,
+            deadline,
+        })
     }
 
     /// Whether the unconfirmed connection `key` may go back to `source`. A member that has joined

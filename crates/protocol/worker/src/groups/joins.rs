@@ -44,7 +44,7 @@ pub(crate) struct Join {
     hash: NameHash,
     retry: Backoff,
     /// The worker that the directory last named.
-    holder: Option<WorkerId>,
+    pub(super) holder: Option<WorkerId>,
 }
 
 #[derive(Default)]
@@ -54,15 +54,14 @@ pub(crate) struct Joins {
     /// Those whose latest query is unanswered. An answer visits no others.
     asking: BTreeSet<(NameHash, ConnectionKey)>,
     schedule: BTreeSet<(Instant, ConnectionKey)>,
-    /// The connections that should move, each after the worker that holds its group.
-    pub(super) moves: Vec<(WorkerId, ConnectionKey)>,
+    /// The connections whose joins have got an answer or have ended, which the move queue has yet to learn.
+    pub(super) changed_keys: Vec<ConnectionKey>,
 }
 
 impl Joins {
     pub fn next_timeout(&self) -> Instant {
-        self.schedule
-            .first()
-            .map_or(Instant::NEVER, |first| first.0)
+        let next_step = self.schedule.first().map_or(Instant::NEVER, |it| it.0);
+        (self.changed_keys.first()).map_or(next_step, |_| Instant::default())
     }
 
     /// Makes the next step of the join of `key` due now.
@@ -128,6 +127,7 @@ impl<A: Application> Groups<A> {
     pub(crate) fn remove_join(&mut self, key: ConnectionKey) {
         if let Some(join) = self.joins.entries.remove(&key) {
             self.joins.schedule.remove(&(join.retry.due_at, key));
+            self.joins.changed_keys.extend(join.holder.map(|_| key));
             self.joins.by_name.remove(&(join.hash, key));
             self.joins.asking.remove(&(join.hash, key));
             let first = (join.hash, ConnectionKey::from_bits(0));
@@ -176,8 +176,8 @@ impl<A: Application> Groups<A> {
                             .get_mut(&key)
                             .expect("the index has no others");
                         join.holder = Some(holder);
+                        joins.changed_keys.push(key);
                         if holder != core.id {
-                            joins.moves.push((holder, key));
                             needs_priority |= join.deadline - now <= JOIN_TIMEOUT - PRIORITY_DELAY;
                         }
                     }
@@ -229,6 +229,7 @@ impl<A: Application> Groups<A> {
             self.directory.send_query(join.hash, true);
         } else {
             join.holder = Some(core.id);
+            self.joins.changed_keys.push(key);
         }
     }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{Candidate, MoveReason};
-use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
+use quic_handoff_handoff::Candidate;
+use quic_handoff_types::{ConnectionKey, Instant};
 use rustc_hash::FxHashMap;
 
 use super::{Protocols, Transfers, WorkerHost};
@@ -16,14 +16,10 @@ use crate::connections::{Core, Phase};
 use crate::groups::Groups;
 use crate::output::Output;
 
-/// It exceeds the retry interval of a drain, a join, a recall and the move of an unreached client.
+/// It exceeds the longest interval between two attempts of the move queue.
 const LEASE_DURATION: Duration = Duration::from_millis(500);
-/// Balancing does not retry its moves.
-const BALANCING_LEASE_DURATION: Duration = Duration::from_secs(2);
 /// After this time the application starts its deferred work, even if the attempts go on.
 const MAX_DURATION: Duration = Duration::from_secs(5);
-/// The extension of an expired lease whose unit is frozen, or is being copied.
-const TRANSFER_EXTENSION: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Preparations {
@@ -40,7 +36,6 @@ struct Preparation {
     busy_index: Option<usize>,
     /// The result of the latest check of all members of a group.
     snapshot_size: Option<usize>,
-    balancing_target: Option<WorkerId>,
 }
 
 impl Preparations {
@@ -49,23 +44,15 @@ impl Preparations {
     }
 
     /// Starts or extends the lease of the busy unit `key`.
-    pub(super) fn renew(
-        &mut self,
-        now: Instant,
-        key: ConnectionKey,
-        balancing_target: Option<WorkerId>,
-    ) {
+    pub(super) fn renew(&mut self, now: Instant, key: ConnectionKey) {
         let preparation = self.entries.entry(key).or_insert(Preparation {
             expires_at: now,
             deadline: now + MAX_DURATION,
             busy_index: None,
             snapshot_size: None,
-            balancing_target,
         });
         preparation.busy_index.get_or_insert(0);
-        preparation.balancing_target = balancing_target;
-        let duration = balancing_target.map_or(LEASE_DURATION, |_| BALANCING_LEASE_DURATION);
-        let expires_at = preparation.deadline.min(now + duration);
+        let expires_at = preparation.deadline.min(now + LEASE_DURATION);
         self.set_expiration(key, expires_at);
     }
 
@@ -122,33 +109,27 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
     /// Continues the moves of the units that have become ready, and ends the expired preparations.
     pub(crate) fn poll_preparations(&mut self, protocols: &mut Protocols<A::State>) {
         let now = self.now;
-        let mut balancing_moves = Vec::new();
         for changed_key in std::mem::take(&mut self.core.changed_preparations) {
             let key = self.groups.find_group(changed_key).unwrap_or(changed_key);
-            if let Some(preparation) = self.poll_readiness(key) {
-                balancing_moves.extend(preparation.balancing_target.map(|it| (it, key)));
+            if self.poll_readiness(key) == Some(true) {
                 (self.transfers.preparations).set_expiration(key, now + LEASE_DURATION);
                 protocols.handoff.handle_prepared(key);
-                self.groups.wake_join(key);
             }
-        }
-        for (target, key) in balancing_moves {
-            protocols.move_connections(now, MoveReason::Balance, target, &[key], self);
         }
         while let Some(&(expires_at, key)) = self.transfers.preparations.expirations.first()
             && expires_at <= now
         {
             let mut copies = self.transfers.copies.outgoing.values();
             if is_frozen(self.core, self.groups, key) || copies.any(|copy| copy.unit == key) {
-                (self.transfers.preparations).set_expiration(key, now + TRANSFER_EXTENSION);
+                (self.transfers.preparations).set_expiration(key, now + LEASE_DURATION);
             } else {
                 (self.transfers).cancel_preparation(self.core, self.groups, now, key);
             }
         }
     }
 
-    /// Returns the preparation of `key` if that unit has stopped being busy since the previous call.
-    fn poll_readiness(&mut self, key: ConnectionKey) -> Option<&Preparation> {
+    /// Whether `key` has stopped being busy, if its preparation waits for that.
+    fn poll_readiness(&mut self, key: ConnectionKey) -> Option<bool> {
         let mut index = self.transfers.preparations.entries.get(&key)?.busy_index?;
         let mut is_busy = self.groups.is_busy(key) || self.is_connection_busy(key);
         while !is_busy && let Some(&member) = self.groups.get_members(key).get(index) {
@@ -157,11 +138,11 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         }
         let preparation = self.transfers.preparations.entries.get_mut(&key)?;
         preparation.busy_index = is_busy.then_some(index);
-        (!is_busy).then_some(preparation)
+        Some(!is_busy)
     }
 
-    /// The snapshot size of the group `key`, if what its preparation waits for is still busy. Each
-    /// query of a recall repeats the attempt, and must cost no pass over the members.
+    /// The snapshot size of the group `key`, if what its preparation waits for is still busy. An
+    /// attempt then costs no pass over the members.
     pub(super) fn find_busy_group_size(&mut self, key: ConnectionKey) -> Option<usize> {
         let preparation = self.transfers.preparations.entries.get(&key)?;
         let (index, size) = (preparation.busy_index?, preparation.snapshot_size?);

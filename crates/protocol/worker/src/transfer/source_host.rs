@@ -29,8 +29,8 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
         }
     }
 
-    fn prepare_freeze(&mut self, key: ConnectionKey, balancing_target: Option<WorkerId>) {
-        (self.transfers.preparations).renew(self.now, key, balancing_target);
+    fn prepare_freeze(&mut self, key: ConnectionKey) {
+        (self.transfers.preparations).renew(self.now, key);
         (self.groups).set_preparing_freeze(self.core, self.now, key, true);
     }
 

@@ -128,7 +128,7 @@ impl<A: Application> Worker<A> {
                 keys.len(),
                 loads.iter().sum(),
             );
-            self.move_to_worker(now, planned.target_index, &keys, output);
+            self.move_to_worker(now, planned.target_index, &keys);
         }
     }
 

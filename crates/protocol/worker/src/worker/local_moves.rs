@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{Candidate, MoveReason, SourceHost};
-use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
+use quic_handoff_handoff::{Candidate, MoveReason, MoveRequest, SourceHost};
+use quic_handoff_types::{ConnectionKey, Instant, WorkerId, timing};
 
 use super::Worker;
 use crate::connections::{ApplicationSession, Entry, Phase};
@@ -46,19 +46,19 @@ impl<A: Application> Worker<A> {
         matches!(candidate, Candidate::Movable { snapshot_size } | Candidate::Busy { snapshot_size } if snapshot_size <= MAX_SNAPSHOT_SIZE)
     }
 
-    /// Makes one attempt to move `keys` to the node's worker `index`.
-    pub(super) fn move_to_worker(
-        &mut self,
-        now: Instant,
-        index: usize,
-        keys: &[ConnectionKey],
-        output: &mut impl Output,
-    ) {
-        let target = WorkerId {
-            index: index as u8,
-            ..self.core.id
-        };
-        let (protocols, host) = &mut self.borrow_protocols(now, output);
-        protocols.move_connections(now, MoveReason::Balance, target, keys, host);
+    /// Queues the moves of the units `keys` to the node's worker `index`. They expire with the load
+    /// samples that have called for them.
+    pub(super) fn move_to_worker(&mut self, now: Instant, index: usize, keys: &[ConnectionKey]) {
+        for &unit in keys {
+            self.protocols.handoff.request_move(MoveRequest {
+                unit,
+                reason: MoveReason::Balance,
+                destination: WorkerId {
+                    index: index as u8,
+                    ..self.core.id
+                },
+                deadline: now + timing::LOAD_WINDOW,
+            });
+        }
     }
 }

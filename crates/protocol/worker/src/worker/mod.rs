@@ -12,7 +12,7 @@ mod status;
 use std::ops::Range;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{LoadSample, MoveReason, ProtocolStack};
+use quic_handoff_handoff::{LoadSample, ProtocolStack};
 use quic_handoff_locator::LocatorConfig;
 use quic_handoff_routing::{SiteReceiver, SiteSender};
 use quic_handoff_types::{Instant, Random};
@@ -21,7 +21,6 @@ use rand::SeedableRng;
 
 use self::balancing::Balancer;
 use self::handoff_wait::HandoffWait;
-use self::relief::Relief;
 pub use self::shared::NodeShared;
 pub use self::status::ConnectionSummary;
 use crate::admission::Admission;
@@ -55,7 +54,8 @@ pub struct Worker<A: Application> {
     drain_close_count: u64,
     usage: Usage,
     balancer: Option<Balancer>,
-    relief: Option<Relief>,
+    /// When the worker may next give connections away for its overload.
+    next_relief_at: Instant,
     is_steered_by_id: bool,
     has_service_traffic: bool,
     last_service_packet: Option<Instant>,
@@ -123,7 +123,7 @@ impl<A: Application> Worker<A> {
             usage: Usage::default(),
             undelivered: Default::default(),
             balancer: None,
-            relief: None,
+            next_relief_at: Instant::NEVER,
             is_steered_by_id: false,
             has_service_traffic: false,
             last_service_packet: None,
@@ -299,18 +299,17 @@ impl<A: Application> Worker<A> {
             self.groups
                 .select_balancing_move(&mut self.core, now, capacity, worker_count)
         {
-            let (protocols, host) = &mut self.borrow_protocols(now, output);
-            protocols.move_connections(now, MoveReason::Balance, target, &[key], host);
+            self.move_to_worker(now, target.index.into(), &[key]);
         }
         self.groups.run_groups(&mut self.core, now);
-        let moves = self
-            .groups
-            .take_join_moves(&mut self.core, now, |node| self.transfers.has_link(node));
-        let (protocols, host) = &mut self.borrow_protocols(now, output);
-        for moves in moves.chunk_by(|left, right| left.0 == right.0) {
-            let keys: Vec<_> = moves.iter().map(|(_, key)| *key).collect();
-            protocols.move_connections(now, MoveReason::Join, moves[0].0, &keys, host);
-        }
+        let has_link = |node: &_| self.transfers.has_link(node);
+        (self.groups).request_join_moves(
+            &mut self.core,
+            now,
+            has_link,
+            &mut self.protocols.handoff,
+        );
+        self.poll_handoffs(now, output);
     }
 
     #[inline]

@@ -13,8 +13,6 @@ use crate::output::Output;
 
 /// The time after which the loads show a round's moves.
 const ROUND_INTERVAL: Duration = timing::LOAD_WINDOW.saturating_add(timing::LOAD_SAMPLE_INTERVAL);
-/// The pause after a round that visited every connection, and found none to move.
-const RETRY_INTERVAL: Duration = ROUND_INTERVAL.saturating_mul(2);
 /// A connection's cost is known once it has run on its worker for this long.
 const MIN_MEASURED_TIME: Duration = timing::LOAD_WINDOW;
 /// A worker with less of a core to spare gets nothing.
@@ -23,54 +21,32 @@ const MIN_SPARE_CORES: f64 = 0.1;
 const EXCESS_CORES: f64 = 0.15;
 /// The most connections that a round considers, which are the most expensive ones.
 const MAX_ROUND_COUNT: usize = 512;
-/// The connections in flight at once, which is about what a target grants.
-const BATCH_SIZE: usize = 48;
-
-/// One worker's current round of moves.
-#[derive(Default)]
-pub(super) struct Relief {
-    target_index: usize,
-    /// The connections that have yet to move, the most expensive last.
-    keys: Vec<ConnectionKey>,
-    next_round_at: Instant,
-}
 
 impl<A: Application> Worker<A> {
     #[inline]
     pub(super) fn relieve_worker(&mut self, now: Instant, output: &mut impl Output) {
         let handoff = &self.protocols.handoff;
-        if let Some(mut relief) = self.relief.take_if(|relief| {
-            (!relief.keys.is_empty()
-                || handoff.capacity().needs_relief() && now >= relief.next_round_at)
-                && !handoff.is_moving_connections()
-        }) {
-            self.advance_round(&mut relief, now, output);
-            self.relief = Some(relief);
+        if handoff.capacity().needs_relief()
+            && now >= self.next_relief_at
+            && self.admission.is_accepting
+            && !handoff.is_moving_connections()
+        {
+            self.next_relief_at = now + self.start_relief_round(now, output);
         }
     }
 
+    /// Returns the time until the next round.
     #[cold]
-    fn advance_round(&mut self, relief: &mut Relief, now: Instant, output: &mut impl Output) {
-        if !self.admission.is_accepting {
-            relief.keys.clear();
-            relief.next_round_at = now + ROUND_INTERVAL;
-            return;
-        }
-        if relief.keys.is_empty() {
-            let Some((index, spare_cores)) = self.find_relief_target() else {
-                relief.next_round_at = now + timing::LOAD_SAMPLE_INTERVAL;
-                return;
-            };
-            let mut candidates = self.list_relief_candidates(now, spare_cores);
-            candidates.retain(|&(key, _)| self.is_cheap_to_move(now, key, output));
-            relief.keys = select_connections(&candidates, spare_cores);
-            (relief.target_index, relief.next_round_at) = (index, now + RETRY_INTERVAL);
-        }
-        let keys = (relief.keys).split_off(relief.keys.len().saturating_sub(BATCH_SIZE));
-        if !keys.is_empty() {
-            self.move_to_worker(now, relief.target_index, &keys, output);
-            relief.next_round_at = now + ROUND_INTERVAL;
-        }
+    fn start_relief_round(&mut self, now: Instant, output: &mut impl Output) -> Duration {
+        let Some((index, spare_cores)) = self.find_relief_target() else {
+            return timing::LOAD_SAMPLE_INTERVAL;
+        };
+        let mut candidates = self.list_relief_candidates(now, spare_cores);
+        candidates.retain(|&(key, _)| self.is_cheap_to_move(now, key, output));
+        let keys = select_connections(&candidates, spare_cores);
+        self.move_to_worker(now, index, &keys);
+        // A round that has visited every connection in vain is repeated less often.
+        ROUND_INTERVAL * (1 + u32::from(keys.is_empty()))
     }
 
     /// The index of the other worker with most to spare, and that share of a core.
@@ -111,8 +87,7 @@ impl<A: Application> Worker<A> {
     }
 }
 
-/// Those of `candidates` that fit `spare_cores`, and bring the two workers' loads closer. It reverses
-/// their order.
+/// Those of `candidates` that fit `spare_cores`, and bring the two workers' loads closer.
 fn select_connections(candidates: &[(ConnectionKey, f64)], spare_cores: f64) -> Vec<ConnectionKey> {
     let (mut keys, mut total_cores) = (Vec::new(), 0.0);
     for &(key, cores) in candidates {
@@ -122,7 +97,6 @@ fn select_connections(candidates: &[(ConnectionKey, f64)], spare_cores: f64) -> 
             total_cores += cores;
         }
     }
-    keys.reverse();
     keys
 }
 

@@ -10,7 +10,6 @@ use quic_handoff_worker_messages::BalancingMode;
 
 use super::Worker;
 use super::balancing::{Balancer, SATURATION_WINDOW};
-use super::relief::Relief;
 use crate::connections::AddressCounts;
 use crate::load::ShareTable;
 
@@ -55,7 +54,7 @@ impl<A: Application> Worker<A> {
             BalancingMode::Off => {}
             // Groups choose the workers of their members.
             _ if self.core.application.uses_groups() => {}
-            BalancingMode::Relief => self.relief = Some(Relief::default()),
+            BalancingMode::Relief => self.next_relief_at = Default::default(),
             BalancingMode::Concentration => {
                 // Saturation is checked between iterations, so they must be shorter than its window.
                 self.core.fair_queue.max_unqueued_delay = SATURATION_WINDOW / 2;
