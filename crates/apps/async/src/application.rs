@@ -224,6 +224,11 @@ impl<S: Server> Application for AsyncApplication<S> {
         }
     }
 
+    /// A standby could not continue a running handler.
+    fn supports_replication(&self) -> bool {
+        false
+    }
+
     fn uses_groups(&self) -> bool {
         TypeId::of::<S::Group>() != TypeId::of::<()>()
     }
