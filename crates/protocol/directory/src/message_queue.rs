@@ -3,11 +3,14 @@
 //! A sender repeats one *attempt* to one worker until that answers, and the worker gives each
 //! attempt one answer for good. Only the answer "not here" starts another attempt, so no record of
 //! handled messages has to move with a receiver. The caller encrypts the messages.
+//!
+//! Several attempts for one recipient can be in flight. Each names the previous one, and is handled only
+//! if that was. So they stay in order, and one "not here" ends all later ones.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_peer::Backoff;
+use quic_handoff_peer::{MIN_RETRY_TIMEOUT, PeerChannel, Priority, RetryTimer};
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use serde::{Deserialize, Serialize};
 
@@ -16,13 +19,13 @@ use crate::{Holder, NameHash, Process};
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A drained node waits for its reports, and a search for a closed connection has no answer.
 const DRAINED_MESSAGE_TIMEOUT: Duration = Duration::from_millis(500);
-const FIRST_REPEAT_INTERVAL: Duration = Duration::from_millis(3);
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a receiver's worker is remembered after its last message.
 const LOCATION_LIFETIME: Duration = Duration::from_secs(2);
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// The least that a message counts against [`MAX_QUEUED_BYTES`].
 const MIN_MESSAGE_COST: usize = 1 << 10;
+/// With this many attempts in flight, a worker starts only the first of each recipient.
+const MAX_PIPELINED_COUNT: usize = 256;
 
 /// Whom a message is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,6 +44,8 @@ pub enum MessageAction {
     Locate(Recipient, bool),
     /// Pass these bytes to that worker's [`MessageQueue::handle_message`].
     Send(WorkerId, Vec<u8>),
+    /// The same, if the recovery budget allows it.
+    Retransmit(WorkerId, Vec<u8>),
     /// Tell the application whether the message with this number was handled, if that is known.
     Report(u64, Option<bool>),
     /// Let the worker's drain move this group next, because a join waits for it.
@@ -48,23 +53,29 @@ pub enum MessageAction {
 }
 
 #[derive(Serialize, Deserialize)]
+struct Attempt<'a> {
+    sender_incarnation: u64,
+    receiver_incarnation: u64,
+    number: u64,
+    /// The sender has finished all attempts below this number.
+    floor: u64,
+    recipient: Recipient,
+    payload: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
 enum Message<'a> {
-    Attempt {
-        sender_incarnation: u64,
-        receiver_incarnation: u64,
-        number: u64,
-        /// The sender has finished all attempts below this number.
-        floor: u64,
-        recipient: Recipient,
-        payload: &'a [u8],
-    },
+    #[serde(borrow)]
+    Attempt(Attempt<'a>),
     Answer {
         sender_incarnation: u64,
         number: u64,
         is_handled: bool,
     },
-    /// A join waits for this group to leave a draining node. Earlier releases ignore it.
+    /// A join waits for this group to leave a draining node.
     PendingJoin(NameHash),
+    /// An attempt that follows the unanswered one with this number. Release 0.1.1 ignores it.
+    NextAttempt(u64, #[serde(borrow)] Attempt<'a>),
 }
 
 struct QueuedMessage {
@@ -73,13 +84,24 @@ struct QueuedMessage {
     deadline: Instant,
 }
 
-/// The messages for one recipient. Only the first has an attempt, which keeps them in order.
+struct SentAttempt {
+    number: u64,
+    /// `None` if it has waited for the retransmission of an earlier attempt.
+    sent_at: Option<Instant>,
+    is_retransmitted: bool,
+}
+
+/// The messages for one recipient.
 struct Queue {
     messages: VecDeque<QueuedMessage>,
     location: Option<Holder>,
-    was_location_wrong: bool,
-    attempt: Option<u64>,
-    repeat: Backoff,
+    /// The latest answer, and who gave it.
+    last_answer: Option<(Holder, bool)>,
+    /// The unanswered attempts of the first messages.
+    attempts: VecDeque<SentAttempt>,
+    /// How many of those have been sent since the latest timeout.
+    sent_count: usize,
+    retry: RetryTimer,
 }
 
 /// What a worker has answered to one sender.
@@ -95,8 +117,10 @@ struct Answers {
 pub struct MessageQueue {
     incarnation: u64,
     queues: BTreeMap<Recipient, Queue>,
-    /// Each queue, by the `due_at` of its `repeat`.
+    /// Each queue, by the `due_at` of its `retry`.
     schedule: BTreeSet<(Instant, Recipient)>,
+    /// The queues that may be able to send without a timeout.
+    ready: BTreeSet<Recipient>,
     attempts: BTreeMap<u64, Recipient>,
     next_number: u64,
     /// `next_number` at the time that the node became drained.
@@ -113,6 +137,7 @@ impl MessageQueue {
             incarnation,
             queues: BTreeMap::new(),
             schedule: BTreeSet::new(),
+            ready: BTreeSet::new(),
             attempts: BTreeMap::new(),
             next_number: 0,
             drained_number: None,
@@ -134,7 +159,7 @@ impl MessageQueue {
     #[inline]
     pub fn next_timeout(&self) -> Instant {
         match self.schedule.first() {
-            _ if !self.actions.is_empty() => Instant::default(),
+            _ if !self.actions.is_empty() || !self.ready.is_empty() => Instant::default(),
             first => first.map_or(Instant::NEVER, |first| first.0),
         }
     }
@@ -152,9 +177,10 @@ impl MessageQueue {
         let queue = self.queues.entry(recipient).or_insert_with(|| Queue {
             messages: VecDeque::new(),
             location: None,
-            was_location_wrong: false,
-            attempt: None,
-            repeat: start_backoff(now),
+            last_answer: None,
+            attempts: VecDeque::new(),
+            sent_count: 0,
+            retry: RetryTimer::STOPPED,
         });
         queue.messages.push_back(QueuedMessage {
             number,
@@ -162,20 +188,22 @@ impl MessageQueue {
             deadline: now + MESSAGE_TIMEOUT,
         });
         if queue.messages.len() == 1 {
-            self.restart_queue(now, recipient);
+            self.restart_queue(recipient);
         }
+        self.ready.insert(recipient);
         Some(number)
     }
 
     /// Answers [`MessageAction::Locate`].
-    pub fn set_location(&mut self, now: Instant, recipient: Recipient, location: Holder) {
+    pub fn set_location(&mut self, recipient: Recipient, location: Holder) {
         let queue = self.queues.get_mut(&recipient);
         let Some(queue) = queue.filter(|queue| queue.location.is_none()) else {
             return;
         };
         queue.location = Some(location);
-        if !queue.was_location_wrong {
-            self.restart_queue(now, recipient);
+        // The worker that has just answered "not here" is asked again only at the next timeout.
+        if queue.last_answer != Some((location, false)) {
+            self.restart_queue(recipient);
         }
     }
 
@@ -198,15 +226,16 @@ impl MessageQueue {
 
     /// Forgets each location for which `is_available` is false, because an attempt to a process
     /// that stops never gets an answer. An attempt that has started is repeated now instead.
-    pub fn retain_locations(&mut self, now: Instant, is_available: impl Fn(Process) -> bool) {
+    pub fn retain_locations(&mut self, is_available: impl Fn(Process) -> bool) {
         let mut recipients = Vec::new();
         for (&recipient, queue) in &mut self.queues {
             if queue.location.is_some_and(|it| !is_available(it.process)) {
-                queue.location.take_if(|_| queue.attempt.is_none());
+                queue.location.take_if(|_| queue.attempts.is_empty());
+                (queue.sent_count, queue.last_answer) = (0, None);
                 recipients.push(recipient);
             }
         }
-        (recipients.into_iter()).for_each(|recipient| self.restart_queue(now, recipient));
+        (recipients.into_iter()).for_each(|recipient| self.restart_queue(recipient));
     }
 
     /// Sets whether this node is drained. It then waits only briefly for the queued messages, and not
@@ -227,67 +256,101 @@ impl MessageQueue {
         now: Instant,
         origin: WorkerId,
         bytes: &[u8],
+        channel: &mut PeerChannel,
     ) -> Option<Incoming> {
         match postcard::from_bytes(bytes).ok()? {
-            Message::Attempt {
-                sender_incarnation,
-                receiver_incarnation,
-                number,
-                floor,
-                recipient,
-                payload,
-            } if receiver_incarnation == self.incarnation => {
-                let answers = self.answers.entry(origin).or_default();
-                if ![answers.incarnation, answers.previous_incarnation]
-                    .contains(&sender_incarnation)
-                {
-                    *answers = Answers {
-                        incarnation: sender_incarnation,
-                        previous_incarnation: answers.incarnation,
-                        ..Answers::default()
-                    };
-                }
-                if sender_incarnation != answers.incarnation || number < answers.floor {
-                    return None;
-                }
-                answers.floor = answers.floor.max(floor);
-                answers.by_number = answers.by_number.split_off(&answers.floor);
-                let incoming = Incoming {
-                    recipient,
-                    payload: payload.to_vec(),
-                    origin,
-                    sender_incarnation,
-                    number,
-                };
-                let Some(&is_handled) = answers.by_number.get(&number) else {
-                    return Some(incoming);
-                };
-                self.answer_attempt(&incoming, is_handled);
+            Message::Attempt(attempt) => return self.handle_attempt(origin, &attempt, None),
+            Message::NextAttempt(previous, attempt) => {
+                return self.handle_attempt(origin, &attempt, Some(previous));
             }
             Message::Answer {
                 sender_incarnation,
                 number,
                 is_handled,
             } if sender_incarnation == self.incarnation => {
-                let recipient = self.attempts.remove(&number)?;
-                let queue = self.queues.get_mut(&recipient)?;
-                queue.attempt = None;
-                queue.was_location_wrong = !is_handled;
-                if is_handled {
-                    self.finish_message(recipient, Some(true));
-                    self.restart_queue(now, recipient);
-                } else {
-                    queue.location = None;
-                    self.actions
-                        .push_back(MessageAction::Locate(recipient, true));
+                let recipient = *self.attempts.get(&number)?;
+                let attempts = &self.queues.get(&recipient)?.attempts;
+                let position = attempts.iter().position(|it| it.number == number)?;
+                let SentAttempt {
+                    sent_at,
+                    is_retransmitted,
+                    ..
+                } = attempts[position];
+                if let Some(sent_at) = sent_at {
+                    channel.record_answer(now, origin.server_id, now - sent_at, is_retransmitted);
                 }
+                self.handle_answer(recipient, position, is_handled);
             }
+            Message::Answer { .. } => {}
             Message::PendingJoin(name) => {
                 self.actions.push_back(MessageAction::PrioritizeGroup(name))
             }
-            _ => {}
         }
         None
+    }
+
+    fn handle_attempt(
+        &mut self,
+        origin: WorkerId,
+        attempt: &Attempt<'_>,
+        previous_number: Option<u64>,
+    ) -> Option<Incoming> {
+        let (sender_incarnation, number) = (attempt.sender_incarnation, attempt.number);
+        if attempt.receiver_incarnation != self.incarnation {
+            return None;
+        }
+        let answers = self.answers.entry(origin).or_default();
+        if ![answers.incarnation, answers.previous_incarnation].contains(&sender_incarnation) {
+            *answers = Answers {
+                incarnation: sender_incarnation,
+                previous_incarnation: answers.incarnation,
+                ..Answers::default()
+            };
+        }
+        if sender_incarnation != answers.incarnation || number < answers.floor {
+            return None;
+        }
+        answers.floor = answers.floor.max(attempt.floor);
+        answers.by_number = answers.by_number.split_off(&answers.floor);
+        let incoming = Incoming {
+            recipient: attempt.recipient,
+            payload: attempt.payload.to_vec(),
+            origin,
+            sender_incarnation,
+            number,
+        };
+        let is_handled = match (answers.by_number.get(&number), previous_number) {
+            (Some(&is_handled), _) => is_handled,
+            (None, Some(previous)) if !*answers.by_number.get(&previous)? => false,
+            (None, _) => return Some(incoming),
+        };
+        self.answer_attempt(&incoming, is_handled);
+        None
+    }
+
+    /// Applies the answer to the attempt at `position` in the queue of `recipient`.
+    fn handle_answer(
+        &mut self,
+        recipient: Recipient,
+        position: usize,
+        is_handled: bool,
+    ) -> Option<()> {
+        let queue = self.queues.get_mut(&recipient)?;
+        queue.last_answer = Some((queue.location?, is_handled));
+        if is_handled {
+            (0..=position).for_each(|_| self.finish_message(recipient, Some(true)));
+            self.restart_queue(recipient);
+            return Some(());
+        }
+        for attempt in queue.attempts.drain(position..) {
+            self.attempts.remove(&attempt.number);
+        }
+        queue.sent_count = queue.sent_count.min(position);
+        if position == 0 {
+            queue.location = None;
+            (self.actions).push_back(MessageAction::Locate(recipient, true));
+        }
+        Some(())
     }
 
     /// Tells `holder` once, without an answer, that a join waits for its group `name`.
@@ -313,57 +376,144 @@ impl MessageQueue {
     }
 
     /// The next thing to do.
-    pub fn poll_action(&mut self, now: Instant) -> Option<MessageAction> {
-        while self.actions.is_empty()
-            && let Some(&(due_at, recipient)) = self.schedule.first()
-            && due_at <= now
-        {
-            self.schedule.pop_first();
-            self.advance_queue(now, recipient);
+    pub fn poll_action(&mut self, now: Instant, channel: &PeerChannel) -> Option<MessageAction> {
+        while self.actions.is_empty() {
+            if let Some(recipient) = self.ready.pop_first() {
+                self.resume_queue(now, recipient, channel);
+            } else {
+                self.schedule.first().filter(|first| first.0 <= now)?;
+                let (_, recipient) = self.schedule.pop_first()?;
+                self.handle_timeout(now, recipient, channel);
+            }
         }
         self.actions.pop_front()
     }
 
-    fn advance_queue(&mut self, now: Instant, recipient: Recipient) -> Option<()> {
-        let number = self.draw_number();
+    /// Starts a stopped timer. An empty queue only keeps its location for a while.
+    fn resume_queue(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        channel: &PeerChannel,
+    ) -> Option<()> {
         let queue = self.queues.get_mut(&recipient)?;
-        let Some(message) = queue.messages.front() else {
-            self.queues.remove(&recipient);
-            return None;
-        };
-        queue.repeat.poll(now);
-        self.schedule.insert((queue.repeat.due_at, recipient));
-        if now >= message.deadline {
-            let result = queue.attempt.is_none().then_some(false);
-            queue.location = None;
-            self.finish_message(recipient, result);
-            self.restart_queue(now, recipient);
-        } else if let Some(holder) = queue.location {
-            let number = *queue.attempt.get_or_insert(number);
-            self.attempts.insert(number, recipient);
-            let attempt = Message::Attempt {
-                sender_incarnation: self.incarnation,
-                receiver_incarnation: holder.process.incarnation,
-                number,
-                floor: *self.attempts.first_key_value()?.0,
-                recipient,
-                payload: &message.payload,
-            };
-            (self.actions).push_back(MessageAction::Send(holder.into(), encode_message(&attempt)));
-        } else {
-            self.actions
-                .push_back(MessageAction::Locate(recipient, false));
+        if queue.retry.due_at != Instant::NEVER {
+            return self.send_attempts(now, recipient, channel);
         }
-        Some(())
+        queue.retry = match queue.location {
+            Some(holder) => channel.start_request(now, holder.process.server_id, Priority::Query),
+            None => RetryTimer::start(now, channel.get_site_retry_timeout(), Priority::Query),
+        };
+        if queue.messages.is_empty() {
+            queue.retry.due_at = now + LOCATION_LIFETIME;
+        }
+        self.schedule.insert((queue.retry.due_at, recipient));
+        self.advance_queue(now, recipient, channel)
     }
 
-    /// Makes the queue's first message due now. An empty queue only keeps its location for a while.
-    fn restart_queue(&mut self, now: Instant, recipient: Recipient) {
+    fn handle_timeout(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        channel: &PeerChannel,
+    ) -> Option<()> {
+        let queue = self.queues.get_mut(&recipient)?;
+        let Some(message) = queue.messages.front() else {
+            return self.queues.remove(&recipient).map(drop);
+        };
+        queue.retry.advance(now);
+        queue.retry.due_at = queue
+            .retry
+            .due_at
+            .min(message.deadline.max(now + MIN_RETRY_TIMEOUT));
+        queue.sent_count = 0;
+        (queue.attempts.iter_mut().skip(1)).for_each(|attempt| attempt.sent_at = None);
+        self.schedule.insert((queue.retry.due_at, recipient));
+        self.advance_queue(now, recipient, channel)
+    }
+
+    /// Gives up on the first message, looks for its recipient, or sends it.
+    fn advance_queue(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        channel: &PeerChannel,
+    ) -> Option<()> {
+        let queue = self.queues.get_mut(&recipient)?;
+        if now >= queue.messages.front()?.deadline {
+            let attempt_count = queue.attempts.len();
+            (queue.location, queue.last_answer) = (None, None);
+            for _ in 0..attempt_count.max(1) {
+                self.finish_message(recipient, (attempt_count == 0).then_some(false));
+            }
+            self.restart_queue(recipient);
+        } else if queue.location.is_none() {
+            (self.actions).push_back(MessageAction::Locate(recipient, false));
+        }
+        self.send_attempts(now, recipient, channel)
+    }
+
+    /// Sends the first message. Further ones follow while the location answers in time, and the window has room.
+    fn send_attempts(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        channel: &PeerChannel,
+    ) -> Option<()> {
+        let queue = self.queues.get_mut(&recipient)?;
+        let holder = queue.location?;
+        let server_id = holder.process.server_id;
+        let can_pipeline = queue.last_answer == Some((holder, true))
+            && queue.retry.attempt == 0
+            && !channel.is_legacy(server_id);
+        let window_size = channel.get_path(server_id).get_window_size();
+        loop {
+            let position = queue.sent_count;
+            let payload = &queue.messages.get(position)?.payload;
+            let is_new = position == queue.attempts.len();
+            let has_room = position * payload.len().max(MIN_MESSAGE_COST) < window_size
+                && (!is_new || self.attempts.len() < MAX_PIPELINED_COUNT);
+            if position > 0 && !(can_pipeline && has_room) {
+                return Some(());
+            }
+            if is_new {
+                self.next_number += 1;
+                self.attempts.insert(self.next_number, recipient);
+                queue.attempts.push_back(SentAttempt {
+                    number: self.next_number,
+                    sent_at: Some(now),
+                    is_retransmitted: false,
+                });
+            }
+            queue.attempts[position].is_retransmitted = !is_new;
+            queue.sent_count += 1;
+            let attempt = Attempt {
+                sender_incarnation: self.incarnation,
+                receiver_incarnation: holder.process.incarnation,
+                number: queue.attempts[position].number,
+                floor: *self.attempts.first_key_value()?.0,
+                recipient,
+                payload,
+            };
+            let bytes = encode_message(&match position {
+                0 => Message::Attempt(attempt),
+                _ => Message::NextAttempt(queue.attempts[position - 1].number, attempt),
+            });
+            // What follows an answer is within the window, and so adds no load.
+            self.actions
+                .push_back(match is_new || queue.retry.attempt == 0 {
+                    true => MessageAction::Send(holder.into(), bytes),
+                    false => MessageAction::Retransmit(holder.into(), bytes),
+                });
+        }
+    }
+
+    /// Makes the queue's first message due now, with a new timer.
+    fn restart_queue(&mut self, recipient: Recipient) {
         if let Some(queue) = self.queues.get_mut(&recipient) {
-            self.schedule.remove(&(queue.repeat.due_at, recipient));
-            queue.repeat = start_backoff(now);
-            queue.repeat.due_at = now + LOCATION_LIFETIME * u32::from(queue.messages.is_empty());
-            self.schedule.insert((queue.repeat.due_at, recipient));
+            self.schedule.remove(&(queue.retry.due_at, recipient));
+            queue.retry = RetryTimer::STOPPED;
+            self.ready.insert(recipient);
         }
     }
 
@@ -371,7 +521,8 @@ impl MessageQueue {
         if let Some(queue) = self.queues.get_mut(&recipient)
             && let Some(message) = queue.messages.pop_front()
         {
-            (queue.attempt.take()).and_then(|number| self.attempts.remove(&number));
+            (queue.attempts.pop_front()).and_then(|it| self.attempts.remove(&it.number));
+            queue.sent_count = queue.sent_count.saturating_sub(1);
             self.queued_bytes -= message.payload.len().max(MIN_MESSAGE_COST);
             self.actions
                 .push_back(MessageAction::Report(message.number, result));
@@ -393,10 +544,6 @@ pub struct Incoming {
     origin: WorkerId,
     sender_incarnation: u64,
     number: u64,
-}
-
-fn start_backoff(now: Instant) -> Backoff {
-    Backoff::start(now, FIRST_REPEAT_INTERVAL, MAX_REPEAT_INTERVAL)
 }
 
 fn encode_message(message: &Message<'_>) -> Vec<u8> {

@@ -209,7 +209,12 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         source.poll(context);
         let now = context.now;
         let handoff_timeout = source.next_timeout(now).min(target.next_timeout());
-        self.locator.poll(now, &mut self.random, host);
+        self.locator.poll(
+            now,
+            self.channel.get_site_retry_timeout(),
+            &mut self.random,
+            host,
+        );
         self.next_timeout = handoff_timeout
             .min(self.health.next_timeout())
             .min(self.channel.next_timeout());

@@ -1,5 +1,7 @@
 //! The entry point of the crate.
 
+use std::time::Duration;
+
 use quic_handoff_peer::Kind;
 use quic_handoff_types::{ConnectionKey, Instant, Random, WorkerId};
 
@@ -139,16 +141,17 @@ impl<P> OwnerLocator<P> {
         }
     }
 
-    /// Sends the queries that are due, and frees what has expired.
+    /// Sends the queries that are due, and frees what has expired. `retry_timeout` is the site's.
     pub fn poll(
         &mut self,
         now: Instant,
+        retry_timeout: Duration,
         random: &mut Random,
         host: &mut impl LocatorHost<Packet = P>,
     ) {
         let shared = &mut self.shared;
         self.lookups
-            .poll(&mut Context { now, host, shared }, random);
+            .poll(&mut Context { now, host, shared }, retry_timeout, random);
         let OwnerCache { redirects, index } = &mut self.shared.cache;
         redirects.poll(now);
         index.poll(now, |key| {

@@ -11,7 +11,7 @@ mod message;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quic_handoff_peer::Route;
+use quic_handoff_peer::{Priority, Route};
 use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId};
 use rand::RngExt;
 
@@ -28,8 +28,11 @@ use message::{
 
 /// The most keys that are looked up at once. Keys that have probably ended get half of that.
 const MAX_PENDING_COUNT: usize = 32_768;
-/// The wait after a key's first query. It doubles after each one.
+/// The wait after a key's first query, unless the site's retry timeout is longer. It doubles after each one.
 const FIRST_QUERY_TIMEOUT: Duration = Duration::from_millis(5);
+/// In a site with more nodes, every broadcast for a packet counts as [`Search::is_unlikely`], so a
+/// lookup's cost does not grow with the site.
+const MAX_BROADCAST_NODE_COUNT: usize = 32;
 const MAX_QUERY_COUNT: u8 = 7;
 /// A reachable owner has answered before this query.
 const OVERDUE_QUERY_COUNT: u8 = 5;
@@ -38,7 +41,7 @@ const MAX_OVERDUE_ID_COUNT: usize = 16;
 /// The time after which a lookup fails even if the rate limit has delayed its queries.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time between rounds of queries, in which new keys accumulate.
-const MIN_ROUND_INTERVAL: Duration = Duration::from_micros(500);
+const MIN_ROUND_INTERVAL: Duration = QUERY_INTERVAL.saturating_mul(10);
 /// The rate limit: each query message delays the next round by this much.
 const QUERY_INTERVAL: Duration = Duration::from_micros(50);
 /// The whole site's rate limit for the broadcasts of [`Search::is_unlikely`]: each worker waits this
@@ -266,6 +269,7 @@ impl<P> Lookups<P> {
     pub fn poll<H: LocatorHost<Packet = P>>(
         &mut self,
         context: &mut Context<'_, H>,
+        retry_timeout: Duration,
         random: &mut Random,
     ) {
         let now = context.now;
@@ -285,8 +289,8 @@ impl<P> Lookups<P> {
             return;
         }
         // Keys accumulate meanwhile, so a later round needs no more messages.
-        if let Some(retry_at) = context.host.poll_query_budget() {
-            self.next_round_at = retry_at;
+        if !context.host.take_tokens(Priority::Query, 0) {
+            self.next_round_at = now + FIRST_QUERY_TIMEOUT;
             return;
         }
         self.failures.remove_expired(now);
@@ -298,7 +302,8 @@ impl<P> Lookups<P> {
             && let Some(&(due_at, key)) = self.schedule.first()
             && due_at <= now
         {
-            let Some((query_count, search)) = self.schedule_query(context, key) else {
+            let Some((query_count, search)) = self.schedule_query(context, key, retry_timeout)
+            else {
                 continue;
             };
             let route = self.select_route(now, key, query_count).to_byte();
@@ -307,7 +312,8 @@ impl<P> Lookups<P> {
                 keys_by_worker.entry((worker, route)).or_default().push(key);
             }
             let is_first_query = query_count == 1 && first_workers.count() > 0;
-            if search.is_unlikely {
+            let is_site_large = self.members.len() > MAX_BROADCAST_NODE_COUNT;
+            if search.is_unlikely || is_site_large && search.id.is_some() && !is_first_query {
                 self.queue_unlikely(now, key, random);
             } else if !is_first_query {
                 keys_by_route.entry(route).or_default().push(key);
@@ -318,15 +324,15 @@ impl<P> Lookups<P> {
             let route = Route::from_byte(route);
             (context.host).send_message(worker, route, &encode_query(keys, route));
         }
-        let message_count = keys_by_worker.len() as u32
+        let mut message_count = keys_by_worker.len() as u32
             + (keys_by_route.iter())
                 .map(|(&route_byte, keys)| self.send_queries(context, keys, route_byte))
                 .sum::<u32>();
-        context.host.charge_queries(message_count);
         self.next_round_at = now + MIN_ROUND_INTERVAL.max(QUERY_INTERVAL * message_count);
         if now >= self.next_unlikely_round_at && !self.unlikely_keys.is_empty() {
-            self.send_unlikely_round(context, max_key_count);
+            message_count += self.send_unlikely_round(context, max_key_count);
         }
+        context.host.take_tokens(Priority::Query, message_count);
     }
 
     /// After a crash every worker has such keys at once, so even its first round must wait its turn.
@@ -338,12 +344,12 @@ impl<P> Lookups<P> {
         self.unlikely_keys.insert(key);
     }
 
-    /// Asks every node for the keys after the previous round's.
+    /// Asks every node for the keys after the previous round's. Returns the message count.
     fn send_unlikely_round<H: LocatorHost>(
         &mut self,
         context: &mut Context<'_, H>,
         max_key_count: usize,
-    ) {
+    ) -> u32 {
         let later = self.unlikely_keys.range(self.last_unlikely_key..);
         let earlier = self.unlikely_keys.range(..self.last_unlikely_key);
         let keys: Vec<_> = later.chain(earlier).take(max_key_count).copied().collect();
@@ -354,8 +360,8 @@ impl<P> Lookups<P> {
         let query_count = self.pending[&keys[0]].query_count;
         let route = self.select_route(context.now, keys[0], query_count);
         let message_count = self.send_queries(context, &keys, route.to_byte());
-        context.host.charge_queries(message_count);
         self.next_unlikely_round_at = context.now + self.compute_unlikely_delay(message_count);
+        message_count
     }
 
     fn compute_unlikely_delay(&self, message_count: u32) -> Duration {
@@ -381,6 +387,7 @@ impl<P> Lookups<P> {
         &mut self,
         context: &mut Context<'_, H>,
         key: ConnectionKey,
+        retry_timeout: Duration,
     ) -> Option<(u8, Search)> {
         let now = context.now;
         if context.host.find_local_epoch(key).is_some() {
@@ -412,8 +419,7 @@ impl<P> Lookups<P> {
                     .next_multiple_of(FAILED_KEY_INTERVAL_MICROS),
             )
         } else {
-            now + (FIRST_QUERY_TIMEOUT * (1 << lookup.query_count))
-                .max(context.host.get_congestion_delay())
+            now + (FIRST_QUERY_TIMEOUT * (1 << lookup.query_count)).max(retry_timeout)
         };
         lookup.query_count += 1;
         self.schedule.insert((lookup.due_at, key));

@@ -121,7 +121,7 @@ impl PeerChannel {
 
     /// The time after which an answer of `server_id` is late, also in a congested site.
     pub fn get_retry_timeout(&self, server_id: ServerId) -> Duration {
-        (self.get_path(server_id).get_retry_timeout()).max(self.congestion_delay)
+        (self.get_path(server_id).get_retry_timeout()).max(self.get_client_delay())
     }
 
     /// The same for a message to any node.
@@ -146,22 +146,23 @@ impl PeerChannel {
         self.router_path.record_rtt(now, sample, 1);
     }
 
-    /// The answer to a retransmitted message may belong to any copy. It is no evidence of a short round
-    /// trip, and can only double the timeout, so an estimate that is too low recovers and an outage
-    /// does not inflate it.
-    fn record_answer(
+    /// Adds the time from a message's first transmission to its answer. `is_ambiguous` says that it was
+    /// retransmitted, so that the answer may belong to any copy. That is no sample, and only extends the
+    /// timeout until the next one ([RFC 6298 §3](https://www.rfc-editor.org/rfc/rfc6298#section-3)).
+    pub fn record_answer(
         &mut self,
         now: Instant,
         server_id: ServerId,
         elapsed: Duration,
         is_ambiguous: bool,
     ) {
-        let timeout = self.get_path(server_id).get_retry_timeout();
         if !is_ambiguous {
-            self.record_rtt(now, server_id, elapsed);
-        } else if elapsed >= timeout {
-            self.record_rtt(now, server_id, elapsed.min(2 * timeout));
+            return self.record_rtt(now, server_id, elapsed);
         }
+        let timeout = self.get_path(server_id).get_retry_timeout();
+        let path = self.paths.entry(server_id).or_default();
+        path.backoff_timeout = (elapsed + elapsed / 4).clamp(timeout, 2 * timeout);
+        path.sampled_at = now;
     }
 
     pub(crate) fn record_delivery(

@@ -25,6 +25,8 @@ const MIN_QUEUE_DURATION: Duration = MIN_RETRY_TIMEOUT.saturating_mul(5);
 pub struct PeerPath {
     smoothed_rtt: Duration,
     rtt_variation: Duration,
+    /// The least retry timeout until the next sample.
+    pub(crate) backoff_timeout: Duration,
     /// The shortest round trips of the previous and of the current [`ESTIMATE_PERIOD`].
     min_rtts: Option<[Duration; 2]>,
     period_end: Instant,
@@ -58,7 +60,9 @@ impl PeerPath {
 
     /// The time after which an answer is late.
     pub fn get_retry_timeout(&self) -> Duration {
-        (self.smoothed_rtt + 2 * self.rtt_variation).clamp(MIN_RETRY_TIMEOUT, MAX_RETRY_TIMEOUT)
+        (self.smoothed_rtt + 2 * self.rtt_variation)
+            .max(self.backoff_timeout)
+            .clamp(MIN_RETRY_TIMEOUT, MAX_RETRY_TIMEOUT)
     }
 
     /// The bytes that may be in flight. They grow until the path is full, which is its bandwidth times
@@ -88,7 +92,7 @@ impl PeerPath {
         }
         self.rtt_variation = (3 * self.rtt_variation + self.smoothed_rtt.abs_diff(sample)) / 4;
         self.smoothed_rtt = (7 * self.smoothed_rtt + sample) / 8;
-        self.sampled_at = now;
+        (self.sampled_at, self.backoff_timeout) = (now, Duration::ZERO);
         let [previous, current] = self.min_rtts.get_or_insert([sample; 2]);
         if now >= self.period_end {
             *previous = std::mem::replace(current, sample);
@@ -105,7 +109,7 @@ impl PeerPath {
 
     /// Adapts the window.
     pub(crate) fn record_delivery(&mut self, now: Instant, delivery: Delivery) {
-        let mut size = self.window_size;
+        let mut size = self.get_window_size();
         if self.shows_queue(delivery.rtt) {
             if now - *self.queue_start.get_or_insert(now) >= MIN_QUEUE_DURATION {
                 size = size.saturating_sub(delivery.acknowledged_bytes / 2);

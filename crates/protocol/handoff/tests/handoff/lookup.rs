@@ -255,15 +255,20 @@ fn owner_that_the_directory_has_lost_is_still_found() {
 }
 
 #[test]
-fn clients_of_a_silent_node_cause_no_more_queries_in_a_larger_site() {
-    for node_count in [4, 40, 200] {
+fn clients_of_a_silent_or_drained_node_cause_no_more_queries_in_a_larger_site() {
+    let drained_search = Search {
+        id: Some((get_worker_id(999, 0), 1)),
+        ..Search::default()
+    };
+    let cases = [4, 40, 200].map(|node_count| (node_count, UNLIKELY_SEARCH));
+    for (node_count, search) in cases.into_iter().chain([(100, drained_search)]) {
         let mut network = Network::new(node_count, 1, 1);
         network.record = Some(Vec::new());
         for _ in 0..40 {
             for index in 0..2_000 {
                 let (now, key) = (network.now, ConnectionKey::from_bits(index.into()));
                 let stack = &mut network.get_process(index % node_count, 0).stack;
-                stack.locator.hold_packet(now, key, UNLIKELY_SEARCH, 0, 100);
+                stack.locator.hold_packet(now, key, search, 0, 100);
             }
             network.run_for(milliseconds(100));
         }

@@ -6,7 +6,7 @@ mod unacknowledged;
 
 use std::time::Duration;
 
-use quic_handoff_peer::{Route, list_routes};
+use quic_handoff_peer::{PeerChannel, Route, list_routes};
 use quic_handoff_routing::{Channel, ForwardTag, RecordKind};
 use quic_handoff_types::{Instant, WorkerId};
 use quic_handoff_worker_messages::Counters;
@@ -127,6 +127,7 @@ impl Forwarder {
         &mut self,
         now: Instant,
         ack: ForwardTag,
+        channel: &mut PeerChannel,
         egress: &mut Egress,
         counters: &mut Counters,
     ) {
@@ -134,7 +135,7 @@ impl Forwarder {
             return;
         }
         let (worker, route) = (ack.origin, Route::from_byte(ack.route));
-        (self.unacknowledged).handle_ack(now, worker, ack.sequence, |sequence, packet| {
+        (self.unacknowledged).handle_ack(now, worker, ack.sequence, channel, |sequence, packet| {
             let has_token = egress.budget.take_tokens(Recovery::Forwarding, 1);
             if has_token {
                 let tag = create_tag(self.local, sequence, route);
@@ -151,12 +152,13 @@ impl Forwarder {
     pub(crate) fn poll(
         &mut self,
         now: Instant,
+        retry_timeout: Duration,
         egress: &mut Egress,
         counters: &mut Counters,
     ) -> Vec<HeldPacket> {
         self.prober.poll(now, egress);
         self.loss_prober.poll(now, egress);
-        self.unacknowledged.congestion_delay = egress.congestion_delay;
+        self.unacknowledged.retry_timeout = retry_timeout;
         let mut departed_workers = Vec::new();
         counters.forward_timeouts += self.unacknowledged.poll(now, |worker, sequence, attempt| {
             for route in list_routes(attempt) {

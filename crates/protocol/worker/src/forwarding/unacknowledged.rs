@@ -6,24 +6,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_peer::Backoff;
+use quic_handoff_peer::{MIN_RETRY_TIMEOUT, PeerChannel, Priority, RetryTimer};
 use quic_handoff_types::{Instant, WorkerId};
 
 use crate::packet::{HeldPacket, Packet};
 
 /// The most bytes that a worker keeps.
 const MAX_BYTES: usize = 32 << 20;
-/// A flow that has had no new packet for this long is probed at [`SLOW_PROBE_INTERVAL`].
-const SLOW_PROBE_AGE: Duration = Duration::from_secs(1);
-const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A flow that has had no new packet for this long is *stalled*.
+const STALL_AGE: Duration = Duration::from_secs(1);
 /// After this long it is *overdue*, and keeps no drained node from stopping.
-const OVERDUE_AGE: Duration = Duration::from_secs(5);
+const OVERDUE_AGE: Duration = STALL_AGE.saturating_mul(5);
 /// A link can pass the probes and drop the packets. After this many retransmissions, a packet is
-/// therefore sent only once in each [`SLOW_RETRANSMISSION_INTERVAL`].
+/// therefore sent only once in each [`STALL_AGE`].
 const MAX_RETRANSMISSION_COUNT: u8 = 8;
-const SLOW_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
-const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(4);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The unacknowledged packets of one worker.
 pub(crate) struct UnacknowledgedPackets {
@@ -32,8 +28,8 @@ pub(crate) struct UnacknowledgedPackets {
     last_sequence: u64,
     byte_count: usize,
     packet_lifetime: Duration,
-    /// How long congestion may delay an acknowledgment. No probe is sent sooner.
-    pub(super) congestion_delay: Duration,
+    /// The site's retry timeout, which a flow uses until its first acknowledgment.
+    pub(super) retry_timeout: Duration,
 }
 
 /// The packets for one destination. It is never empty.
@@ -45,15 +41,14 @@ struct Flow {
     /// The packets that wait for `next_slow_round`, instead of being in `transmissions`.
     deferred_sequences: Vec<u64>,
     next_slow_round: Instant,
-    probe: Backoff,
-    /// When the flow began, or last had a probe or an acknowledgment.
-    probe_origin: Instant,
+    probe: RetryTimer,
     last_insert_time: Instant,
     is_overdue: bool,
 }
 
 struct SentPacket {
     packet: HeldPacket,
+    sent_at: Instant,
     expires_at: Instant,
     retransmission_count: u8,
 }
@@ -65,7 +60,7 @@ impl UnacknowledgedPackets {
             last_sequence: 0,
             byte_count: 0,
             packet_lifetime,
-            congestion_delay: Duration::ZERO,
+            retry_timeout: Duration::ZERO,
         }
     }
 
@@ -73,9 +68,9 @@ impl UnacknowledgedPackets {
         self.flows.values().all(|flow| flow.is_overdue)
     }
 
-    /// Whether every flow has had no new packet for [`SLOW_PROBE_AGE`].
+    /// Whether every flow has had no new packet for [`STALL_AGE`].
     pub(super) fn are_all_stalled(&self, now: Instant) -> bool {
-        (self.flows.values()).all(|flow| now - flow.last_insert_time >= SLOW_PROBE_AGE)
+        (self.flows.values()).all(|flow| now - flow.last_insert_time >= STALL_AGE)
     }
 
     pub(super) fn list_destinations(&self) -> impl Iterator<Item = WorkerId> {
@@ -128,17 +123,17 @@ impl UnacknowledgedPackets {
             packets: BTreeMap::new(),
             transmissions: VecDeque::new(),
             deferred_sequences: Vec::new(),
-            next_slow_round: now + SLOW_RETRANSMISSION_INTERVAL,
-            probe: start_probe_timer(now),
-            probe_origin: now,
+            next_slow_round: now + STALL_AGE,
+            probe: start_probe_timer(now, self.retry_timeout),
             last_insert_time: now,
             is_overdue: false,
         });
-        if now - std::mem::replace(&mut flow.last_insert_time, now) >= SLOW_PROBE_AGE {
-            (flow.probe, flow.is_overdue) = (start_probe_timer(now), false);
+        if now - std::mem::replace(&mut flow.last_insert_time, now) >= STALL_AGE {
+            (flow.probe, flow.is_overdue) = (start_probe_timer(now, self.retry_timeout), false);
         }
         let sent = SentPacket {
             packet,
+            sent_at: now,
             expires_at,
             retransmission_count: 0,
         };
@@ -155,14 +150,21 @@ impl UnacknowledgedPackets {
         now: Instant,
         destination: WorkerId,
         sequence: u64,
+        channel: &mut PeerChannel,
         mut retransmit: impl FnMut(u64, Packet<'_>) -> bool,
     ) {
         let Some(flow) = self.flows.get_mut(&destination) else {
             return;
         };
+        let mut has_progress = false;
         if let Some(sent) = flow.packets.remove(&sequence) {
             self.byte_count -= sent.packet.size();
-            (flow.probe, flow.probe_origin) = (start_probe_timer(now), now);
+            has_progress = true;
+            // One sample for each burst. Packing delays these records, but no handoff message.
+            if flow.packets.is_empty() && channel.congestion_delay.is_zero() {
+                let (elapsed, is_ambiguous) = (now - sent.sent_at, sent.retransmission_count > 0);
+                channel.record_answer(now, destination.server_id, elapsed, is_ambiguous);
+            }
         }
         // Each transmission is visited once, even if `sequence` was never sent.
         let overtaken_count = (flow.transmissions).partition_point(|sent| sent.0 < sequence);
@@ -180,11 +182,13 @@ impl UnacknowledgedPackets {
                 } else {
                     flow.deferred_sequences.push(lost_sequence);
                 }
-                flow.probe = start_probe_timer(now);
+                has_progress = true;
             }
         }
         if flow.packets.is_empty() {
             self.flows.remove(&destination);
+        } else if has_progress {
+            flow.probe = start_probe_timer(now, channel.get_retry_timeout(destination.server_id));
         }
     }
 
@@ -198,10 +202,7 @@ impl UnacknowledgedPackets {
     ) -> u64 {
         let mut expired_count = 0;
         self.flows.retain(|&destination, flow| {
-            if now >= flow.probe.due_at && now < flow.probe_origin + self.congestion_delay {
-                flow.probe.due_at = flow.probe_origin + self.congestion_delay;
-            }
-            if !flow.probe.poll(now) {
+            if !flow.probe.advance(now) {
                 return true;
             }
             while let Some(oldest) = flow.packets.first_entry()
@@ -216,15 +217,11 @@ impl UnacknowledgedPackets {
             let is_removed = |sent: &mut (u64, u64)| !flow.packets.contains_key(&sent.1);
             while flow.transmissions.pop_front_if(is_removed).is_some() {}
             if now >= flow.next_slow_round {
-                flow.next_slow_round = now + SLOW_RETRANSMISSION_INTERVAL;
+                flow.next_slow_round = now + STALL_AGE;
                 let deferred = flow.deferred_sequences.drain(..);
                 (flow.transmissions).extend(deferred.map(|it| (self.last_sequence, it)));
             }
             flow.is_overdue = now - flow.last_insert_time >= OVERDUE_AGE;
-            if now - flow.last_insert_time >= SLOW_PROBE_AGE {
-                flow.probe.due_at = now + SLOW_PROBE_INTERVAL;
-            }
-            flow.probe_origin = now;
             self.last_sequence += 1;
             send_probe(destination, self.last_sequence, flow.probe.attempt);
             true
@@ -233,12 +230,18 @@ impl UnacknowledgedPackets {
     }
 }
 
-fn start_probe_timer(now: Instant) -> Backoff {
-    Backoff::start(now, FIRST_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
+/// The tunnel socket is read after the handoff socket, so its answers take longer.
+fn start_probe_timer(now: Instant, retry_timeout: Duration) -> RetryTimer {
+    RetryTimer::start(
+        now,
+        retry_timeout.max(2 * MIN_RETRY_TIMEOUT),
+        Priority::Forwarding,
+    )
 }
 
 #[cfg(test)]
 mod tests {
+    use quic_handoff_peer::MAX_RETRY_INTERVAL;
     use quic_handoff_types::{Ecn, ServerId};
 
     use super::*;
@@ -267,10 +270,16 @@ mod tests {
 
     fn acknowledge_sequence(packets: &mut UnacknowledgedPackets, sequence: u64) -> Vec<u64> {
         let mut retransmitted = Vec::new();
-        packets.handle_ack(START, DESTINATION, sequence, |sequence, _| {
-            retransmitted.push(sequence);
-            true
-        });
+        packets.handle_ack(
+            START,
+            DESTINATION,
+            sequence,
+            &mut PeerChannel::new(DESTINATION, 1_200),
+            |sequence, _| {
+                retransmitted.push(sequence);
+                true
+            },
+        );
         retransmitted
     }
 
@@ -298,13 +307,13 @@ mod tests {
             now = packets.next_timeout();
             expired_count += packets.poll(now, |_, _, _| probe_count += 1);
         }
-        assert!(now <= START + OVERDUE_AGE + SLOW_PROBE_INTERVAL && expired_count == 0);
+        assert!(now <= START + OVERDUE_AGE + MAX_RETRY_INTERVAL && expired_count == 0);
         assert!((1..100).contains(&probe_count), "{probe_count} probes");
         while !packets.flows.is_empty() {
             now = packets.next_timeout();
             expired_count += packets.poll(now, |_, _, _| probe_count += 1);
         }
-        assert!(now <= START + PACKET_LIFETIME + SLOW_PROBE_INTERVAL);
+        assert!(now <= START + PACKET_LIFETIME + MAX_RETRY_INTERVAL);
         assert_eq!((expired_count, packets.byte_count), (32_768, 0));
         assert!(probe_count < 150, "{probe_count} probes");
     }
@@ -316,10 +325,16 @@ mod tests {
         while !packets.flows.is_empty() {
             let (now, mut probe) = (packets.next_timeout(), 0);
             packets.poll(now, |_, sequence, _| probe = sequence);
-            packets.handle_ack(now, DESTINATION, probe, |_, _| {
-                retransmission_count += 1;
-                true
-            });
+            packets.handle_ack(
+                now,
+                DESTINATION,
+                probe,
+                &mut PeerChannel::new(DESTINATION, 1_200),
+                |_, _| {
+                    retransmission_count += 1;
+                    true
+                },
+            );
         }
         assert_eq!(retransmission_count, MAX_RETRANSMISSION_COUNT + 9);
     }

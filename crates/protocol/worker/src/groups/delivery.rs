@@ -7,7 +7,7 @@ use quic_handoff_application::{Application, Delivery, MessageId, Notice};
 use quic_handoff_directory::{Holder, MessageAction, Process, Recipient};
 use quic_handoff_handoff::ProtocolStack;
 use quic_handoff_locator::OwnerLocator;
-use quic_handoff_peer::{ApplicationMessage, Route};
+use quic_handoff_peer::{ApplicationMessage, PeerChannel, PeerOutput, Priority, Route};
 use quic_handoff_routing::{MemberState, MemberTable};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
@@ -26,21 +26,37 @@ impl<A: Application> Groups<A> {
         protocols: &mut ProtocolStack<HeldPacket, F, R>,
     ) {
         for _ in 0..MAX_ACTION_COUNT {
-            match core.requests.message_queue.poll_action(now) {
+            match core
+                .requests
+                .message_queue
+                .poll_action(now, &protocols.channel)
+            {
                 None => return,
                 Some(MessageAction::Locate(Recipient::Connection(key), was_wrong)) => {
                     self.locate_connection(core, now, &mut protocols.locator, key, was_wrong);
                 }
                 Some(MessageAction::Locate(recipient @ Recipient::Group(name), _)) => {
                     match self.keys_by_name.contains_key(&name) {
-                        true => self.set_location(core, now, recipient, core.id),
+                        true => self.set_location(core, recipient, core.id),
                         false => self.directory.send_query(name, false),
                     }
                 }
-                Some(MessageAction::Send(worker, bytes)) if worker == core.id => {
-                    self.handle_application_message(core, now, worker, &bytes);
+                Some(
+                    MessageAction::Send(worker, bytes) | MessageAction::Retransmit(worker, bytes),
+                ) if worker == core.id => {
+                    self.handle_application_message(
+                        core,
+                        now,
+                        worker,
+                        &bytes,
+                        &mut protocols.channel,
+                    );
                 }
-                Some(MessageAction::Send(worker, bytes)) => {
+                Some(MessageAction::Retransmit(..))
+                    if !core.egress.take_tokens(Priority::Query, 1) => {}
+                Some(
+                    MessageAction::Send(worker, bytes) | MessageAction::Retransmit(worker, bytes),
+                ) => {
                     if let Some(peer) = protocols.channel.get_peer(worker) {
                         protocols.channel.send(
                             peer,
@@ -48,6 +64,8 @@ impl<A: Application> Groups<A> {
                             &ApplicationMessage(&bytes),
                             &mut core.egress,
                         );
+                    } else {
+                        protocols.channel.request_link(now, worker.server_id);
                     }
                 }
                 Some(MessageAction::PrioritizeGroup(name)) => {
@@ -86,7 +104,7 @@ impl<A: Application> Groups<A> {
         }
         let local = core.table.find_by_key(key).map(|_| core.id);
         match local.or(locator.get_owner(now, key)) {
-            Some(worker) => self.set_location(core, now, Recipient::Connection(key), worker),
+            Some(worker) => self.set_location(core, Recipient::Connection(key), worker),
             None => locator.start_lookup(now, key),
         }
     }
@@ -98,7 +116,7 @@ impl<A: Application> Groups<A> {
         members: Arc<MemberTable>,
     ) {
         let message_queue = &mut core.requests.message_queue;
-        message_queue.retain_locations(now, |it| find_process(&members, it.server_id) == Some(it));
+        message_queue.retain_locations(|it| find_process(&members, it.server_id) == Some(it));
         let local = members.get_node(core.id.server_id);
         message_queue.set_drained(
             now,
@@ -114,6 +132,7 @@ impl<A: Application> Groups<A> {
         now: Instant,
         origin: WorkerId,
         bytes: &[u8],
+        channel: &mut PeerChannel,
     ) {
         // Without groups the worker never polls its message queue, so an answer would stay queued.
         if !core.requests.is_enabled {
@@ -122,7 +141,7 @@ impl<A: Application> Groups<A> {
         let Some(incoming) = core
             .requests
             .message_queue
-            .handle_message(now, origin, bytes)
+            .handle_message(now, origin, bytes, channel)
         else {
             return;
         };
@@ -161,13 +180,12 @@ impl<A: Application> Groups<A> {
     pub(super) fn set_location(
         &mut self,
         core: &mut Core<A>,
-        now: Instant,
         recipient: Recipient,
         worker: WorkerId,
     ) {
         if let Some(process) = find_process(&self.members, worker.server_id) {
             let index = worker.index;
-            (core.requests.message_queue).set_location(now, recipient, Holder { process, index });
+            (core.requests.message_queue).set_location(recipient, Holder { process, index });
         }
     }
 }

@@ -167,7 +167,7 @@ impl<A: Application> Groups<A> {
             match resolution {
                 Resolution::Create(id) => self.create_group(core, now, id),
                 Resolution::Found(holder) => {
-                    self.set_location(core, now, recipient, holder.into());
+                    self.set_location(core, recipient, holder.into());
                     let (joins, holder) = (&mut self.joins, WorkerId::from(holder));
                     let mut needs_priority = false;
                     for (_, key) in joins.asking.extract_if(build_name_range(name), |_| true) {

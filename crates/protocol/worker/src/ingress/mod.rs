@@ -4,6 +4,8 @@ mod classification;
 mod predecessor;
 mod undelivered;
 
+use std::time::Duration;
+
 use quic_handoff_application::Application;
 use quic_handoff_locator::{OwnerLocator, Search};
 use quic_handoff_peer::Route;
@@ -136,9 +138,11 @@ impl<A: Application> Ingress<'_, A> {
 
     /// Repairs the loss of forwarded packets, and looks up those whose destination has left the site.
     #[inline]
-    pub(crate) fn poll_forwarder(&mut self, now: Instant) {
+    pub(crate) fn poll_forwarder(&mut self, now: Instant, retry_timeout: Duration) {
         let core = &mut *self.core;
-        for mut held in (core.forwarder).poll(now, &mut core.egress, &mut core.counters) {
+        for mut held in
+            (core.forwarder).poll(now, retry_timeout, &mut core.egress, &mut core.counters)
+        {
             let packet = held.as_packet(now);
             match self.core.decode_id(packet.bytes) {
                 Some(id) => {

@@ -1,7 +1,5 @@
 //! Sends the messages of the worker's protocols, and answers their questions about its connections.
 
-use std::time::Duration;
-
 use quic_handoff_application::Application;
 use quic_handoff_handoff::{HandoffHost, Step};
 use quic_handoff_health::HealthHost;
@@ -12,7 +10,6 @@ use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, Worke
 
 use super::WorkerHost;
 use crate::connections::Category;
-use crate::egress::{BUDGET_RETRY_INTERVAL, Recovery};
 use crate::output::Output;
 use crate::packet::HeldPacket;
 
@@ -122,19 +119,6 @@ impl<A: Application, O: Output> LocatorHost for WorkerHost<'_, A, O> {
                 .core
                 .forward_packet(self.now, owner, Route::Direct, packet),
         }
-    }
-
-    fn poll_query_budget(&mut self) -> Option<Instant> {
-        let has_token = self.core.egress.budget.take_tokens(Recovery::Lookup, 0);
-        (!has_token).then_some(self.now + BUDGET_RETRY_INTERVAL)
-    }
-
-    fn get_congestion_delay(&self) -> Duration {
-        self.core.egress.congestion_delay
-    }
-
-    fn charge_queries(&mut self, message_count: u32) {
-        (self.core.egress.budget).charge(Recovery::Lookup, message_count);
     }
 
     fn find_local_epoch(&mut self, key: ConnectionKey) -> Option<u64> {

@@ -191,7 +191,13 @@ impl<A: Application> Worker<A> {
                 core.counters.rejected_site_datagrams += u64::from(result.is_none());
             }
             RecordKind::ForwardAck(ack) => {
-                (core.forwarder).handle_ack(now, ack, &mut core.egress, &mut core.counters);
+                (core.forwarder).handle_ack(
+                    now,
+                    ack,
+                    &mut self.protocols.channel,
+                    &mut core.egress,
+                    &mut core.counters,
+                );
             }
             RecordKind::Peer { origin } if origin == core.id && channel == Channel::Tunnel => {
                 if let Some((rtt, delay)) = core.egress.handle_echo(now, bytes) {
@@ -209,7 +215,13 @@ impl<A: Application> Worker<A> {
                 match protocols.handle_message(now, origin, bytes, host) {
                     Some((Protocol::Application, _, plaintext)) => {
                         let body = &plaintext[PAYLOAD_HEADER_SIZE..];
-                        (self.groups).handle_application_message(&mut self.core, now, origin, body);
+                        (self.groups).handle_application_message(
+                            &mut self.core,
+                            now,
+                            origin,
+                            body,
+                            &mut self.protocols.channel,
+                        );
                     }
                     Some(_) => self.core.counters.rejected_site_datagrams += 1,
                     None => {}

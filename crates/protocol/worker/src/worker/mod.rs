@@ -217,7 +217,8 @@ impl<A: Application> Worker<A> {
         let (capacity, locator) = (self.protocols.handoff.capacity(), &self.protocols.locator);
         self.admission
             .serve_initials(&mut self.core, now, capacity, locator, output);
-        self.borrow_ingress().poll_forwarder(now);
+        let retry_timeout = self.protocols.channel.get_site_retry_timeout();
+        self.borrow_ingress().poll_forwarder(now, retry_timeout);
         self.undelivered
             .poll(&mut self.core, now, &mut self.protocols);
         let core = &mut self.core;
