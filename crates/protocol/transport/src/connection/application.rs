@@ -169,7 +169,7 @@ impl Connection {
         let packet_space = self.recovery.mtu()
             - PacketDraft::MAX_SHORT_OVERHEAD
             - self.paths.active.remote_id.len();
-        let frame_size = packet_space.min(self.session.peer_max_datagram_frame_size.into());
+        let frame_size = packet_space.min(self.datagrams.frame_limits.peer.into());
         frame_size.checked_sub(1 + get_varint_length(frame_size as u64))
     }
 
@@ -215,17 +215,17 @@ impl Connection {
 
     /// The negotiated ALPN protocol. It is empty during the handshake.
     pub fn protocol(&self) -> &[u8] {
-        &self.session.protocol
+        &self.control.session.protocol
     }
 
     /// The server name that the client sent.
     pub fn server_name(&self) -> Option<&str> {
-        self.session.server_name.as_deref()
+        self.control.session.server_name.as_deref()
     }
 
     /// The client's verified end-entity certificate, in DER.
     pub fn client_certificate(&self) -> Option<&[u8]> {
-        self.session.client_certificate.as_deref()
+        self.control.session.client_certificate.as_deref()
     }
 
     /// The client's address on the active path.

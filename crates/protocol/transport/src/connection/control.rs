@@ -1,10 +1,11 @@
 //! Frames that manage the connection itself, and their retransmission.
 
-use quic_handoff_types::{ConnectionId, ResetToken};
+use quic_handoff_types::{ConnectionId, ConnectionKey, ResetToken};
 
 use super::final_flight::FinalFlight;
 use super::local_ids::LocalIds;
 use super::remote_ids::RemoteIds;
+use super::session::TlsParameters;
 use crate::buffer::{BufferPool, SendBuffer};
 use crate::codec::Writer;
 use crate::frame::write_crypto_header;
@@ -24,8 +25,10 @@ pub(super) mod kind {
     pub const ACK_FREQUENCY: u8 = 0xaf;
 }
 
-/// The state behind the control frames of the 1-RTT packet space.
+/// What few packets need: the results of the handshake, and the state behind the 1-RTT control frames.
 pub(super) struct Control {
+    pub(super) key: ConnectionKey,
+    pub(super) session: TlsParameters,
     pub(super) local_ids: LocalIds,
     pub(super) remote_ids: RemoteIds,
     pub(super) final_flight: Option<Box<FinalFlight>>,
@@ -33,11 +36,14 @@ pub(super) struct Control {
 
 impl Control {
     pub(super) fn new(
+        key: ConnectionKey,
         local_id: ConnectionId,
         reset_token: ResetToken,
         remote_id: ConnectionId,
     ) -> Self {
         Self {
+            key,
+            session: TlsParameters::default(),
             local_ids: LocalIds::new(local_id, reset_token),
             remote_ids: RemoteIds::new(remote_id),
             final_flight: None,

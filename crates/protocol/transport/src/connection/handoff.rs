@@ -96,7 +96,6 @@ impl Connection {
             has_authentication_failure: _,
             handshake,
             closing,
-            key: _,
             qlog,
             idle,
             paths,
@@ -105,10 +104,11 @@ impl Connection {
             ack_frequency,
             streams,
             datagrams,
-            session,
             control,
         } = self;
         let Control {
+            key: _,
+            session,
             local_ids,
             remote_ids,
             final_flight,
@@ -120,7 +120,7 @@ impl Connection {
             ack_frequency: ack_frequency.as_ref().map(|state| state.to_snapshot(base)),
             streams: Some(streams.to_snapshot(progress)),
             datagrams: Some(datagrams.to_snapshot(base)),
-            session: Some(session.to_snapshot()),
+            session: Some(session.to_snapshot(datagrams.frame_limits)),
             keys: keys.as_ref().map(|keys| keys.to_snapshot(base)),
             local_ids: Some(local_ids.to_snapshot()),
             remote_ids: Some(remote_ids.to_snapshot()),
@@ -324,6 +324,8 @@ impl Prepared {
         let handshake = (handshake.as_ref())
             .map(|saved| Handshake::from_snapshot(saved, &recovery, paths.active.address, context))
             .transpose()?;
+        let (session, frame_limits) =
+            TlsParameters::from_snapshot(require_present(session, "session")?)?;
         let mut connection = Box::new(Connection {
             phase: match handshake {
                 Some(_) => Phase::Handshaking,
@@ -359,10 +361,11 @@ impl Prepared {
                 require_present(datagrams, "datagrams")?,
                 base,
                 context.buffers,
-            )?,
-            session: TlsParameters::from_snapshot(require_present(session, "session")?)?,
-            key,
+            )?
+            .with_frame_limits(frame_limits),
             control: Box::new(Control {
+                key,
+                session,
                 local_ids: LocalIds::from_snapshot(require_present(local_ids, "local_ids")?)?,
                 remote_ids,
                 final_flight: final_flight

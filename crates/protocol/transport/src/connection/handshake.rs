@@ -330,7 +330,8 @@ impl Connection {
                 supports_ack_frequency,
                 max_datagram_frame_size,
             } = parameters;
-            self.session.protocol = handshake.tls.alpn_protocol().unwrap_or_default().into();
+            self.control.session.protocol =
+                handshake.tls.alpn_protocol().unwrap_or_default().into();
             // If routing changed within the ClientHello, another node has acknowledged a part of it.
             if self.recovery.has_sent_initial_packet() {
                 self.recovery.record_split_client_hello(context.random);
@@ -348,7 +349,7 @@ impl Connection {
                 self.ack_frequency = Some(AckFrequency::default());
             }
             self.streams.set_peer_limits(&stream_limits);
-            self.session.peer_max_datagram_frame_size = max_datagram_frame_size;
+            self.datagrams.frame_limits.peer = max_datagram_frame_size;
         }
         Ok(())
     }
@@ -405,8 +406,8 @@ impl Connection {
         if let Some(level) = &handshake.handshake {
             keys.add_failures(level.failure_count);
         }
-        self.session.server_name = handshake.tls.server_name().map(Box::from);
-        self.session.client_certificate = handshake
+        self.control.session.server_name = handshake.tls.server_name().map(Box::from);
+        self.control.session.client_certificate = handshake
             .tls
             .peer_certificates()
             .and_then(<[_]>::first)

@@ -1,6 +1,8 @@
 //! The connection IDs that the server issues, and their rotation after a handoff
 //! ([RFC 9000 §5.1](https://www.rfc-editor.org/rfc/rfc9000#section-5.1)).
 
+use std::num::NonZeroU64;
+
 use quic_handoff_snapshot::{self as snapshot, InvalidField, require, require_present};
 use quic_handoff_types::{ConnectionId, ConnectionKey, ResetToken};
 
@@ -20,12 +22,12 @@ pub(super) const ACTIVE_COUNT: usize = 2;
 const MAX_SEQUENCE: u64 = 1 << 61;
 
 /// The last 16 bytes of an ID, folded. They are ciphertext, so they tell a connection's IDs apart.
-pub(super) type IdFingerprint = u64;
+pub(super) type IdFingerprint = NonZeroU64;
 
 #[inline]
 pub(super) fn compute_id_fingerprint(id: &[u8]) -> Option<IdFingerprint> {
     let bits = u128::from_le_bytes(*id.last_chunk()?);
-    Some(bits as u64 ^ (bits >> 64) as u64)
+    NonZeroU64::new(bits as u64 ^ (bits >> 64) as u64)
 }
 
 pub(super) struct LocalIds {

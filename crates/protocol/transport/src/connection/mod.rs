@@ -47,12 +47,11 @@ use self::qlog::Qlog;
 pub use self::qlog::format_qlog_header;
 pub(crate) use self::receive::{Arrival, DecryptedPacket};
 pub use self::replication::{LoggedState, ReplayedTransport};
-use self::session::TlsParameters;
 pub use self::transmit::Transmit;
 use crate::buffer::BufferPool;
 use crate::context::Context;
 use crate::crypto::{LongHeaderKeys, OneRttKeys};
-use crate::datagrams::Datagrams;
+use crate::datagrams::{Datagrams, FrameLimits};
 use crate::parameters::HandshakeIds;
 use crate::prefetch::prefetch_prefix;
 use crate::recovery::{Outcome, Recovery, SentFrame, Space};
@@ -90,11 +89,12 @@ pub struct Connection {
     ack_frequency: Option<AckFrequency>,
     streams: Streams,
     datagrams: Datagrams,
-    session: TlsParameters,
-    key: ConnectionKey,
-    /// Few packets need it. Inline, it would take the connection to the allocator's next size class.
+    /// Few packets need it.
     control: Box<Control>,
 }
+
+// The allocator's next size class is 2,048 bytes.
+const _: () = assert!(size_of::<Connection>() <= 1792);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -117,7 +117,7 @@ impl Connection {
         address: SocketAddr,
         is_address_validated: bool,
     ) -> Box<Self> {
-        let control = Box::new(Control::new(ids.server, reset_token, ids.client));
+        let control = Box::new(Control::new(key, ids.server, reset_token, ids.client));
         Box::new(Self {
             phase: Phase::Handshaking,
             is_established_event_pending: false,
@@ -134,16 +134,17 @@ impl Connection {
             recovery: Recovery::new(context.now, &context.config.recovery, context.random),
             ack_frequency: None,
             streams: Streams::new(&context.config.streams),
-            datagrams: Datagrams::default(),
-            session: TlsParameters::new(context.config.max_datagram_frame_size),
-            key,
+            datagrams: Datagrams::default().with_frame_limits(FrameLimits {
+                local: context.config.max_datagram_frame_size,
+                peer: 0,
+            }),
             control,
         })
     }
 
     /// The key that identifies the connection within its site.
     pub fn key(&self) -> ConnectionKey {
-        self.key
+        self.control.key
     }
 
     /// The destination ID of the client's Initial packets, until the handshake is confirmed.
@@ -205,7 +206,7 @@ impl Connection {
     /// its next connection calls this one connection ahead.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_prefix(self, std::mem::offset_of!(Self, key));
+        prefetch_prefix(self, std::mem::offset_of!(Self, control));
     }
 
     /// Starts to load the allocations that sending a packet needs, and with `is_receiving` also

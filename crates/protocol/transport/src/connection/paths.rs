@@ -180,7 +180,7 @@ impl Paths {
                 .map(|path| path.to_snapshot(frozen_at))
                 .collect(),
             min_migration_packet_number: *min_migration_packet_number,
-            local_id_fingerprint: *local_id_fingerprint,
+            local_id_fingerprint: local_id_fingerprint.map(u64::from),
         }
     }
 
@@ -206,7 +206,7 @@ impl Paths {
             active: restore_path(require_present(active, "paths.active")?)?,
             standby: standby.iter().map(restore_path).collect::<Result<_, _>>()?,
             min_migration_packet_number: *min_migration_packet_number,
-            local_id_fingerprint: *local_id_fingerprint,
+            local_id_fingerprint: local_id_fingerprint.and_then(IdFingerprint::new),
         })
     }
 }

@@ -38,7 +38,9 @@ impl Connection {
     /// The qlog records since the previous call, on this or an earlier owner. The first call starts
     /// the trace and returns its header. The trace ends 30 seconds after the last call.
     pub fn collect_qlog(&mut self, now: Instant) -> String {
-        let qlog = self.qlog.get_or_insert_with(|| Qlog::new(self.key, now));
+        let qlog = self
+            .qlog
+            .get_or_insert_with(|| Qlog::new(self.control.key, now));
         qlog.collection_time = qlog.get_time(now);
         std::mem::take(&mut qlog.text)
     }

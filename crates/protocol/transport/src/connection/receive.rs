@@ -442,7 +442,7 @@ impl Connection {
             | Frame::StreamsBlocked { .. } => self.streams.handle_frame(frame, context.buffers)?,
             Frame::Datagram { data } => {
                 // https://www.rfc-editor.org/rfc/rfc9221#section-3
-                let limit = self.session.local_max_datagram_frame_size;
+                let limit = self.datagrams.frame_limits.local;
                 if frame_size > limit.into() {
                     return reject(format!(
                         "DATAGRAM frame of {frame_size} bytes exceeds the limit of {limit}"

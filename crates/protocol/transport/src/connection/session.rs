@@ -2,34 +2,22 @@
 
 use quic_handoff_snapshot::{self as snapshot, InvalidField, require};
 
+use crate::datagrams::FrameLimits;
 use crate::packet::VERSION;
 
 /// The longest ALPN protocol, and the longest DNS name.
 const MAX_NAME_LENGTH: usize = 255;
 
+#[derive(Default)]
 pub(super) struct TlsParameters {
-    pub(super) local_max_datagram_frame_size: u16,
-    pub(super) peer_max_datagram_frame_size: u16,
     pub(super) protocol: Box<[u8]>,
     pub(super) server_name: Option<Box<str>>,
     pub(super) client_certificate: Option<Box<[u8]>>,
 }
 
 impl TlsParameters {
-    pub(super) fn new(local_max_datagram_frame_size: u16) -> Self {
-        Self {
-            local_max_datagram_frame_size,
-            peer_max_datagram_frame_size: 0,
-            protocol: Box::default(),
-            server_name: None,
-            client_certificate: None,
-        }
-    }
-
-    pub(super) fn to_snapshot(&self) -> snapshot::Session {
+    pub(super) fn to_snapshot(&self, limits: FrameLimits) -> snapshot::Session {
         let Self {
-            local_max_datagram_frame_size,
-            peer_max_datagram_frame_size,
             protocol,
             server_name,
             client_certificate,
@@ -39,12 +27,14 @@ impl TlsParameters {
             protocol: protocol.to_vec(),
             server_name: server_name.as_deref().map(String::from),
             client_certificate: client_certificate.as_deref().map(Vec::from),
-            local_max_datagram_frame_size: (*local_max_datagram_frame_size).into(),
-            peer_max_datagram_frame_size: (*peer_max_datagram_frame_size).into(),
+            local_max_datagram_frame_size: limits.local.into(),
+            peer_max_datagram_frame_size: limits.peer.into(),
         }
     }
 
-    pub(super) fn from_snapshot(saved: &snapshot::Session) -> Result<Self, InvalidField> {
+    pub(super) fn from_snapshot(
+        saved: &snapshot::Session,
+    ) -> Result<(Self, FrameLimits), InvalidField> {
         let snapshot::Session {
             quic_version,
             protocol,
@@ -71,18 +61,21 @@ impl TlsParameters {
         let restore_size = |size: u32, field| {
             u16::try_from(size).map_err(|_| InvalidField::new(field, size, "below 2^16"))
         };
-        Ok(Self {
-            local_max_datagram_frame_size: restore_size(
+        let limits = FrameLimits {
+            local: restore_size(
                 *local_max_datagram_frame_size,
                 "session.local_max_datagram_frame_size",
             )?,
-            peer_max_datagram_frame_size: restore_size(
+            peer: restore_size(
                 *peer_max_datagram_frame_size,
                 "session.peer_max_datagram_frame_size",
             )?,
+        };
+        let session = Self {
             protocol: protocol[..].into(),
             server_name: server_name.as_deref().map(Box::from),
             client_certificate: client_certificate.as_deref().map(Box::from),
-        })
+        };
+        Ok((session, limits))
     }
 }

@@ -82,7 +82,7 @@ impl Connection {
             let is_migrating = self.is_migrating();
             self.control
                 .local_ids
-                .replenish(self.key, context.issuer, is_migrating);
+                .replenish(self.control.key, context.issuer, is_migrating);
             self.has_control_work = self.control.has_pending_frames()
                 || self.paths.iter_mut().any(|path| path.has_pending_frames());
         }

@@ -33,9 +33,24 @@ pub struct Datagrams {
     /// The bytes that datagrams have sent beyond their share while stream data waited.
     excess_bytes: u16,
     has_readable_event: bool,
+    pub frame_limits: FrameLimits,
+}
+
+/// The max_datagram_frame_size transport parameter of each side.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FrameLimits {
+    pub local: u16,
+    pub peer: u16,
 }
 
 impl Datagrams {
+    pub fn with_frame_limits(self, frame_limits: FrameLimits) -> Self {
+        Self {
+            frame_limits,
+            ..self
+        }
+    }
+
     /// Queues the payload of a DATAGRAM frame for the application.
     #[inline]
     pub fn handle_frame(&mut self, payload: &[u8], pool: &mut BufferPool) {
@@ -202,6 +217,8 @@ impl Datagrams {
             expiry,
             excess_bytes: _,
             has_readable_event: _,
+            // The session has them.
+            frame_limits: _,
         } = self;
         let stamps = unsent.iter_tags().map(|tag| Stamp(i64::from_ne_bytes(tag)));
         snapshot::Datagrams {
@@ -232,6 +249,7 @@ impl Datagrams {
             unsent: Queue::from_snapshot(&saved.unsent, tags, "datagrams.unsent length", pool)?,
             excess_bytes: 0,
             has_readable_event: !saved.received.is_empty(),
+            frame_limits: FrameLimits::default(),
         })
     }
 }
