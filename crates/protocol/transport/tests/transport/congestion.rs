@@ -143,6 +143,31 @@ fn bbr_drains_a_deep_queue_after_the_rate_falls() {
 }
 
 #[test]
+fn handoff_does_not_take_a_standing_queue_for_the_path() {
+    for (mbit_s, delay_millis) in [(5.0, 300), (2.0, 700), (1.0, 1500), (0.5, 1500)] {
+        let mut network = start_download(PATH, Bbr);
+        network.run_for(2 * SECOND);
+        network.set_path(Path::new(mbit_s, 40).with_queue(1000));
+        network.run_for(Duration::from_millis(delay_millis));
+        network.flows[0].pair.hand_off();
+        network.run_for(4 * SECOND);
+        let rtt = network.run_for(8 * SECOND).get_datagram_rtt(50);
+        assert!(rtt < 6 * PATH.rtt, "{rtt:?} at {mbit_s} Mbit/s");
+    }
+}
+
+#[test]
+fn download_keeps_its_rate_after_a_handoff_to_a_longer_path() {
+    for rtt_millis in [45, 70, 90, 160] {
+        let mut network = start_download(PATH, Bbr);
+        network.flows[0].pair.hand_off();
+        network.flows[0].pair.link.delay = Duration::from_millis(rtt_millis) / 2;
+        network.run_for(SECOND);
+        check_share(&mut network, 0.8);
+    }
+}
+
+#[test]
 fn bbr_keeps_its_bandwidth_through_long_pauses() {
     let path = PATH.with_queue(1000).with_pauses(700, 3000);
     let share = start_download(path, Bbr).run_for(12 * SECOND).shares[0];

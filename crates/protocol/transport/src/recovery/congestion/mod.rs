@@ -192,7 +192,7 @@ impl Recovery {
             history.shift_times(shift);
         }
         if let Some(model) = &mut self.model {
-            model.resume(shift);
+            model.resume(shift, self.rtt.smoothed_micros());
         }
     }
 

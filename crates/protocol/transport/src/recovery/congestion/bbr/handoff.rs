@@ -15,9 +15,9 @@ use crate::recovery::{measure_age, subtract_age};
 const MAX_BANDWIDTH: u64 = 1 << 50;
 
 impl Bbr {
-    /// Continues after a freeze, during which no timer has run. The path may differ from here, so the
-    /// next RTT sample becomes the minimum.
-    pub fn resume(&mut self, shift: Duration) {
+    /// Continues after a freeze, during which no timer has run. The minimum RTT stays, because the
+    /// next sample can include a queue. A jump from `smoothed_rtt_micros` shows a longer path.
+    pub fn resume(&mut self, shift: Duration, smoothed_rtt_micros: u32) {
         for time in [
             &mut self.mode_deadline,
             &mut self.round.start,
@@ -28,7 +28,8 @@ impl Bbr {
         }
         self.sampler = DeliverySampler::default();
         self.aggregation.burst_bytes = 0;
-        (self.is_min_rtt_stale, self.rtt_step) = (true, RttStepDetector::default());
+        self.is_min_rtt_stale = false;
+        self.rtt_step = RttStepDetector::new(smoothed_rtt_micros);
     }
 
     pub fn to_snapshot(&self, frozen_at: Instant) -> snapshot::Bbr {
@@ -169,7 +170,7 @@ impl Bbr {
             probe_rtt_window: probe_rtt_window.unwrap_or(u32::MAX),
             min_rtt_micros,
             min_rtt_deadline: restore_deadline(min_rtt_lifetime_micros),
-            is_min_rtt_stale: true,
+            is_min_rtt_stale: false,
             rtt_step: RttStepDetector::default(),
             plateau_bandwidth,
             plateau_round_count: plateau_round_count.min(PLATEAU_ROUND_COUNT.into()) as u8,

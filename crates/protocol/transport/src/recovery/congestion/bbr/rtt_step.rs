@@ -15,7 +15,7 @@ struct Step {
     min_micros: u32,
 }
 
-/// It is not part of a snapshot, because a freeze restarts the minimum RTT anyway.
+/// It is not part of a snapshot, and restarts after a freeze.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct RttStepDetector {
     previous_micros: u32,
@@ -23,6 +23,13 @@ pub(super) struct RttStepDetector {
 }
 
 impl RttStepDetector {
+    pub fn new(previous_micros: u32) -> Self {
+        Self {
+            previous_micros,
+            step: None,
+        }
+    }
+
     /// Returns the new minimum RTT, if it has jumped to more than twice `min_rtt_micros`, and has neither
     /// returned nor grown by a quarter within a round trip.
     pub fn add_sample(&mut self, ack: &AckEvent, micros: u32, min_rtt_micros: u32) -> Option<u32> {
