@@ -220,7 +220,7 @@ impl<State> HandlerState<State> {
         if requests.is_response_open(stream) {
             return None;
         }
-        requests.stop(stream);
+        requests.discard_body(stream);
         let (state, progress) = self.0.remove(&stream.0)?;
         (!progress.is_ended).then_some((id, state))
     }
@@ -284,7 +284,7 @@ impl<A: Application, H: Handler> Service<A> for H {
             None if requests.is_response_open(stream) => {
                 requests.abort(stream, Code::H3_INTERNAL_ERROR);
             }
-            None => requests.stop(stream),
+            None => requests.discard_body(stream),
         }
     }
 

@@ -20,6 +20,8 @@ pub(crate) struct RequestStreams(FxHashMap<u64, RequestStream>);
 struct RequestStream {
     /// It is `None` once the rest of the body is discarded.
     body: Option<BodyReader>,
+    /// The client is still sending that rest.
+    is_discarding: bool,
     is_response_open: bool,
 }
 
@@ -36,7 +38,7 @@ impl RequestStreams {
 }
 
 /// The requests of one connection. A request stays until its response has ended, and its body has been
-/// read or stopped. Calls for any other stream do nothing.
+/// read or discarded. Calls for any other stream do nothing.
 pub struct Requests<'a> {
     pub(crate) streams: &'a mut RequestStreams,
     pub(crate) endpoint: &'a mut Endpoint,
@@ -48,6 +50,7 @@ impl Requests<'_> {
     pub(crate) fn add(&mut self, stream: StreamId, content_length: Option<u64>) -> bool {
         let request = RequestStream {
             body: Some(BodyReader::new(content_length)),
+            is_discarding: false,
             is_response_open: true,
         };
         self.streams.0.insert(stream.0, request);
@@ -99,15 +102,38 @@ impl Requests<'_> {
         }
     }
 
-    /// Discards the rest of the body, and tells the client that the response does not need it
-    /// ([RFC 9114 §4.1](https://www.rfc-editor.org/rfc/rfc9114#section-4.1)).
-    pub fn stop(&mut self, stream: StreamId) {
+    /// Discards the rest of the body as it arrives.
+    ///
+    /// [RFC 9114 §4.1](https://www.rfc-editor.org/rfc/rfc9114#section-4.1) also allows STOP_SENDING. After
+    /// that, Chromium neither ends a blocked upload nor reads its response.
+    pub fn discard_body(&mut self, stream: StreamId) {
         if let Some(request) = self.streams.0.get_mut(&stream.0) {
-            if request.body.take().is_some_and(|body| !body.is_finished()) {
-                self.connection.stop(stream, Code::H3_NO_ERROR.value());
-            }
+            request.is_discarding |= request.body.take().is_some_and(|body| !body.is_finished());
+            self.skip_discarded_input(stream);
             self.remove_if_ended(stream);
         }
+    }
+
+    /// Consumes what has arrived of a discarded body. Returns `false` if `stream` has none.
+    pub(crate) fn skip_discarded_input(&mut self, stream: StreamId) -> bool {
+        let Some(request) = (self.streams.0.get_mut(&stream.0)).filter(|it| it.is_discarding)
+        else {
+            return false;
+        };
+        while request.is_discarding {
+            match self.connection.peek(stream) {
+                Incoming::Data(bytes) => {
+                    let length = bytes.len();
+                    self.connection.consume(stream, length);
+                }
+                Incoming::Pending => break,
+                Incoming::Finished | Incoming::Reset(_) | Incoming::Closed => {
+                    request.is_discarding = false;
+                }
+            }
+        }
+        self.remove_if_ended(stream);
+        true
     }
 
     /// Whether the response has been neither finished, reset nor stopped by the client.
@@ -177,6 +203,7 @@ impl Requests<'_> {
     fn remove_if_ended(&mut self, stream: StreamId) {
         if let Some(request) = self.streams.0.get(&stream.0)
             && !request.is_response_open
+            && !request.is_discarding
             && request.body.as_ref().is_none_or(BodyReader::is_finished)
         {
             self.streams.0.remove(&stream.0);

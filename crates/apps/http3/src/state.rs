@@ -212,8 +212,10 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
         event: Event<'_>,
     ) {
         let _ = state.access_requests(connection, |state, requests| {
-            if let Event::Stopped { stream, .. } = event {
-                requests.end_response(stream);
+            match event {
+                Event::Stopped { stream, .. } => requests.end_response(stream),
+                Event::Readable(stream) if requests.skip_discarded_input(stream) => return,
+                _ => {}
             }
             (self.service).handle_event(&mut self.application, state, requests, event);
         });

@@ -42,13 +42,7 @@ async fn start_request(client: &mut Client, path: &str, body_length: usize) -> S
     let request = request.header("content-length", body_length).body(());
     let mut stream = client.send_request(request.unwrap()).await.unwrap();
     if body_length == 0 {
-        // An early response comes with STOP_SENDING (RFC 9114, section 4.1).
-        match stream.finish().await {
-            Err(h3::error::StreamError::RemoteTerminate { code, .. }) => {
-                assert_eq!(code, h3::error::Code::H3_NO_ERROR)
-            }
-            result => result.unwrap(),
-        }
+        stream.finish().await.unwrap();
     }
     stream
 }

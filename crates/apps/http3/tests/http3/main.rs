@@ -57,6 +57,22 @@ fn download_follows_flow_control_across_handoffs() {
     assert!(client.count_handoffs() > 2);
 }
 
+/// A browser reads its response only after the upload. The requests outnumber the stream limit.
+#[test]
+fn upload_continues_to_its_end_after_an_early_response() {
+    let (mut client, log) = connect();
+    for index in 0..140 {
+        let stream = client.open_stream();
+        client.write(stream, &encode_request("POST", "/", &[]));
+        let response = read_response(&client, stream);
+        assert_eq!(response.end, Some(StreamEnd::Finished));
+        let length = if index == 0 { 1_000_000 } else { 10 };
+        client.write(stream, &encode_data(&vec![7; length]));
+        client.finish(stream);
+    }
+    assert_eq!(log.borrow().requests.len(), 140);
+}
+
 #[test]
 fn head_response_has_no_body() {
     let (mut client, _) = connect();

@@ -211,7 +211,7 @@ pub(super) fn send_error(
 ) {
     requests.queue_frames(stream, &encode_error_response(status, is_head));
     requests.finish(stream);
-    requests.stop(stream);
+    requests.discard_body(stream);
 }
 
 fn peek_has_body(requests: &mut Requests<'_>, stream: StreamId) -> Option<bool> {

@@ -85,7 +85,7 @@ impl Connection for SessionView<'_, '_> {
     fn stop(&mut self, stream: StreamId, _error_code: u64) {
         if let Some(request) = self.proxied.get_mut(&stream.0) {
             request.close_input();
-            self.requests.stop(stream);
+            self.requests.discard_body(stream);
             self.ending_streams.push(stream);
         }
     }
