@@ -14,9 +14,33 @@ use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 use super::Groups;
 use crate::connections::{Core, Phase};
 use crate::packet::HeldPacket;
+use crate::replication::Effect;
 
 /// Messages cause further messages. After this many actions the worker serves its packets.
 const MAX_ACTION_COUNT: usize = 1_024;
+
+impl<A: Application> Core<A> {
+    /// Sends the `bytes` of the message queue to `worker`, or asks for a link to it.
+    pub(crate) fn send_application_message(
+        &mut self,
+        now: Instant,
+        worker: WorkerId,
+        bytes: &[u8],
+        channel: &mut PeerChannel,
+    ) {
+        match channel.get_peer(worker) {
+            Some(peer) => {
+                channel.send(
+                    peer,
+                    Route::Direct,
+                    &ApplicationMessage(bytes),
+                    &mut self.egress,
+                );
+            }
+            None => channel.request_link(now, worker.server_id),
+        }
+    }
+}
 
 impl<A: Application> Groups<A> {
     pub(crate) fn poll_messages<F, R>(
@@ -57,15 +81,15 @@ impl<A: Application> Groups<A> {
                 Some(
                     MessageAction::Send(worker, bytes) | MessageAction::Retransmit(worker, bytes),
                 ) => {
-                    if let Some(peer) = protocols.channel.get_peer(worker) {
-                        protocols.channel.send(
-                            peer,
-                            Route::Direct,
-                            &ApplicationMessage(&bytes),
-                            &mut core.egress,
-                        );
-                    } else {
-                        protocols.channel.request_link(now, worker.server_id);
+                    // A message reveals its sender's state, and an answer its receiver's.
+                    match core.log.is_open() {
+                        true => core.log.hold_effect(Effect::Message(worker, bytes)),
+                        false => core.send_application_message(
+                            now,
+                            worker,
+                            &bytes,
+                            &mut protocols.channel,
+                        ),
                     }
                 }
                 Some(MessageAction::PrioritizeGroup(name)) => {
