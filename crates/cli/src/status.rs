@@ -87,6 +87,7 @@ fn print_node(status: &NodeStatus) -> Result<()> {
             "connections",
             format!("{} of {}", status.connections, status.capacity),
         ),
+        ("protected", status.protected_connections.to_string()),
         ("load", describe_load(status.load).join(", spare ")),
         ("handshakes", status.handshakes.to_string()),
         (

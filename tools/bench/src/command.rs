@@ -21,6 +21,7 @@ use crate::peak::{self, NodeCapacity, measure_capacity};
 use crate::plot::Plot;
 use crate::results::Results;
 use crate::scale::measure_scale;
+use crate::scenario::SOURCE;
 use crate::server::{Server, ServerArgument, ServerKind, ServerOptions};
 use crate::upgrade::{UpgradeResult, measure_upgrade};
 use crate::{
@@ -89,6 +90,9 @@ pub struct Arguments {
     /// Sets handoff.balance_workers on the nodes
     #[arg(long)]
     balance_workers: bool,
+    /// Sets replication.enabled on the nodes. The failover and kill-standby parts always do
+    #[arg(long)]
+    replication: bool,
     /// Worker threads of each node [default: by connections and cores]
     #[arg(long, value_name = "N")]
     workers: Option<usize>,
@@ -162,6 +166,10 @@ enum Part {
     OpenHandshakes,
     /// The same traffic without a drain
     OpenHandshakesNoDrain,
+    /// Kill a replicated node without a drain
+    Failover,
+    /// Kill a standby of a replicated node
+    KillStandby,
     /// Kill a target during the drain
     KillTarget,
     /// Pause a target for 1 s during the drain
@@ -277,6 +285,7 @@ fn build_scenario(arguments: &Arguments) -> Result<Scenario> {
             network: arguments.veth.then(create_network).transpose()?,
             uses_fast_path: arguments.fast_path,
             balances_workers: arguments.balance_workers,
+            has_replication: arguments.replication,
             ..defaults.site
         },
         workload: Workload::load_by_name(&arguments.workload)?.scale_rates(arguments.rate_scale)?,
@@ -377,6 +386,12 @@ fn run_part(
                 (it.handshake_rate, it.drains) = (HANDSHAKE_RATE, false)
             })?)
         }
+        Part::Failover => results.failover.push(run_variant(&|it| {
+            (it.crashed_node, it.site.has_replication) = (Some(SOURCE), true)
+        })?),
+        Part::KillStandby => results.kill_standby.push(run_variant(&|it| {
+            (it.crashed_node, it.site.has_replication) = (Some(SOURCE + 1), true)
+        })?),
         Part::KillTarget => results.kill_target.push(run_with_fault(Fault::KillTarget)?),
         Part::PauseTarget => results
             .pause_target
@@ -484,6 +499,8 @@ fn check_results(results: &Results) -> Result<()> {
         &results.no_drain,
         &results.single_peer,
         &results.flood,
+        &results.failover,
+        &results.kill_standby,
         &results.peak,
         &results.peak_no_drain,
         &results.full_site,

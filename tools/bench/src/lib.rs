@@ -5,6 +5,7 @@ mod comparison;
 mod cores;
 mod crash;
 mod delay_line;
+mod failover;
 mod fault;
 mod gateway;
 mod links;
@@ -27,6 +28,7 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 pub use command::{Arguments, run_bench};
+pub use failover::FailoverReport;
 pub use fault::Fault;
 pub use quinn_server::{QuinnServerArguments, start_quinn_server};
 pub use scenario::{

@@ -35,6 +35,8 @@ pub(crate) struct Results {
     pub open_handshakes_no_drain: Vec<ScenarioReport>,
     pub crash: Vec<CrashReport>,
     pub upgrade: Vec<UpgradeResult>,
+    pub failover: Vec<ScenarioReport>,
+    pub kill_standby: Vec<ScenarioReport>,
     pub kill_target: Vec<ScenarioReport>,
     pub pause_target: Vec<ScenarioReport>,
     pub flood: Vec<ScenarioReport>,
@@ -268,6 +270,20 @@ fn write_gateway(formatter: &mut Formatter<'_>, results: &[GatewayResult]) -> fm
     write_scenario(formatter, "Drain through the gateway", &drains)
 }
 
+fn write_failover(
+    formatter: &mut Formatter<'_>,
+    title: &str,
+    runs: &[ScenarioReport],
+) -> fmt::Result {
+    if runs.is_empty() {
+        return Ok(());
+    }
+    write_scenario(formatter, title, runs)?;
+    let reports = runs.iter().filter_map(|run| run.failover.as_ref());
+    let time = Series::collect(reports, |it| it.protected_again_ms.unwrap_or(f64::INFINITY));
+    write_row!(formatter, "protected again after, ms", "{time:.0}")
+}
+
 impl Display for Results {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{}", self.settings)?;
@@ -299,6 +315,8 @@ impl Display for Results {
         )?;
         (self.upgrade.iter()).try_for_each(|run| writeln!(formatter, "{run}"))?;
         (self.crash.iter()).try_for_each(|run| writeln!(formatter, "{run}"))?;
+        write_failover(formatter, "Kill of a replicated node", &self.failover)?;
+        write_failover(formatter, "Kill of one of its standbys", &self.kill_standby)?;
         write_target_fault(
             formatter,
             "Drain while a target is killed",

@@ -15,6 +15,7 @@ use quic_handoff_load::{Generator, GeneratorOptions, Report, Workload, count_cor
 use serde::Serialize;
 
 use crate::cores::pin_threads;
+use crate::failover::{FailoverReport, crash_node};
 use crate::fault::{Fault, Flood, TargetFault};
 use crate::site::{SiteOptions, load_tls_options};
 use crate::utilization::{Sampler, Utilization};
@@ -60,6 +61,8 @@ pub struct Scenario {
     pub seed: u64,
     /// Whether to drain. A run without a drain measures the noise.
     pub drains: bool,
+    /// The index of a node that gets SIGKILL, in place of a drain. It needs a site with replication.
+    pub crashed_node: Option<usize>,
     /// Handshakes a second of further clients, with the `handshakes` workload, on any node.
     pub handshake_rate: u32,
     /// What goes wrong during the drain.
@@ -115,6 +118,8 @@ impl fmt::Display for Stage {
 pub struct ScenarioReport {
     /// The source's own account of the drain.
     pub drain: Option<DrainProgress>,
+    /// What followed a kill without a drain.
+    pub failover: Option<FailoverReport>,
     /// The clients that started on the source.
     pub source: Report,
     /// The clients that started on the peers.
@@ -176,6 +181,7 @@ impl Scenario {
                 network: None,
                 uses_fast_path: false,
                 balances_workers: false,
+                has_replication: false,
                 router_workers: count_threads(1500, 3),
                 routing_lag: Duration::from_millis(500),
             },
@@ -189,6 +195,7 @@ impl Scenario {
             pins_threads: false,
             seed: 1,
             drains: true,
+            crashed_node: None,
             handshake_rate: 0,
             fault: None,
             settle_time: Duration::from_secs(5),
@@ -243,8 +250,11 @@ pub fn run_scenario_on(
     let count_handshakes = || Some(new_clients.as_ref()?.get_progress().established_count);
     let initial_handshake_count = count_handshakes();
     let sampler = Sampler::start(&cluster)?;
-    let mut drain = None;
-    if scenario.drains {
+    let (mut drain, mut failover) = (None, None);
+    if let Some(index) = scenario.crashed_node {
+        report_stage(Stage::Settling);
+        failover = Some(crash_node(&mut cluster, index)?);
+    } else if scenario.drains {
         drain = Some(drain_source(&mut cluster, scenario, report_stage)?);
     } else {
         // About the length of a drain, so that both windows have as many messages.
@@ -275,6 +285,7 @@ pub fn run_scenario_on(
     }
     Ok(ScenarioReport {
         drain,
+        failover,
         source,
         peers,
         start_unix_ms,
@@ -537,6 +548,13 @@ impl fmt::Display for ScenarioReport {
                 drain.median_freeze_ms, drain.p999_freeze_ms, drain.max_freeze_ms
             );
             write_row("freeze time", &freeze)?;
+        }
+        if let Some(failover) = &self.failover {
+            let count = format!("{} connections", failover.takeovers);
+            write_row("taken over", &count)?;
+            let protection = (failover.protected_again_ms)
+                .map_or("no".to_owned(), |time| format!("after {time:.0} ms"));
+            write_row("protected again", &protection)?;
         }
         write_row(
             "connections lost",

@@ -30,6 +30,8 @@ pub struct SiteOptions {
     pub uses_fast_path: bool,
     /// Sets `handoff.balance_workers`.
     pub balances_workers: bool,
+    /// Sets `replication.enabled`.
+    pub has_replication: bool,
 }
 
 impl SiteOptions {
@@ -52,6 +54,7 @@ impl SiteOptions {
             workers: self.workers.max(self.count_peer_workers()),
             router_workers: self.router_workers.max(1),
             routing_lag: self.routing_lag,
+            has_replication: self.has_replication,
             ..ClusterOptions::new(&self.binary, directory, node_count)
         };
         let mut layout = match &self.network {

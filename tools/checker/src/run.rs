@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 /// What was done to the site while the histories were recorded. Times are on the histories' clock.
@@ -23,6 +25,13 @@ pub struct Run {
     /// to answer through the balancer, and a target's outage can fail that check.
     #[serde(default)]
     pub has_routers: bool,
+    /// Whether connections have standbys. After a fault, one may read again what its owner had not committed.
+    #[serde(default)]
+    pub has_replication: bool,
+    /// The server ID and the time of each packet of a replaced owner that no router has sent on. P3
+    /// holds at the routers' output for such an owner.
+    #[serde(skip)]
+    pub fenced_packets: BTreeSet<(u16, u64)>,
     /// The changes of owner, in the order of time. Without them, the last sender counts as the owner.
     #[serde(skip)]
     pub activations: Vec<OwnerChange>,
@@ -114,6 +123,7 @@ impl Run {
         self.capture_drop_count += other.capture_drop_count;
         self.has_slow_target |= other.has_slow_target;
         self.has_routers |= other.has_routers;
+        self.has_replication |= other.has_replication;
         self.drains.extend(other.drains);
         self.faults.extend(other.faults);
     }

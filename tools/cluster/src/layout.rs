@@ -46,6 +46,8 @@ pub struct ClusterOptions {
     pub mode: ReplyMode,
     /// The application's name.
     pub application: String,
+    /// Whether every connection gets a standby.
+    pub has_replication: bool,
     /// Site addresses for the first nodes. The other nodes get free loopback ports.
     pub node_addresses: Vec<SocketAddr>,
     /// Site addresses for the first routers. The other routers get free loopback ports.
@@ -71,6 +73,7 @@ impl ClusterOptions {
             routing_lag: Duration::ZERO,
             mode: ReplyMode::Relay,
             application: "probe".to_owned(),
+            has_replication: false,
             node_addresses: Vec::new(),
             router_addresses: Vec::new(),
             service_address: None,
@@ -170,6 +173,9 @@ impl SiteLayout {
                 workers: options.workers,
                 metrics_address: Some(ports.take_address(1)),
                 limits: create_local_limits(),
+                replication: quic_handoff_config::ReplicationConfig {
+                    enabled: options.has_replication,
+                },
                 ..files.create_node_config(
                     server_id,
                     site,

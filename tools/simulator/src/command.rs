@@ -29,6 +29,9 @@ pub struct Arguments {
     /// is `rooms` with large states, timers and distant peers
     #[arg(long, value_name = "NAME", default_value = "probe", value_parser = ["probe", "gateway", "rooms", "matches"])]
     application: String,
+    /// Give every connection a standby. No single failure may then lose one
+    #[arg(long)]
+    replication: bool,
     /// The number of consecutive seeds to run
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
@@ -51,6 +54,9 @@ impl Arguments {
             "rooms" => scenario.enable_rooms(),
             "matches" => scenario.enable_matches(),
             _ => {}
+        }
+        if self.replication {
+            scenario.enable_replication();
         }
         scenario
     }
@@ -176,7 +182,7 @@ fn report_outcomes(
     ))?;
     if failure_count > 0 {
         print_result(format_args!(
-            "Replay a failure with `quic-handoff simulate --seed SEED` and the same --application."
+            "Replay a failure with `quic-handoff simulate --seed SEED` and the same --application and --replication."
         ))?;
     }
     Ok(failure_count == 0)

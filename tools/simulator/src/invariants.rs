@@ -26,8 +26,14 @@ impl Simulation<'_> {
                     .list_connections(node.get_local_time(simulation))
                 {
                     let (now, key) = (simulation.now, summary.key.to_bits());
+                    // A replaced owner runs until it hears of that. It has an earlier epoch.
+                    let has_replication = simulation.scenario.has_replication;
+                    if has_replication && Some(summary.epoch) < simulation.recorder.get_epoch(key) {
+                        continue;
+                    }
                     (simulation.recorder).record_owner(now, server_id, key, summary.epoch);
-                    if let Some(other) = owners.insert(summary.key, server_id) {
+                    let epoch = summary.epoch * u64::from(has_replication);
+                    if let Some(other) = owners.insert((summary.key, epoch), server_id) {
                         let description = format_args!(
                             "connection {} runs on nodes {other} and {server_id}",
                             summary.key

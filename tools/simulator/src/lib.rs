@@ -22,6 +22,7 @@ mod network;
 mod node;
 mod outcome;
 mod recorder;
+mod replication;
 mod rooms;
 mod router;
 mod scenario;

@@ -53,6 +53,8 @@ pub struct Totals {
     pub forwarded_packet_count: u64,
     /// Lookups of a connection's owner.
     pub lookup_count: u64,
+    /// Connections that standbys took over.
+    pub takeover_count: u64,
     /// The most times that nodes forwarded one packet.
     pub max_hop_count: u8,
     /// The most bytes that one worker held when it reported its status.

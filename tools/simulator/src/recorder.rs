@@ -18,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHasher};
 use crate::availability::Absence;
 use crate::credentials::CONNECTION_ID_KEY;
 use crate::network::{Socket, resolve_address};
+use crate::replication::Fences;
 use crate::{Action, DrainOutcome, LinkConditions, Scenario, Totals};
 
 /// How long after its READY a target's failure can take connections that it has not yet sent for.
@@ -30,6 +31,8 @@ struct WireEntry {
     client_address: SocketAddr,
     /// The datagram's range in `Recorder::wire_bytes`.
     range: Range<usize>,
+    /// The tunnel session that has carried it.
+    session_id: Option<u64>,
 }
 
 pub(crate) struct Recorder {
@@ -56,6 +59,7 @@ pub(crate) struct Recorder {
     pub application_sender: Sender<ApplicationRecord>,
     application_receiver: Receiver<ApplicationRecord>,
     pub faults: Vec<Fault>,
+    pub fences: Fences,
     records_packets: bool,
     wire: Vec<WireEntry>,
     wire_bytes: Vec<u8>,
@@ -83,6 +87,7 @@ impl Recorder {
             application_sender,
             application_receiver,
             faults: Vec::new(),
+            fences: Fences::default(),
             records_packets,
             wire: Vec::new(),
             wire_bytes: Vec::new(),
@@ -160,6 +165,11 @@ impl Recorder {
         });
     }
 
+    /// The epoch of the latest activation of the connection `key`.
+    pub(crate) fn get_epoch(&self, key: u64) -> Option<u64> {
+        self.epochs.get(&key).copied()
+    }
+
     /// Notes that the connection `key` runs on the node, at the ownership epoch `epoch`.
     pub(crate) fn record_owner(&mut self, time: Instant, server_id: u16, key: u64, epoch: u64) {
         if self.epochs.insert(key, epoch) != Some(epoch) {
@@ -228,6 +238,7 @@ impl Recorder {
             direction,
             client_address,
             range,
+            session_id: None,
         });
     }
 
@@ -243,6 +254,7 @@ impl Recorder {
         let Some(mut records) = self.capture_reader.read_records(datagram) else {
             return;
         };
+        let (session_id, first_index) = (records.session_id, self.wire.len());
         while let Some((header, payload)) = records.next_record() {
             match (header.kind, direction) {
                 (
@@ -261,6 +273,9 @@ impl Recorder {
                 }
                 _ => {}
             }
+        }
+        for entry in &mut self.wire[first_index..] {
+            entry.session_id = Some(session_id);
         }
     }
 
@@ -304,6 +319,10 @@ impl Recorder {
             .actions
             .iter()
             .any(|(_, action)| can_slow_target(action));
+        let fenced = self.wire.iter().filter(|entry| {
+            let reply = &self.wire_bytes[entry.range.clone()];
+            (entry.session_id).is_some_and(|it| self.fences.is_fenced(it, reply))
+        });
         let histories = Histories {
             key_log,
             clients,
@@ -315,6 +334,10 @@ impl Recorder {
                 faults,
                 has_slow_target,
                 has_routers: scenario.router_count > 0,
+                has_replication: scenario.has_replication,
+                fenced_packets: fenced
+                    .map(|it| (it.server_id, it.time.as_micros()))
+                    .collect(),
                 activations: self.activations.clone(),
                 commits: Some(self.commits.clone()),
                 ..Run::default()

@@ -148,6 +148,9 @@ impl RouterProcess {
                     channel,
                     &mut bytes,
                     |address, _, reply| {
+                        if simulation.scenario.has_replication {
+                            simulation.recorder.fences.record_reply(reply);
+                        }
                         if now < self.disconnection_time {
                             simulation.send_datagram(member, address, reply.to_vec());
                         }
@@ -158,6 +161,8 @@ impl RouterProcess {
                 ),
             }
         }
+        let terms = self.forwarder.takeovers().list_fenced_terms();
+        simulation.recorder.fences.record_terms(terms);
         self.forwarder.flush(now, |gso_batch| {
             datagram_count += gso_batch.datagrams().count() as u32;
             simulation.send_batch(member, gso_batch)

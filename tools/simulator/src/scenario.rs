@@ -50,6 +50,8 @@ pub struct Scenario {
     pub handshake_cost: Duration,
     /// Whether the nodes run the gateway. [`Self::enable_gateway`] sets it.
     pub has_gateway: bool,
+    /// Whether connections have standbys. [`Self::enable_replication`] sets it.
+    pub has_replication: bool,
     /// What the nodes add to the rooms application.
     pub matches: crate::MatchSettings,
     /// Whether a node's [`GenerationStore`](quic_handoff_routing::GenerationStore) outlives its
@@ -103,6 +105,7 @@ impl Scenario {
             retry_threshold: 1024,
             handshake_cost: Duration::ZERO,
             has_gateway: false,
+            has_replication: false,
             matches: Default::default(),
             keeps_generations: false,
             workload,

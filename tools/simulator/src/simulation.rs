@@ -14,6 +14,7 @@ use crate::events::{Datagram, Event, Thread};
 use crate::gateway::BackendMachine;
 use crate::network::{Socket, draw_delays, resolve_address};
 use crate::node::{ControlInput, NodeProcess, WorkerInput};
+use crate::replication::check_survival;
 use crate::router::{Origin, RouterProcess};
 use crate::simulation_state::SimulationState;
 use crate::traffic::TrafficMeter;
@@ -108,6 +109,9 @@ impl Simulation<'_> {
         });
         cordoned_nodes.for_each(|node| self.send_request(node, ControlInput::Undrain));
         self.run_for(POLL_INTERVAL);
+        if scenario.has_replication {
+            self.run_until("every worker has a standby", Self::is_protected);
+        }
     }
 
     fn run_actions(&mut self) {
@@ -154,11 +158,12 @@ impl Simulation<'_> {
         self.check_room_lifetimes();
         self.simulation.classify_drains();
         let (scenario, mut recorder) = (self.simulation.scenario, self.simulation.recorder);
+        let report = (self.clients)
+            .read_history(|key_log, records| recorder.check_histories(scenario, key_log, records));
+        (recorder.invariant_violations).extend(check_survival(scenario, &report));
         Outcome {
             log: recorder.format_log(scenario.logs_packets),
-            report: self.clients.read_history(|key_log, records| {
-                recorder.check_histories(scenario, key_log, records)
-            }),
+            report,
             clients: self.clients.list_summaries(),
             digest: recorder.compute_digest(),
             invariant_violations: recorder.invariant_violations,

@@ -47,6 +47,9 @@ pub struct UpArguments {
     /// How late routers apply membership changes
     #[arg(long, value_name = "MS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..=30_000))]
     routing_lag_ms: u64,
+    /// Give every connection a standby, so that it survives the loss of its node
+    #[arg(long)]
+    replication: bool,
     /// The application that nodes run [default: the file name of --program, or else probe]
     #[arg(long, value_name = "NAME", requires_if("gateway", "backends"))]
     application: Option<String>,
@@ -77,6 +80,7 @@ pub fn run_cluster(command: Command) -> Result<()> {
         router_workers: arguments.router_workers.unwrap_or(default_workers),
         routing_lag: Duration::from_millis(arguments.routing_lag_ms),
         application,
+        has_replication: arguments.replication,
         ..ClusterOptions::new(
             std::env::current_exe()?,
             &arguments.directory,

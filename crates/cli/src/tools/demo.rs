@@ -31,6 +31,9 @@ pub struct Arguments {
     /// Serve a page on which you drain nodes, and watch a browser's WebTransport connection move
     #[arg(long, conflicts_with_all = ["application", "connections", "json"])]
     browser: bool,
+    /// Turn replication on, and kill the loaded node with SIGKILL, without a drain
+    #[arg(long, conflicts_with = "browser")]
+    crash: bool,
     /// Connections on each node [default: 15000, or as many as this machine can carry]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=50_000))]
     connections: Option<u32>,
@@ -50,6 +53,10 @@ pub fn run_demo(arguments: &Arguments) -> Result<()> {
         return run_browser_demo(directory.path(), usize::from(arguments.peers) + 1);
     }
     if arguments.application == "gateway" {
+        anyhow::ensure!(
+            !arguments.crash,
+            "--crash needs --application probe or rooms, because the gateway's sessions are not replicated"
+        );
         return run_gateway_demo(
             directory.path(),
             arguments.connections,
@@ -93,12 +100,18 @@ fn plan_scenario(arguments: &Arguments) -> Result<Scenario> {
     if let Some(cpu_share) = cpu_share {
         scenario.adapt_to_cpu_share(cpu_share);
     }
-    print_progress(format_args!(
-        "Draining {} live connections from node 1 of {}, with {:?} of routing lag, then killing it.",
-        scenario.connection_count,
-        scenario.peer_count + 1,
-        scenario.site.routing_lag
-    ));
+    scenario.crashed_node = arguments.crash.then_some(0);
+    scenario.site.has_replication = arguments.crash;
+    let (count, node_count) = (scenario.connection_count, scenario.peer_count + 1);
+    let lag = scenario.site.routing_lag;
+    print_progress(match arguments.crash {
+        true => format!(
+            "Killing node 1 of {node_count} under {count} replicated connections, with {lag:?} of routing lag."
+        ),
+        false => format!(
+            "Draining {count} live connections from node 1 of {node_count}, with {lag:?} of routing lag, then killing it."
+        ),
+    });
     if arguments.connections.is_none() && scenario.connection_count < FULL_CONNECTION_COUNT {
         let shortage = cpu_share.map(|share| {
             let percent = 100.0 * (1.0 - share);

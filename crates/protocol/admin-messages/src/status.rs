@@ -41,6 +41,12 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// The established connections that it owns.
     pub connections: u64,
+    /// Those of them that a standby would take over.
+    #[serde(default)]
+    pub protected_connections: u64,
+    /// The connections that it has taken over as a standby since the process started.
+    #[serde(default)]
+    pub takeovers: u64,
     /// Handshakes in progress.
     pub handshakes: u64,
     /// The most connections that it admits.

@@ -32,6 +32,9 @@ pub struct Capabilities {
     /// Its [`quic_handoff_peer::PROTOCOL_VERSION`].
     #[serde(default)]
     pub protocol_version: u32,
+    /// Whether replication is on, so that it has standbys and can be one.
+    #[serde(default)]
+    pub replicates: bool,
 }
 
 impl Capabilities {
@@ -49,6 +52,7 @@ impl Capabilities {
             readable_state_versions: application.readable_state_versions.clone(),
             uses_groups: false,
             protocol_version: quic_handoff_peer::PROTOCOL_VERSION,
+            replicates: false,
         }
     }
 

@@ -20,6 +20,7 @@ mod links;
 mod loss_record;
 mod losses;
 mod overload_recall;
+mod partners;
 mod path_checks;
 mod pauses;
 mod plan;

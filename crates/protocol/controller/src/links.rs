@@ -83,6 +83,8 @@ pub(crate) struct Links {
     dials: BTreeMap<ServerId, (Incarnation, DialState)>,
     /// For each key that the workers hold, the peer's process and when it was last seen.
     keys: BTreeMap<ServerId, (Incarnation, Instant)>,
+    /// The peers whose latest key is that of a process with replication.
+    replicating_peers: BTreeSet<ServerId>,
     next_sweep: Instant,
     /// When a drained node next replaces keys, and the peers whose key is from after its drain.
     rekey_time: Option<Instant>,
@@ -173,7 +175,16 @@ impl Links {
         self.keys.get(&peer).is_some_and(|key| key.0 == incarnation)
     }
 
+    /// Whether this process can be a standby, if it has a link.
+    pub(crate) fn stores_replicas(&self, peer: ServerId, incarnation: Incarnation) -> Option<bool> {
+        (self.has_key(peer, incarnation)).then(|| self.replicating_peers.contains(&peer))
+    }
+
     pub(crate) fn record_key(&mut self, now: Instant, link: &Link) {
+        match link.hello.capabilities.replicates {
+            true => self.replicating_peers.insert(link.peer),
+            false => self.replicating_peers.remove(&link.peer),
+        };
         self.keys
             .insert(link.peer, (link.hello.endpoint.incarnation, now));
         self.rekeyed_peers.insert(link.peer);

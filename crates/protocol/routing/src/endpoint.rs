@@ -55,7 +55,7 @@ impl Channel {
 }
 
 /// One running process of a site: a node or a router.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Endpoint {
     /// The IP address and base port.
     pub site_address: SocketAddr,

@@ -28,6 +28,7 @@ pub use keyring::KeyringError;
 pub use serial::compute_serial_index;
 pub use site::{
     CaptureReader, Congestion, DEFAULT_SITE_MTU, ForwardTag, GsoBatch, OpenError, RecordHeader,
-    RecordKind, Records, SITE_MTU_RANGE, SiteKey, SiteKeyring, SiteReceiver, SiteSender,
+    RecordKind, Records, SITE_MTU_RANGE, SessionTerm, SiteKey, SiteKeyring, SiteReceiver,
+    SiteSender,
 };
 pub use table::{MemberState, MemberTable, NodeEntry, Relay, Role, Route, RouterEntry, mix_bits};

@@ -18,6 +18,36 @@ pub enum Mutation {
     ActivateOnSourceDeath,
     /// The source accepts a READY that names another `handoff_id`.
     ReadyNotMatched,
+    /// An owner waits for a new standby only once that has acknowledged its eligibility.
+    GateOnlyAfterConfigurationAck,
+    /// An owner stops waiting for a standby as soon as it has sent the configuration without it.
+    DismissStandbyWithoutAck,
+    /// An owner drops a silent standby without the witness's vote.
+    DropStandbyOnTimeout,
+    /// An owner changes its configuration again before its standbys have acknowledged the last change.
+    ReconfigureWhileUnsettled,
+    /// An owner changes the ballot while two standbys are eligible.
+    SplitBallotOfTwoStandbys,
+    /// During a change of the witness, an owner continues alone with the old witness's vote only.
+    OneVoteEndsBothBallots,
+    /// An owner with two eligible standbys commits what either has acknowledged.
+    CommitOnAnyAck,
+    /// A standby that has taken over tells the owner that it has left.
+    ReportTakeoverAsDeparture,
+    /// A standby starts an ended replica again on a repeated message.
+    RestartEndedReplica,
+    /// A standby acknowledges an item although an earlier one is missing.
+    AcknowledgePastGap,
+    /// A standby takes over with the vote of an earlier ballot.
+    TakeOverOnStaleVote,
+    /// A standby acknowledges items after its takeover.
+    AcknowledgeAfterTakeover,
+    /// A witness votes in a ballot that names its previous process.
+    RestartedWitnessVotes,
+    /// A witness that has forgotten an earlier ballot votes in it again.
+    VoteInEarlierBallot,
+    /// A witness votes for every contender.
+    VoteTwice,
     /// The snapshot omits an out-of-order range of a receive stream.
     DropOutOfOrderRange,
     /// The source discards a held packet instead of forwarding it.

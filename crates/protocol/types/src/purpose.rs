@@ -55,6 +55,8 @@ define_purposes! {
     Lookup = "lookup",
     /// A message of the handoff protocol.
     Handoff = "handoff",
+    /// A log for a standby, its acknowledgment, a vote or a fence.
+    Replication = "replication",
     /// A message of the directory of groups, or between groups.
     Group = "group",
 }

@@ -58,6 +58,8 @@ pub enum SiteCommand {
     },
     /// Forgets the peer link to a node. Batches in flight keep its key.
     RemoveLink(ServerId),
+    /// Enables replication, and replaces the worker's possible standbys and witnesses.
+    SetPartners(quic_handoff_replication::Partners),
     /// Replaces the dead processes that [`TransferStatus::survivor_reports`](crate::TransferStatus::survivor_reports) covers.
     SetQuerySubjects(Vec<(ServerId, Incarnation)>),
 }

@@ -13,8 +13,8 @@ pub use command::{
 };
 pub use probes::{LossCheck, LossResult, PathCheck, PathResult};
 pub use status::{
-    CloseCounts, ConnectionStatus, Counters, GroupStatus, IngressStatus, ProbeStatus, Status,
-    TransferStatus,
+    CloseCounts, ConnectionStatus, Counters, GroupStatus, IngressStatus, ProbeStatus,
+    ReplicationStatus, Status, TransferStatus,
 };
 pub use usage::Usage;
 

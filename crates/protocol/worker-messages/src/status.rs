@@ -23,6 +23,8 @@ pub struct Status {
     pub probes: ProbeStatus,
     /// The worker's handoffs, whatever their reason.
     pub transfers: TransferStatus,
+    /// The worker as an owner and as a standby.
+    pub replication: ReplicationStatus,
     /// The measured load of the worker's whole node.
     pub node_load: Option<NodeLoad>,
     /// Totals since the worker started.
@@ -59,6 +61,21 @@ pub struct ConnectionStatus {
     pub usage: super::Usage,
     /// What the application's connections need outside the node.
     pub dependencies: Vec<String>,
+}
+
+/// The worker as an owner and as a standby.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ReplicationStatus {
+    /// The standby that would take over the worker's connections now.
+    pub standby: Option<WorkerId>,
+    /// The connections that it would take over.
+    pub protected_count: usize,
+    /// Other workers' connections and groups that this one would take over.
+    pub replica_count: usize,
+    /// The connections and groups that it has taken over since it started.
+    pub takeover_count: u64,
+    /// Other totals since then.
+    pub statistics: quic_handoff_replication::Statistics,
 }
 
 /// The worker's groups.

@@ -26,7 +26,6 @@ mod load;
 mod output;
 mod packet;
 mod registrations;
-#[allow(dead_code, reason = "the pairs do not call it yet")]
 mod replication;
 mod transfer;
 mod worker;

@@ -34,7 +34,7 @@ pub use file::{ConfigFile, export_config, load_config, save_config};
 pub use host_address::HostAddress;
 pub use identity::{Role, SiteIdentity};
 pub use keyring::{Key, Keyring, NodeKeyring, RotationStep, SiteKeyring};
-pub use node::{ApplicationConfig, DrainConfig, LimitsConfig, NodeConfig};
+pub use node::{ApplicationConfig, DrainConfig, LimitsConfig, NodeConfig, ReplicationConfig};
 pub use public_tls::{
     CertificateFailure, CertificateFiles, CipherSuite, PublicCertificate, PublicCredentials,
     TlsConfig,

@@ -53,6 +53,9 @@ pub struct NodeConfig {
     /// QUIC transport tuning.
     #[serde(default)]
     pub transport: TransportConfig,
+    /// Standbys for the connections. Off by default.
+    #[serde(default, skip_serializing_if = "ReplicationConfig::is_default")]
+    pub replication: ReplicationConfig,
     /// Bypasses the kernel's IP and UDP layers. Off by default.
     #[serde(default)]
     pub fast_path: FastPathConfig,
@@ -137,6 +140,23 @@ pub struct ApplicationConfig {
     /// The application's own settings, which it validates.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub settings: toml::Table,
+}
+
+/// The `[replication]` section.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicationConfig {
+    /// Gives every connection a standby, so that it survives the loss of its node. It is off because it
+    /// costs CPU time, bandwidth and delay: see `journal/replication-pairs.md`. Turn it on where a crash
+    /// that ends all sessions costs more.
+    pub enabled: bool,
+}
+
+impl ReplicationConfig {
+    /// Release 0.1.1 rejects a file with this section, so a file gets it only when it is used.
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The `[limits]` section.

@@ -195,6 +195,7 @@ impl SiteFiles {
             handoff: Default::default(),
             transport: Default::default(),
             fast_path: Default::default(),
+            replication: Default::default(),
             xdp: None,
             bandwidth_mbit_s: None,
         })

@@ -16,7 +16,7 @@ use quic_handoff_controller::{Controller, DrainTotals};
 use quic_handoff_handoff::{Distribution, Refusal};
 use quic_handoff_routing::Role;
 use quic_handoff_types::{Cost, Purpose};
-use quic_handoff_worker_messages::Status;
+use quic_handoff_worker_messages::{ReplicationStatus, Status};
 
 use crate::application_metrics::register_application_metrics;
 use crate::shared::Shared;
@@ -111,6 +111,7 @@ impl Metrics {
         let drains = controller.sum_drains();
         let mut counters = collect_connection_counters(controller, &drains);
         counters.extend(collect_packet_counters(controller, sockets));
+        counters.extend(collect_replication_counters(controller));
         counters.push(Metric::new(
             "failed_reloads",
             "Reloads that left the previous configuration in force",
@@ -220,6 +221,35 @@ fn sum_statuses(controller: &Controller, get_value: impl Fn(&Status) -> u64) -> 
     controller.worker_statuses().map(get_value).sum()
 }
 
+fn collect_replication_counters(controller: &Controller) -> [Metric; 3] {
+    let sum = |get_value: fn(&ReplicationStatus) -> u64| {
+        sum_statuses(controller, |status| get_value(&status.replication))
+    };
+    [
+        Metric::new(
+            "takeovers",
+            "Connections that the node has taken over as a standby",
+            sum(|it| it.takeover_count),
+        ),
+        Metric::new(
+            "replication_log_bytes",
+            "Bytes sent to standbys, without retransmissions",
+            sum(|it| it.statistics.log_bytes),
+        ),
+        Metric::with_label(
+            "replication_events",
+            "Workers' suspicions of their partners, and changes of owner",
+            "event",
+            [
+                ("standby_timeout", sum(|it| it.statistics.standby_timeouts)),
+                ("owner_timeout", sum(|it| it.statistics.owner_timeouts)),
+                ("promotion", sum(|it| it.statistics.promotions)),
+                ("resignation", sum(|it| it.statistics.resignations)),
+            ],
+        ),
+    ]
+}
+
 fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
     let sum = |get_value: fn(&Status) -> usize| {
         sum_statuses(controller, |status| get_value(status) as u64)
@@ -294,6 +324,16 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
             "connections",
             "Established connections that the node owns",
             sum(|status| status.connections.established_count),
+        ),
+        Metric::new(
+            "protected_connections",
+            "Those of them that a standby would take over",
+            sum(|status| status.replication.protected_count),
+        ),
+        Metric::new(
+            "replicas",
+            "Other nodes' connections and groups that this node would take over",
+            sum(|status| status.replication.replica_count),
         ),
         Metric::new(
             "groups",

@@ -118,6 +118,7 @@ impl Settings {
             ("service", old.service == new.service),
             ("fast_path", old.fast_path == new.fast_path),
             ("xdp", old.xdp == new.xdp),
+            ("replication", old.replication == new.replication),
             ("application", old.application.name == new.application.name),
             ("handoff", old.handoff == new.handoff),
         ];
@@ -141,7 +142,10 @@ impl Settings {
             incarnation,
             worker_count: self.get_worker_count(),
         };
-        let capabilities = Capabilities::new(application);
+        let capabilities = Capabilities {
+            replicates: config.replication.enabled,
+            ..Capabilities::new(application)
+        };
         Ok(ControllerConfig {
             membership: MembershipConfig {
                 local: MemberInfo {

@@ -32,6 +32,8 @@ pub enum Counter {
     DroppedIncomplete,
     /// A client datagram without a connection ID of this site was shed during an overload.
     DroppedOverload,
+    /// A reply came from a worker whose connections a standby has taken over.
+    DroppedFenced,
     /// A site datagram was missing when a later one of its sender arrived.
     Skipped,
     /// Such a datagram came after all.
@@ -56,7 +58,7 @@ pub enum Counter {
 
 impl Counter {
     /// Every outcome, with its value of the `outcome` metric label.
-    pub const LABELS: [(Self, &str); 15] = [
+    pub const LABELS: [(Self, &str); 16] = [
         (Self::RoutedById, "routed_by_id"),
         (Self::RoutedByHash, "routed_by_hash"),
         (Self::RoutedInKernel, "routed_in_kernel"),
@@ -70,6 +72,7 @@ impl Counter {
         (Self::DroppedInvalidLength, "dropped_invalid_length"),
         (Self::DroppedIncomplete, "dropped_incomplete"),
         (Self::DroppedOverload, "dropped_overload"),
+        (Self::DroppedFenced, "dropped_fenced"),
         (Self::Skipped, "skipped"),
         (Self::Late, "late"),
     ];

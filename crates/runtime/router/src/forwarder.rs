@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quic_handoff_replication::{ControlOutput, RouterTakeovers};
 use quic_handoff_routing::{
-    Channel, DecodedId, GsoBatch, IdKeyring, Incarnation, IngressId, MemberState, MemberTable,
-    NodeEntry, RecordKind, SiteKeyring, SiteReceiver, SiteSender, read_destination_id,
+    Channel, DecodedId, Destination, GsoBatch, IdKeyring, Incarnation, IngressId, MemberState,
+    MemberTable, NodeEntry, RecordKind, SiteKeyring, SiteReceiver, SiteSender, read_destination_id,
 };
 use quic_handoff_types::{Ecn, Instant, Random, WorkerId};
 use rustc_hash::FxHashSet;
@@ -26,6 +27,7 @@ pub struct Forwarder {
     /// `table` without its overdue nodes, if it has any.
     responsive_table: Option<Arc<MemberTable>>,
     copies: DatagramCopies,
+    takeovers: RouterTakeovers,
     sender: SiteSender,
     receiver: SiteReceiver,
     recent_clients: RecentClients,
@@ -52,6 +54,7 @@ impl Forwarder {
             client_table: Arc::default(),
             responsive_table: None,
             copies: DatagramCopies::default(),
+            takeovers: RouterTakeovers::new(incarnation),
             sender: SiteSender::new(site_keyring.clone(), site_mtu, random)
                 .for_worker(incarnation, worker_index),
             receiver: SiteReceiver::new(site_keyring, incarnation, worker_index),
@@ -149,6 +152,11 @@ impl Forwarder {
         self.receiver.set_keyring(site_keyring);
     }
 
+    /// What the worker knows about takeovers.
+    pub fn takeovers(&self) -> &RouterTakeovers {
+        &self.takeovers
+    }
+
     /// The totals so far.
     pub fn counters(&self) -> Counters {
         let mut counters = self.counters;
@@ -215,7 +223,8 @@ impl Forwarder {
     ) -> Option<WorkerId> {
         let table = &self.client_table;
         let worker = match &id {
-            Some(id) => table.route_decoded_id(id),
+            Some(id) => (self.takeovers.find_successor(id.worker, table))
+                .or_else(|| table.route_decoded_id(id)),
             None => {
                 table.route_foreign_id(read_destination_id(datagram, self.id_keyring.id_length())?)
             }
@@ -239,8 +248,17 @@ impl Forwarder {
             self.counters[Counter::DroppedRejected] += 1;
             return;
         };
+        let is_fenced = !self.takeovers.admit_session(records.session_id);
         while let Some((header, payload)) = records.next_record() {
             let counter = match (header.relay_to, header.kind) {
+                (None, RecordKind::Reply { .. }) if is_fenced => Counter::DroppedFenced,
+                (None, RecordKind::Takeover) => {
+                    let output = &mut ControlSender(&mut self.sender);
+                    match self.takeovers.handle_message(now, payload, output) {
+                        Some(()) => continue,
+                        None => Counter::DroppedRejected,
+                    }
+                }
                 (
                     None,
                     RecordKind::Reply {
@@ -270,7 +288,7 @@ impl Forwarder {
 
     /// The latest time for the next [`flush`](Self::flush).
     pub fn next_timeout(&self) -> Instant {
-        self.sender.next_timeout()
+        (self.sender.next_timeout()).min(self.takeovers.next_timeout())
     }
 
     /// Makes the next [`flush`](Self::flush) send every record that is queued now.
@@ -291,11 +309,20 @@ impl Forwarder {
             let is_sent = self.send_client_datagram(kind, id, &datagram).is_some();
             self.counters[Counter::SentResetTrigger] += u64::from(is_sent);
         }
+        (self.takeovers).poll(now, &mut ControlSender(&mut self.sender));
         self.packer = Packer::default();
         (self.sender).flush_due(now, self.receiver.congestion(), |gso_batch| {
             self.counters[Counter::SentSiteDatagram] += gso_batch.datagrams().count() as u64;
             send_batch(gso_batch);
         });
+    }
+}
+
+struct ControlSender<'a>(&'a mut SiteSender);
+
+impl ControlOutput for ControlSender<'_> {
+    fn send_control(&mut self, destination: &Destination, message: &[u8]) {
+        self.0.push(destination, RecordKind::Takeover, message);
     }
 }
 

@@ -45,7 +45,7 @@ pub(super) fn check_streams(
     let unsent = SentStream::default();
     for (stream, reads) in group_reads(connection) {
         let sent = connection.client.streams.get(&stream).unwrap_or(&unsent);
-        match measure_exact_prefix(sent, &reads) {
+        match measure_exact_prefix(sent, &reads, run.has_replication && !run.faults.is_empty()) {
             Ok(prefix) => {
                 counts.stream_bytes += prefix.length;
                 delivered_prefixes.insert(stream, prefix);
@@ -114,13 +114,21 @@ fn group_reads(connection: &Connection) -> BTreeMap<u64, Vec<Read>> {
     streams
 }
 
-/// Returns the prefix of `sent` that `reads` cover exactly once.
-fn measure_exact_prefix(sent: &SentStream, reads: &[Read]) -> Result<Prefix, String> {
+/// Returns the prefix of `sent` that `reads` cover exactly once, or once on each node if the connection
+/// `may_fail_over`. The replies then show that the surviving state has each byte once.
+fn measure_exact_prefix(
+    sent: &SentStream,
+    reads: &[Read],
+    may_fail_over: bool,
+) -> Result<Prefix, String> {
     let mut delivered = 0;
     let mut has_ended = false;
+    let mut node_prefixes = BTreeMap::new();
     for read in reads {
         let (node, offset) = (read.server_id, read.offset);
-        if offset < delivered || has_ended {
+        let previous: &mut Prefix =
+            (node_prefixes.entry(may_fail_over.then_some(node))).or_default();
+        if offset < previous.length || previous.has_fin {
             return Err(format!("node {node} got offset {offset} a second time"));
         }
         if offset > delivered {
@@ -140,7 +148,8 @@ fn measure_exact_prefix(sent: &SentStream, reads: &[Read]) -> Result<Prefix, Str
                 "node {node} saw a clean end at {offset} that the client did not send"
             ));
         }
-        (delivered, has_ended) = (end, read.is_end);
+        (previous.length, previous.has_fin) = (end, read.is_end);
+        (delivered, has_ended) = (delivered.max(end), has_ended || read.is_end);
     }
     Ok(Prefix {
         length: delivered,

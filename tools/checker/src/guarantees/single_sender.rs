@@ -17,8 +17,10 @@ pub(super) fn check_sender_order(
     let is_moved_early =
         |period: &SendingPeriod| period.first_us <= trace.confirmed_us.unwrap_or(u64::MAX);
     counts.moved_handshakes += u64::from(trace.periods.get(1).is_some_and(is_moved_early));
-    let (mut initial, protected): (Vec<&SentPacket>, Vec<_>) =
-        (trace.sent.iter()).partition(|packet| packet.key < KeyId::Handshake);
+    let is_fenced = |it: &SentPacket| run.fenced_packets.contains(&(it.server_id, it.time_us));
+    let (mut initial, protected): (Vec<&SentPacket>, Vec<_>) = (trace.sent.iter())
+        .filter(|packet| !is_fenced(packet))
+        .partition(|packet| packet.key < KeyId::Handshake);
     // Each handshake that answered the client's Initial packet has its own counter and owner.
     initial.retain(|packet| packet.handshake_index.is_some());
     initial.sort_by_key(|packet| packet.handshake_index);

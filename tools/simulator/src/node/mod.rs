@@ -133,6 +133,7 @@ impl NodeProcess {
             membership,
             capabilities: Capabilities {
                 uses_groups: scenario.has_rooms(),
+                replicates: scenario.has_replication,
                 ..Capabilities::new(&describe_application(scenario.has_rooms()))
             },
             reply_mode,

@@ -145,7 +145,7 @@ impl WorkerThread {
             commit_time: None,
             commit_flush_count: None,
         };
-        let mut is_status_requested = false;
+        let (mut is_status_requested, takeover_count) = (false, self.worker.count_takeovers());
         for input in self.urgent_inputs.drain(..) {
             is_status_requested |= matches!(input, WorkerInput::RequestStatus);
             handle_input(&mut self.worker, input, &mut output);
@@ -224,7 +224,14 @@ impl WorkerThread {
         };
         self.timer
             .wake_by(wake_time.max(time), &mut simulation.queue);
-        has_activated
+        let new_takeover_count = self.worker.count_takeovers() - takeover_count;
+        if new_takeover_count > 0 {
+            simulation.recorder.totals.takeover_count += new_takeover_count;
+            let event =
+                format_args!("node {server_id} takes over {new_takeover_count} connections");
+            simulation.recorder.log(time, event);
+        }
+        has_activated || new_takeover_count > 0
     }
 }
 

@@ -28,6 +28,7 @@ use crate::drain::Drain;
 use crate::environment::Environment;
 use crate::groups::GroupSite;
 use crate::links::{Hello, Link};
+use crate::partners::PartnerSelector;
 use crate::pauses::Activity;
 use crate::site_view::SiteView;
 use crate::survivor_reports;
@@ -60,6 +61,7 @@ pub struct Controller {
     /// What the workers have last been told to accept.
     acceptance: Acceptance,
     groups: Option<GroupSite>,
+    partners: Option<PartnerSelector>,
     /// The key of the link between this node's own workers, until they have it.
     local_key: Option<Zeroizing<[u8; 32]>>,
     /// Whether connections must move between the node's workers while it is cordoned too: for joins,
@@ -79,7 +81,9 @@ impl Controller {
             depends_on_local_moves: uses_groups || mode == BalancingMode::Concentration,
             local_key: needs_local_link.then(|| Zeroizing::new(random.random())),
             groups: GroupSite::new(&config),
-
+            partners: (config.capabilities.replicates).then(|| {
+                PartnerSelector::new(config.membership.local.endpoint.worker_count.into())
+            }),
             workers: Workers::new(config.membership.local.endpoint.worker_count.into()),
             site: SiteView::new(config, now, random),
             drain: None,
@@ -206,6 +210,9 @@ impl Controller {
             groups.finish_dial(now, peer, result.as_ref().ok().copied(), &mut self.workers);
         }
         self.site.links.finish_dial(now, peer, result, &local);
+        self.partners
+            .iter_mut()
+            .for_each(PartnerSelector::invalidate);
         if self.site.links.take_usage_request() {
             self.workers.request_usage();
         }
@@ -410,6 +417,12 @@ impl Controller {
             for command in groups.poll(now, &mut self.site, &self.workers, has_new_table) {
                 self.workers.broadcast(command);
             }
+        }
+        if let Some(partners) = &mut self.partners {
+            if has_new_table {
+                partners.invalidate();
+            }
+            partners.poll(now, &mut self.site, &mut self.workers);
         }
         self.update_acceptance();
         let is_drained = self.site.state() == MemberState::Drained;

@@ -78,6 +78,16 @@ impl IdIssuer {
         self.store = Some(store);
     }
 
+    /// Leaves the node's next process no generation, because any connection may outlive this one.
+    pub fn detach_store(&mut self) {
+        if let Some(store) = self.store.take() {
+            store.save_generation(
+                self.worker.index,
+                self.build_generation(self.generation_start),
+            );
+        }
+    }
+
     /// The node's previous process, if the store shows that connections may have ended with it.
     pub fn predecessor(&self) -> Option<Incarnation> {
         self.inherited.as_ref().map(|generation| generation.issuer)

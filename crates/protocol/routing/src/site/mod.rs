@@ -9,6 +9,7 @@ mod reassembly;
 mod receiver;
 mod record;
 mod sender;
+mod term;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -18,6 +19,7 @@ pub use envelope::{SiteKey, SiteKeyring};
 pub use receiver::{CaptureReader, OpenError, Records, SiteReceiver};
 pub use record::{ForwardTag, RecordHeader, RecordKind};
 pub use sender::{GsoBatch, SiteSender};
+pub use term::SessionTerm;
 
 /// The MTU of an ordinary Ethernet link.
 pub const DEFAULT_SITE_MTU: usize = 1500;

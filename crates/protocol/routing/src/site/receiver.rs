@@ -257,6 +257,8 @@ impl CaptureReader {
 pub struct Records<'a> {
     /// The site key that the sender has used.
     pub key_id: u8,
+    /// The sender's session.
+    pub session_id: u64,
     reassembled: Vec<u8>,
     reassembled_offset: usize,
     packed: &'a mut [u8],
@@ -279,6 +281,7 @@ impl<'a> Records<'a> {
         }
         Self {
             key_id: header.key_id,
+            session_id: header.session_id,
             reassembled,
             reassembled_offset: 0,
             packed,

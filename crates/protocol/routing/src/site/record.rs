@@ -27,6 +27,7 @@ const TYPE_FORWARD_PROBE: u8 = 7;
 const TYPE_FORWARD_ACK: u8 = 8;
 const TYPE_PROBE_REQUEST: u8 = 9;
 const TYPE_DEATH: u8 = 0x20;
+const TYPE_TAKEOVER: u8 = 0x30;
 const TYPE_FLAG_RELAY: u8 = 0x80;
 
 const FLAG_IPV6: u8 = 0x04;
@@ -75,6 +76,8 @@ pub enum RecordKind {
     Membership,
     /// A message about a dead process. Workers ignore it.
     Death,
+    /// A message to or from a witness, or a fence.
+    Takeover,
 }
 
 /// Identifies a forwarded packet or a probe, so that its loss can be detected.
@@ -205,6 +208,7 @@ impl EncodedHeader {
             }
             RecordKind::Membership => TYPE_MEMBERSHIP,
             RecordKind::Death => TYPE_DEATH,
+            RecordKind::Takeover => TYPE_TAKEOVER,
         };
         encoded.bytes[0] |= record_type;
         let body_length = (encoded.length - PREFIX_LENGTH + payload_length) as u16;
@@ -312,6 +316,7 @@ pub(super) fn decode_body(
         },
         TYPE_MEMBERSHIP => RecordKind::Membership,
         TYPE_DEATH => RecordKind::Death,
+        TYPE_TAKEOVER => RecordKind::Takeover,
         _ => return None,
     };
     Some((RecordHeader { kind, relay_to }, body))

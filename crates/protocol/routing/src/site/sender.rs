@@ -14,7 +14,8 @@ use super::envelope::{
 use super::reassembly::{FRAGMENT_HEADER_LENGTH, append_fragment};
 use super::record::{EncodedHeader, MAX_HEADER_LENGTH, MAX_PEER_HEADER_LENGTH};
 use super::{
-    Congestion, RecordHeader, RecordKind, SESSION_SWEEP_INTERVAL, SITE_MTU_RANGE, SiteKeyring,
+    Congestion, RecordHeader, RecordKind, SESSION_SWEEP_INTERVAL, SITE_MTU_RANGE, SessionTerm,
+    SiteKeyring,
 };
 use crate::{Channel, Destination, Incarnation, MemberTable};
 
@@ -103,6 +104,7 @@ pub struct SiteSender {
     sessions: FxHashMap<Destination, OutboundSession>,
     /// Starts at a random value, so no two senders use the same session key.
     next_session_id: u64,
+    term: SessionTerm,
     next_sweep: Instant,
     queues: Vec<Queue>,
     queue_indexes: FxHashMap<Destination, usize>,
@@ -121,13 +123,15 @@ impl SiteSender {
     /// A sender for a link with this `site_mtu`, which is clamped to [`SITE_MTU_RANGE`].
     pub fn new(keyring: Arc<SiteKeyring>, site_mtu: usize, random: &mut Random) -> Self {
         let configured_mtu = site_mtu.clamp(*SITE_MTU_RANGE.start(), *SITE_MTU_RANGE.end());
+        let next_session_id = random.next_u64();
         Self {
             keyring,
             configured_mtu,
             next_datagram_length: configured_mtu - LINK_OVERHEAD,
             datagram_length: configured_mtu - LINK_OVERHEAD,
             sessions: FxHashMap::default(),
-            next_session_id: random.next_u64(),
+            next_session_id,
+            term: SessionTerm::starting_at(next_session_id),
             next_sweep: Instant::default(),
             queues: Vec::new(),
             queue_indexes: FxHashMap::default(),
@@ -145,7 +149,20 @@ impl SiteSender {
     pub fn for_worker(mut self, incarnation: Incarnation, worker_index: u8) -> Self {
         let tag = SenderTag::new(incarnation, worker_index);
         self.next_session_id = tag.build_session_id(self.next_session_id);
+        self.term = SessionTerm::starting_at(self.next_session_id);
         self
+    }
+
+    /// The term of the sessions in use.
+    pub fn term(&self) -> SessionTerm {
+        self.term
+    }
+
+    /// Sends everything in sessions of the next term from now on, also the records that are queued.
+    pub fn start_term(&mut self) {
+        self.term = self.term.to_next();
+        self.next_session_id = self.term.first_id();
+        self.sessions.clear();
     }
 
     /// The keys in use.

@@ -2,6 +2,7 @@
 
 mod probe_queue;
 mod recovery_budget;
+mod replication;
 mod replies;
 mod reply_route;
 mod router_activity;

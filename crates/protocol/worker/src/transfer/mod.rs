@@ -1,6 +1,5 @@
 //! Carries out the handoffs of a worker: its connections and groups leave and arrive here.
 
-#[allow(dead_code, reason = "the pairs do not call it yet")]
 mod capture;
 mod connection;
 mod copies;
@@ -16,7 +15,6 @@ mod preparation;
 mod saved_state;
 mod snapshot;
 mod source_host;
-#[allow(dead_code, reason = "the pairs do not call it yet")]
 mod takeover;
 mod target_host;
 mod unit;
@@ -32,7 +30,6 @@ pub(crate) use self::owner_history::OwnerHistory;
 use self::parts::SnapshotParts;
 use self::preparation::Preparations;
 pub(crate) use self::snapshot::build_snapshot;
-#[allow(unused_imports, reason = "the pairs do not call it yet")]
 pub(crate) use self::takeover::Takeover;
 use self::unit::{FrozenUnit, PreparedUnit};
 use crate::admission::Admission;

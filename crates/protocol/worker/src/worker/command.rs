@@ -116,6 +116,7 @@ impl<A: Application> Worker<A> {
                 self.transfers.remove_link(peer);
                 self.protocols.remove_link(now, peer);
             }
+            SiteCommand::SetPartners(partners) => self.set_partners(now, partners),
             SiteCommand::SetQuerySubjects(subjects) => {
                 self.transfers.owner_history.set_query_subjects(&subjects)
             }

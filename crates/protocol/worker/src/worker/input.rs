@@ -93,12 +93,7 @@ impl<A: Application> Worker<A> {
                     worker.last_service_packet = Some(now);
                 }
                 let arrival = Arrival::new(client_address, ecn);
-                worker.borrow_ingress().handle_client_packet(
-                    now,
-                    Packet { arrival, bytes },
-                    id,
-                    output,
-                );
+                worker.handle_client_packet(now, Packet { arrival, bytes }, id, output);
             },
         );
     }
@@ -178,12 +173,7 @@ impl<A: Application> Worker<A> {
                     origin: PacketOrigin::from_record(hop_count, is_routed),
                     ingress,
                 };
-                self.borrow_ingress().handle_client_packet(
-                    now,
-                    Packet { arrival, bytes },
-                    id,
-                    output,
-                );
+                self.handle_client_packet(now, Packet { arrival, bytes }, id, output);
             }
             RecordKind::ForwardProbe(tag) => core.forwarder.send_ack(tag, &mut core.egress),
             RecordKind::ProbeRequest(tag) => {
@@ -223,6 +213,9 @@ impl<A: Application> Worker<A> {
                             &mut self.protocols.channel,
                         );
                     }
+                    Some((Protocol::Replication, peer, plaintext)) => {
+                        self.handle_log_message(now, (peer, &plaintext), output);
+                    }
                     Some(_) => self.core.counters.rejected_site_datagrams += 1,
                     None => {}
                 }
@@ -231,6 +224,7 @@ impl<A: Application> Worker<A> {
                     .meter
                     .record_deferrable(Deferrable::Handoffs, duration);
             }
+            RecordKind::Takeover => self.handle_takeover_message(now, bytes, output),
             RecordKind::Reply { .. } | RecordKind::Membership | RecordKind::Death => {
                 core.counters.rejected_site_datagrams += 1;
             }

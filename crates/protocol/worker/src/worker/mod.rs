@@ -5,6 +5,7 @@ mod command;
 mod handoff_wait;
 mod input;
 mod local_moves;
+mod pairs;
 mod relief;
 mod shared;
 mod status;
@@ -14,6 +15,7 @@ use std::ops::Range;
 use quic_handoff_application::Application;
 use quic_handoff_handoff::{LoadSample, ProtocolStack};
 use quic_handoff_locator::LocatorConfig;
+use quic_handoff_replication::machine::WorkerProcess;
 use quic_handoff_routing::{SiteReceiver, SiteSender};
 use quic_handoff_types::{Instant, Random};
 use quic_handoff_worker_messages::Usage;
@@ -21,6 +23,7 @@ use rand::SeedableRng;
 
 use self::balancing::Balancer;
 use self::handoff_wait::HandoffWait;
+use self::pairs::Pairs;
 pub use self::shared::NodeShared;
 pub use self::status::ConnectionSummary;
 use crate::admission::Admission;
@@ -46,6 +49,7 @@ pub struct Worker<A: Application> {
     transfers: Transfers<A>,
     registrations: Registrations,
     protocols: Protocols<A::State>,
+    pairs: Pairs,
     handoff_wait: HandoffWait,
     undelivered: UndeliveredPackets,
     receiver: SiteReceiver,
@@ -89,6 +93,10 @@ impl<A: Application> Worker<A> {
         protocols.handoff.set_accepting(false);
         Self {
             protocols,
+            pairs: Pairs::new(WorkerProcess {
+                id,
+                incarnation: config.incarnation,
+            }),
             predecessor: PredecessorReceiver::new(config.site_keyring.clone(), id.index),
             receiver: SiteReceiver::new(config.site_keyring, config.incarnation, id.index),
             admission: Admission::new(worker_count),
@@ -150,7 +158,7 @@ impl<A: Application> Worker<A> {
 
     /// The latest time for the next call of [`poll_handoffs`](Self::poll_handoffs).
     pub fn next_handoff_timeout(&self) -> Instant {
-        self.protocols.next_timeout()
+        (self.protocols.next_timeout()).min(self.pairs.replicator.next_timeout())
     }
 
     /// Ends an iteration of the owner's loop, after its output was passed to the kernel. It took
@@ -188,6 +196,7 @@ impl<A: Application> Worker<A> {
     /// Advances handoffs only. Calling it straight after the datagrams of the handoff channel, and
     /// before those of clients, shortens the freeze.
     pub fn poll_handoffs(&mut self, now: Instant, output: &mut impl Output) {
+        self.acknowledge_logs(now, output);
         if now < self.protocols.next_timeout() {
             return;
         }
@@ -242,6 +251,7 @@ impl<A: Application> Worker<A> {
             let (protocols, host) = &mut self.borrow_protocols(now, output);
             host.poll_preparations(protocols);
         }
+        self.poll_pairs(now, output);
         let core = &mut self.core;
         core.flush_application();
         (core.egress).flush_due(now, self.receiver.congestion_mut(), output);
@@ -267,6 +277,7 @@ impl<A: Application> Worker<A> {
             .min(self.groups.next_group_timeout(core))
             .min(core.forwarder.next_timeout())
             .min(self.registrations.next_timeout())
+            .min(self.pairs.replicator.next_timeout())
             .min(self.transfers.preparations.next_timeout())
             .min(self.protocols.next_timeout())
     }

@@ -40,7 +40,7 @@ impl<A: Application> Worker<A> {
     /// The worker's state.
     pub fn get_status(&self) -> Status {
         let count = |category| self.core.table.count(category);
-
+        let (replicator, members) = (&self.pairs.replicator, self.core.egress.members());
         Status {
             connections: ConnectionStatus {
                 established_count: count(Category::Established) + count(Category::Frozen),
@@ -77,16 +77,21 @@ impl<A: Application> Worker<A> {
                     && self.core.requests.message_queue.is_idle()
                     && !self.groups.is_departure_pending()
                     && self.admission.is_idle()
+                    && !replicator.awaits_replacement(members)
                     && self.undelivered.is_idle()
                     && self.core.forwarder.is_idle(),
                 last_commit: self.transfers.last_commit,
                 table_sizes: self.protocols.measure_tables(),
-                survivor_reports: self.transfers.owner_history.build_reports(&self.core.table),
+                survivor_reports: match replicator.may_inherit_connections(members) {
+                    true => Vec::new(),
+                    false => self.transfers.owner_history.build_reports(&self.core.table),
+                },
                 dial_requests: (self.groups.dial_requests().iter())
                     .chain(self.protocols.channel.link_request_times())
                     .map(|(peer, time)| (*peer, *time))
                     .collect(),
             },
+            replication: self.get_replication_status(),
             command_count: self.command_count,
             node_load: Some(self.protocols.handoff.capacity().sum_node_load()),
             counters: quic_handoff_worker_messages::Counters {

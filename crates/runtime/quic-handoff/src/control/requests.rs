@@ -200,6 +200,12 @@ impl ControlThread {
                 .worker_statuses()
                 .map(|status| status.connections.established_count as u64)
                 .sum(),
+            protected_connections: (controller.worker_statuses())
+                .map(|status| status.replication.protected_count as u64)
+                .sum(),
+            takeovers: (controller.worker_statuses())
+                .map(|status| status.replication.takeover_count)
+                .sum(),
             handshakes: controller
                 .worker_statuses()
                 .map(|status| status.connections.handshake_count as u64)

@@ -1,0 +1,103 @@
+//! What replication needs from its worker.
+
+use quic_handoff_peer::{PeerChannel, PeerOutput};
+use quic_handoff_routing::{Endpoint, MemberTable, SessionTerm};
+use quic_handoff_types::{Instant, WorkerId};
+
+use crate::control::{Address, ControlOutput};
+use crate::machine::WorkerProcess;
+
+/// The worker of a [`Replicator`](crate::Replicator).
+pub trait Host: PeerOutput + ControlOutput {
+    /// A standby's copies of one owner's connections.
+    type Store;
+
+    /// The worker's view of the site.
+    fn members(&self) -> &MemberTable;
+
+    /// The term of the worker's replies.
+    fn get_session_term(&self) -> SessionTerm;
+
+    /// Sends the queued messages now.
+    fn flush_messages(&mut self);
+
+    /// Opens the log if it is closed, and has every connection written to it whole.
+    fn start_enrollment(&mut self);
+
+    /// Whether every connection has been written since [`Self::start_enrollment`].
+    fn is_enrollment_complete(&self) -> bool;
+
+    /// Whether [`Self::write_entry`] has anything to write with `enrollment_budget`.
+    fn has_entry(&self, enrollment_budget: usize) -> bool;
+
+    /// Appends the connections' changes to `buffer`, and about `enrollment_budget` bytes of whole
+    /// connections. Returns the entry's number.
+    fn write_entry(&mut self, enrollment_budget: usize, buffer: &mut Vec<u8>) -> u64;
+
+    /// Releases the output that waits for the entries up to `number`.
+    fn commit_entries(&mut self, number: u64);
+
+    /// Releases all output. No standby can take over any more.
+    fn close_log(&mut self);
+
+    /// Silently discards every connection in the log and its output, and starts a new session term.
+    /// `successor` may have those connections.
+    fn abandon_log(&mut self, successor: Option<WorkerId>);
+
+    /// An empty store.
+    fn create_store(&mut self) -> Self::Store;
+
+    /// Adds an owner's entry to `store`, or returns why it cannot.
+    fn apply_entry(&mut self, store: &mut Self::Store, entry: &[u8]) -> Result<(), String>;
+
+    /// Runs some of the connections in `store` on this worker. Returns whether `store` is then empty.
+    fn promote_replicas(&mut self, store: &mut Self::Store) -> bool;
+}
+
+/// The members that the controller has chosen for one worker, best first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Partners {
+    /// Workers of other nodes that have a link, and can restore this node's connections.
+    pub standbys: Vec<WorkerProcess>,
+    /// Routers, or else nodes.
+    pub witnesses: Vec<Endpoint>,
+    /// Whether no router can fence this node's replies, so that silence must cause no takeover.
+    pub needs_proof_of_death: bool,
+}
+
+/// Totals since a worker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// The bytes of the items sent to standbys, without retransmissions.
+    pub log_bytes: u64,
+    /// How often the worker has asked for the vote, because a standby was late.
+    pub standby_timeouts: u64,
+    /// How often it has asked for the vote, because an owner was silent.
+    pub owner_timeouts: u64,
+    /// How often it has taken over from an owner.
+    pub promotions: u64,
+    /// How often it has given up its protected connections, because a standby may have them.
+    pub resignations: u64,
+}
+
+/// The arguments of one call into a role.
+pub(crate) struct Context<'a, H> {
+    pub now: Instant,
+    /// The reading of the worker's `RunningClock`.
+    pub running_time: Instant,
+    pub local: WorkerProcess,
+    pub host: &'a mut H,
+    pub channel: &'a mut PeerChannel,
+    pub statistics: &'a mut Statistics,
+}
+
+impl<H: Host> Context<'_, H> {
+    /// This worker's address, once its node has joined the site.
+    pub fn get_address(&self) -> Option<Address> {
+        let node = self.host.members().get_node(self.local.id.server_id)?;
+        (node.endpoint.incarnation == self.local.incarnation).then_some(Address {
+            endpoint: node.endpoint,
+            worker_index: self.local.id.index,
+        })
+    }
+}

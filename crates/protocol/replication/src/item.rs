@@ -1,0 +1,112 @@
+//! The sealed messages between an owner and a standby. Integers are big-endian.
+//!
+//! An item fills one or more segments of a stream. It starts with its length (4 bytes), its index (8),
+//! the owner's longest recent pause in milliseconds (2) and its kind (1).
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use quic_handoff_peer::Payload;
+use quic_handoff_routing::{Endpoint, Incarnation, SessionTerm};
+use serde::{Deserialize, Serialize};
+
+use crate::machine::{Configuration, ReplicaId};
+
+const NOTICE_TYPE: u8 = 82;
+
+/// The ID of the stream that carries the log of the process `owner` to `replica`.
+pub(crate) fn build_stream_id(owner: Incarnation, replica: ReplicaId) -> u128 {
+    u128::from(owner.0) << 64 | u128::from(replica.0)
+}
+
+pub(crate) fn split_stream_id(stream_id: u128) -> (Incarnation, ReplicaId) {
+    let (high, low) = ((stream_id >> 64) as u64, stream_id as u64);
+    (Incarnation(high), ReplicaId(low))
+}
+
+/// The first item of a stream. Its index is that of the last item that the stream lacks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub owner_endpoint: Endpoint,
+    pub standby: Incarnation,
+    pub term: SessionTerm,
+    pub needs_proof_of_death: bool,
+}
+
+/// The head of an item. An entry's bytes follow it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Item {
+    Heartbeat,
+    Entry,
+    Start(Start),
+    Configuration(Configuration),
+}
+
+pub(crate) struct ItemHeader {
+    pub index: u64,
+    pub owner_pause: Duration,
+    pub item: Item,
+}
+
+impl ItemHeader {
+    /// Starts an item in the empty `buffer`. [`set_item_length`] finishes it.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        buffer.put_u32(0);
+        buffer.put_u64(self.index);
+        buffer.put_u16(self.owner_pause.as_millis().try_into().unwrap_or(u16::MAX));
+        postcard::to_io(&self.item, buffer).expect("a vector has room for any item");
+    }
+
+    /// The header of a whole item, and the rest.
+    pub fn decode(mut bytes: &[u8]) -> Option<(Self, &[u8])> {
+        bytes.try_get_u32().ok()?;
+        let index = bytes.try_get_u64().ok()?;
+        let owner_pause = Duration::from_millis(bytes.try_get_u16().ok()?.into());
+        let (item, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let header = Self {
+            index,
+            owner_pause,
+            item,
+        };
+        Some((header, rest))
+    }
+}
+
+pub(crate) fn set_item_length(item: &mut [u8]) {
+    let length = u32::try_from(item.len()).unwrap_or(u32::MAX);
+    item[..4].copy_from_slice(&length.to_be_bytes());
+}
+
+/// The length of the item that starts with `segment`.
+pub(crate) fn read_item_length(mut segment: &[u8]) -> Option<usize> {
+    Some(segment.try_get_u32().ok()? as usize)
+}
+
+/// A standby's answer to any segment of a replica that has ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Notice {
+    pub stream_id: u128,
+    /// Another process of that node cannot know what became of the replica.
+    pub standby: Incarnation,
+    pub has_taken_over: bool,
+}
+
+impl Notice {
+    pub fn decode(mut plaintext: &[u8]) -> Option<Self> {
+        (plaintext.try_get_u8().ok()? == NOTICE_TYPE).then_some(())?;
+        Some(Self {
+            stream_id: plaintext.try_get_u128().ok()?,
+            standby: Incarnation(plaintext.try_get_u64().ok()?),
+            has_taken_over: plaintext.try_get_u8().ok()? != 0,
+        })
+    }
+}
+
+impl Payload for Notice {
+    fn encode(&self, buffer: &mut Vec<u8>) {
+        buffer.put_u8(NOTICE_TYPE);
+        buffer.put_u128(self.stream_id);
+        buffer.put_u64(self.standby.0);
+        buffer.put_u8(self.has_taken_over.into());
+    }
+}

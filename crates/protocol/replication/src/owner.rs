@@ -1,0 +1,456 @@
+//! An owner: it writes the log, and keeps one healthy standby eligible.
+//!
+//! A standby that is late loses its eligibility by the witness's vote, and regains it without a new copy
+//! if it catches up. A standby that must go stays eligible until its successor has a whole copy.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use quic_handoff_peer::{Priority, RetryTimer, StreamAck};
+use quic_handoff_routing::Endpoint;
+use quic_handoff_types::{Instant, SecretBytes, WorkerId, timing};
+
+use crate::context::{Context, Host, Partners};
+use crate::control::{Address, ControlMessage, Verdict, VoteRequest};
+use crate::item::{Item, ItemHeader, Notice, Start, build_stream_id, set_item_length};
+use crate::log_sender::LogSender;
+use crate::machine::{Contender, OwnerMachine, ReplicaId, WorkerProcess};
+use crate::timing::{
+    HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT, MIN_STANDBY_TIMEOUT,
+    PeakSilence,
+};
+
+/// The least time between two entries. It trades the added delay against the cost of each entry.
+const ENTRY_INTERVAL: Duration = Duration::from_micros(500);
+/// Whole connections are written only while fewer bytes than this are unacknowledged, so that changes
+/// never queue behind many of them.
+const MAX_ENROLLMENT_BACKLOG: usize = 96 << 10;
+const MAX_ENROLLMENT_BYTES_PER_ENTRY: usize = 32 << 10;
+/// A standby that answers, but is this far behind, is late too.
+const MAX_LAG: Duration = timing::MAX_STALL.checked_div(2).unwrap();
+/// A replica that is not eligible is removed after this much more silence than makes it late.
+const REMOVAL_DELAY: Duration = timing::HEARTBEAT_INTERVAL;
+/// The room in which entries of the usual size are built without a reallocation, which would leave a copy.
+const ITEM_BUFFER_SIZE: usize = 256 << 10;
+
+/// How much of the owner's connections a replica has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Copy {
+    /// It has not answered yet.
+    Invited,
+    Partial,
+    /// All of them, once it has the item with this index.
+    Whole(u64),
+}
+
+struct Replica {
+    id: ReplicaId,
+    standby: WorkerProcess,
+    sender: LogSender,
+    copy: Copy,
+}
+
+#[derive(Default)]
+pub(crate) struct Owner {
+    pub partners: Partners,
+    /// The worker's own pauses, which its standby should outwait.
+    pub pauses: PeakSilence,
+    machine: OwnerMachine,
+    replicas: Vec<Replica>,
+    is_log_open: bool,
+    /// The item index and the number of each uncommitted entry.
+    entries: VecDeque<(u64, u64)>,
+    buffer: SecretBytes,
+    next_entry_at: Instant,
+    next_heartbeat_at: Instant,
+    vote_request: Option<(VoteRequest, RetryTimer)>,
+    /// The number of the latest ballot that a replica has won.
+    lost_ballot_number: u64,
+    /// When each standby that has failed may be invited again, and how long it last had to wait.
+    failures: BTreeMap<WorkerId, (Instant, Duration)>,
+}
+
+impl Owner {
+    /// The standby that would take over now.
+    pub fn get_standby(&self) -> Option<WorkerId> {
+        let (configuration, machine) = (self.machine.configuration(), &self.machine);
+        let mut replicas = self.replicas.iter();
+        let replica = replicas.find(|it| configuration.eligible.contains(&it.id))?;
+        (machine.is_settled() || configuration.eligible.len() > 1).then_some(replica.standby.id)
+    }
+
+    pub fn handle_ack(&mut self, context: &mut Context<'_, impl Host>, ack: &StreamAck<'_>) {
+        let Some(position) = self.find_replica(context.local, ack.stream_id) else {
+            return;
+        };
+        let replica = &mut self.replicas[position];
+        let Some(index) = replica.sender.handle_ack(context, ack) else {
+            return;
+        };
+        self.machine.handle_ack(replica.id, index);
+        if replica.copy == Copy::Invited {
+            replica.copy = Copy::Partial;
+            self.is_log_open = true;
+            context.host.start_enrollment();
+        }
+        self.commit_entries(context);
+    }
+
+    pub fn handle_notice(&mut self, context: &mut Context<'_, impl Host>, notice: Notice) {
+        let position = (self.find_replica(context.local, notice.stream_id))
+            .filter(|&it| self.replicas[it].standby.incarnation == notice.standby);
+        let Some(position) = position else {
+            return;
+        };
+        let Replica { id, standby, .. } = self.replicas[position];
+        if notice.has_taken_over {
+            tracing::warn!(standby = %standby.id, "the standby has taken over this worker's connections");
+            let silence = self.pauses.get_peak(context.now).max(MIN_OWNER_TIMEOUT);
+            self.pauses.record_silence(context.now, 2 * silence);
+            self.resign(context, Some(standby.id));
+        } else {
+            self.machine.handle_departure(id);
+            self.remove_replica(context, position, true);
+        }
+    }
+
+    pub fn handle_vote(
+        &mut self,
+        context: &mut Context<'_, impl Host>,
+        request: VoteRequest,
+        verdict: Verdict,
+    ) {
+        if (self
+            .vote_request
+            .take_if(|(pending, _)| *pending == request))
+        .is_none()
+        {
+            return;
+        }
+        match verdict {
+            Verdict::Granted => self.machine.handle_grant(request.ballot.number),
+            _ => self.lost_ballot_number = request.ballot.number,
+        }
+        self.commit_entries(context);
+    }
+
+    /// Tells a witness that the owner still runs the connections of the replica that suspects it.
+    pub fn answer_probe(&self, context: &mut Context<'_, impl Host>, request: VoteRequest) {
+        let mut replicas = self.replicas.iter();
+        if replicas.any(|it| request.contender == Contender::Replica(it.id)) {
+            let witness = Address::from_ballot(request.owner, request.ballot);
+            witness.send(&ControlMessage::ProbeAnswer(request), context.host);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context<'_, impl Host>) {
+        for replica in &mut self.replicas {
+            replica.sender.poll(context);
+        }
+        self.handle_late_replicas(context);
+        self.invite_standby(context);
+        self.reconfigure(context);
+        if context.now >= self.next_entry_at && self.has_entry(context.host) {
+            self.append_entry(context);
+        } else if context.now >= self.next_heartbeat_at {
+            let index = self.machine.append_item();
+            self.start_item(context, index, Item::Heartbeat);
+            self.send_item(context, index);
+        }
+        if self.is_log_open && context.host.is_enrollment_complete() {
+            for replica in (self.replicas.iter_mut()).filter(|it| it.copy == Copy::Partial) {
+                replica.copy = Copy::Whole(self.machine.last_index());
+            }
+        }
+    }
+
+    pub fn next_timeout(&self, context: &Context<'_, impl Host>) -> Instant {
+        let mut timeout = self.next_heartbeat_at;
+        if self.has_entry(context.host) {
+            timeout = timeout.min(self.next_entry_at);
+        }
+        if let Some((_, timer)) = &self.vote_request {
+            timeout = timeout.min(timer.due_at);
+        }
+        for replica in &self.replicas {
+            let silence = replica.sender.measure_silence(context.running_time);
+            let remaining = compute_standby_timeout(context, replica).checked_sub(silence);
+            let late_at = remaining
+                .filter(|it| !it.is_zero())
+                .map(|it| context.now + it);
+            timeout =
+                (timeout.min(replica.sender.next_timeout())).min(late_at.unwrap_or(Instant::NEVER));
+        }
+        timeout
+    }
+
+    fn find_replica(&self, local: WorkerProcess, stream_id: u128) -> Option<usize> {
+        (self.replicas.iter()).position(|it| build_stream_id(local.incarnation, it.id) == stream_id)
+    }
+
+    fn compute_enrollment_budget(&self) -> usize {
+        let backlogs = self.replicas.iter().map(|it| it.sender.pending_bytes());
+        let room = MAX_ENROLLMENT_BACKLOG.saturating_sub(backlogs.max().unwrap_or(0));
+        // While the owner waits for a vote, a connection is better off outside the log.
+        let is_blocked = self.vote_request.is_some() || self.has_lost_ballot();
+        room.min(MAX_ENROLLMENT_BYTES_PER_ENTRY) * usize::from(!is_blocked)
+    }
+
+    fn has_lost_ballot(&self) -> bool {
+        (self.machine.get_contested_ballot()).is_some_and(|it| it.number == self.lost_ballot_number)
+    }
+
+    fn has_entry(&self, host: &impl Host) -> bool {
+        self.is_log_open && host.has_entry(self.compute_enrollment_budget())
+    }
+
+    fn append_entry(&mut self, context: &mut Context<'_, impl Host>) {
+        let budget = self.compute_enrollment_budget();
+        let index = self.machine.append_item();
+        self.start_item(context, index, Item::Entry);
+        let number = context.host.write_entry(budget, &mut self.buffer);
+        self.send_item(context, index);
+        self.entries.push_back((index, number));
+        self.next_entry_at = context.now + ENTRY_INTERVAL;
+        self.commit_entries(context);
+    }
+
+    fn start_item(&mut self, context: &Context<'_, impl Host>, index: u64, item: Item) {
+        self.buffer.reserve(ITEM_BUFFER_SIZE);
+        let header = ItemHeader {
+            index,
+            owner_pause: self.pauses.get_peak(context.now),
+            item,
+        };
+        header.encode(&mut self.buffer);
+    }
+
+    /// Sends the item in `buffer` to every replica.
+    fn send_item(&mut self, context: &mut Context<'_, impl Host>, index: u64) {
+        set_item_length(&mut self.buffer);
+        for replica in &mut self.replicas {
+            replica.sender.append_item(context, index, &self.buffer);
+        }
+        self.clear_buffer();
+        self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
+    }
+
+    fn clear_buffer(&mut self) {
+        if self.buffer.len() > ITEM_BUFFER_SIZE {
+            self.buffer = SecretBytes::default();
+        }
+        self.buffer.fill(0);
+        self.buffer.clear();
+    }
+
+    fn commit_entries(&mut self, context: &mut Context<'_, impl Host>) {
+        let committed_index = self.machine.committed_index();
+        let count = (self.entries).partition_point(|&(index, _)| index <= committed_index);
+        if let Some((_, number)) = self.entries.drain(..count).next_back() {
+            context.host.commit_entries(number);
+        }
+    }
+
+    /// Asks for the vote if a replica that might take over is late, and removes the other late ones.
+    fn handle_late_replicas(&mut self, context: &mut Context<'_, impl Host>) {
+        let mut blocking = None;
+        for position in (0..self.replicas.len()).rev() {
+            let replica = &self.replicas[position];
+            let timeout = compute_standby_timeout(context, replica);
+            let lag = replica.sender.measure_lag(context.running_time);
+            let silence = replica.sender.measure_silence(context.running_time);
+            let overrun = (silence.checked_sub(timeout)).max(lag.checked_sub(timeout + MAX_LAG));
+            if self.machine.may_take_over(replica.id) {
+                blocking = blocking.max(overrun.map(|overrun| (overrun, replica.standby)));
+            } else if overrun >= Some(REMOVAL_DELAY) || !self.is_partner(replica) {
+                self.remove_replica(context, position, overrun.is_some());
+            }
+        }
+        let contested = self.machine.get_contested_ballot();
+        (self.vote_request).take_if(|(request, _)| Some(request.ballot) != contested);
+        if let Some((overrun, standby)) = blocking {
+            let members = context.host.members();
+            let is_unanswerable = members.is_proven_dead(standby.incarnation)
+                && contested.is_some_and(|it| members.is_proven_dead(it.witness.incarnation));
+            let max_overrun = match self.has_lost_ballot() || is_unanswerable {
+                true => LOSER_TIMEOUT,
+                false => ISOLATION_TIMEOUT,
+            };
+            if overrun >= max_overrun {
+                tracing::error!(
+                    standby = %standby.id,
+                    "discarding this worker's protected connections, because their silent standby may have taken over"
+                );
+                return self.resign(context, None);
+            }
+            self.request_vote(context);
+        }
+        if let Some((request, timer)) = &mut self.vote_request
+            && timer.poll(context.now, context.host).is_some()
+        {
+            request.send(context.host);
+        }
+    }
+
+    fn request_vote(&mut self, context: &mut Context<'_, impl Host>) {
+        if self.vote_request.is_none()
+            && !self.has_lost_ballot()
+            && let Some(ballot) = self.machine.get_contested_ballot()
+            && let Some(address) = context.get_address()
+        {
+            let request = VoteRequest {
+                owner: context.local,
+                owner_endpoint: address.endpoint,
+                ballot,
+                contender: Contender::Owner,
+                reply_to: address,
+            };
+            request.send(context.host);
+            context.host.flush_messages();
+            let timeout = context.channel.get_site_retry_timeout();
+            let timer = RetryTimer::start(context.now, timeout, Priority::Urgent);
+            self.vote_request = Some((request, timer));
+            context.statistics.standby_timeouts += 1;
+        }
+    }
+
+    fn resign(&mut self, context: &mut Context<'_, impl Host>, successor: Option<WorkerId>) {
+        context.host.abandon_log(successor);
+        context.statistics.resignations += 1;
+        self.machine.resign();
+        self.replicas.clear();
+        self.entries.clear();
+        (self.is_log_open, self.vote_request) = (false, None);
+    }
+
+    fn remove_replica(
+        &mut self,
+        context: &mut Context<'_, impl Host>,
+        position: usize,
+        has_failed: bool,
+    ) {
+        if !self.machine.remove_replica(self.replicas[position].id) {
+            return;
+        }
+        let standby = self.replicas.remove(position).standby.id;
+        if has_failed {
+            tracing::info!(%standby, "a standby has failed or left");
+            // A standby that fails again soon after each copy waits twice as long each time.
+            (self.failures).retain(|_, (until, delay)| context.now < *until + 4 * *delay);
+            let delay = (self.failures.get(&standby))
+                .map_or(timing::MAX_STALL, |it| (2 * it.1).min(ISOLATION_TIMEOUT));
+            self.failures.insert(standby, (context.now + delay, delay));
+        }
+        self.commit_entries(context);
+        if self.replicas.iter().all(|it| it.copy == Copy::Invited) && self.is_log_open {
+            self.is_log_open = false;
+            context.host.close_log();
+        }
+    }
+
+    fn is_partner(&self, replica: &Replica) -> bool {
+        self.partners.standbys.contains(&replica.standby)
+    }
+
+    /// Starts a replica on the best partner, unless one has a replica.
+    fn invite_standby(&mut self, context: &mut Context<'_, impl Host>) {
+        if self.replicas.iter().any(|it| self.is_partner(it)) {
+            return;
+        }
+        let invitation = self.partners.standbys.iter().find_map(|standby| {
+            let retry_time = self.failures.get(&standby.id).map(|it| it.0);
+            (retry_time <= Some(context.now)).then_some(())?;
+            self.select_witness(context, *standby)?;
+            Some((*standby, context.channel.get_peer(standby.id)?))
+        });
+        let (Some((standby, peer)), Some(address)) = (invitation, context.get_address()) else {
+            return;
+        };
+        let (id, index) = (self.machine.add_replica(), self.machine.last_index());
+        let start = Start {
+            owner_endpoint: address.endpoint,
+            standby: standby.incarnation,
+            term: context.host.get_session_term(),
+            needs_proof_of_death: self.partners.needs_proof_of_death,
+        };
+        let mut sender = LogSender::new(build_stream_id(context.local.incarnation, id), peer);
+        self.start_item(context, index, Item::Start(start));
+        set_item_length(&mut self.buffer);
+        sender.append_item(context, index, &self.buffer);
+        self.clear_buffer();
+        self.replicas.push(Replica {
+            id,
+            standby,
+            sender,
+            copy: Copy::Invited,
+        });
+    }
+
+    /// The best witness that does not fail together with `standby`.
+    fn select_witness(
+        &self,
+        context: &Context<'_, impl Host>,
+        standby: WorkerProcess,
+    ) -> Option<Endpoint> {
+        let members = context.host.members();
+        self.partners.witnesses.iter().copied().find(|witness| {
+            witness.incarnation != standby.incarnation
+                && !members.is_proven_dead(witness.incarnation)
+        })
+    }
+
+    /// Appends the next configuration on the way to one eligible partner with a good witness.
+    fn reconfigure(&mut self, context: &mut Context<'_, impl Host>) {
+        if !self.machine.is_settled() {
+            return;
+        }
+        let Some((eligible, witness)) = self.plan_configuration(context) else {
+            return;
+        };
+        if let Some(index) = self.machine.append_configuration(eligible, witness) {
+            let configuration = self.machine.configuration().clone();
+            self.start_item(context, index, Item::Configuration(configuration));
+            self.send_item(context, index);
+        }
+    }
+
+    fn plan_configuration(
+        &self,
+        context: &Context<'_, impl Host>,
+    ) -> Option<(Vec<ReplicaId>, Option<Endpoint>)> {
+        let current = self.machine.configuration();
+        let mut candidates = self.replicas.iter().filter(|it| {
+            let lag = it.sender.measure_lag(context.running_time);
+            it.copy != Copy::Invited
+                && !current.eligible.contains(&it.id)
+                && lag < compute_standby_timeout(context, it) / 2
+        });
+        let eligible = match current.eligible[..] {
+            [] => {
+                let replica = candidates.next()?;
+                let witness = self.select_witness(context, replica.standby)?;
+                return Some((vec![replica.id], Some(witness)));
+            }
+            [id] => self.replicas.iter().find(|it| it.id == id)?,
+            [.., newest] => return Some((vec![newest], None)),
+        };
+        let witness = self.select_witness(context, eligible.standby);
+        // Without a witness, the loss of the standby would stop the owner too.
+        if witness.is_none() || self.partners.standbys.is_empty() {
+            return Some((Vec::new(), None));
+        }
+        if witness != current.ballot.map(|it| it.witness) || self.has_lost_ballot() {
+            return Some((vec![eligible.id], witness));
+        }
+        let successor = candidates.find(|it| {
+            let acknowledged_index = self.machine.get_acknowledged_index(it.id);
+            matches!(it.copy, Copy::Whole(index) if acknowledged_index >= Some(index))
+        })?;
+        (!self.is_partner(eligible)).then(|| (vec![eligible.id, successor.id], None))
+    }
+}
+
+fn compute_standby_timeout(context: &Context<'_, impl Host>, replica: &Replica) -> Duration {
+    let retry_timeout = (context.channel).get_retry_timeout(replica.standby.id.server_id);
+    MIN_STANDBY_TIMEOUT.max(3 * retry_timeout)
+}

@@ -1,0 +1,128 @@
+//! A router worker's part: it is a witness, it redirects a replaced owner's connection IDs, and it drops
+//! that owner's replies.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quic_handoff_routing::{Incarnation, MemberState, MemberTable, SessionTerm};
+use quic_handoff_types::{Instant, WorkerId, timing};
+use rustc_hash::FxHashMap;
+
+use crate::control::{ControlMessage, ControlOutput, Fence};
+use crate::witness::Witness;
+
+/// A process that returns later than this is not fenced. It still sends nothing uncommitted.
+const FENCE_LIFETIME: Duration = Duration::from_secs(3_600);
+/// By then every reachable client has its successor's IDs, and the others' packets are looked up.
+const REDIRECT_LIFETIME: Duration = timing::HANDOFF_RECORD_LIFETIME;
+
+/// What one router worker knows about takeovers. It is empty on a site without them.
+pub struct RouterTakeovers {
+    witness: Witness,
+    /// When each fence expires.
+    fences: BTreeMap<SessionTerm, Instant>,
+    redirects: FxHashMap<WorkerId, (Fence, Instant)>,
+    next_expiry: Instant,
+}
+
+impl RouterTakeovers {
+    /// Creates the state of a worker of the router process `incarnation`.
+    pub fn new(incarnation: Incarnation) -> Self {
+        Self {
+            witness: Witness::new(incarnation),
+            fences: BTreeMap::new(),
+            redirects: FxHashMap::default(),
+            next_expiry: Instant::NEVER,
+        }
+    }
+
+    /// Handles a message of [`ControlOutput`]. Returns `None` if it is malformed or not for a router.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        message: &[u8],
+        output: &mut impl ControlOutput,
+    ) -> Option<()> {
+        match ControlMessage::decode(message)? {
+            ControlMessage::VoteRequest(request) => {
+                self.witness.handle_request(now, request, output)
+            }
+            ControlMessage::ProbeAnswer(request) => {
+                self.witness.handle_probe_answer(request, output)
+            }
+            ControlMessage::Fence {
+                fence,
+                router,
+                reply_to,
+            } => {
+                self.add_fence(now, fence);
+                reply_to.send(&ControlMessage::FenceAck { fence, router }, output);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn add_fence(&mut self, now: Instant, fence: Fence) {
+        if (self.fences.insert(fence.term, now + FENCE_LIFETIME)).is_some() {
+            return;
+        }
+        for (earlier, _) in self.redirects.values_mut() {
+            if earlier.successor == fence.owner {
+                earlier.successor = fence.successor;
+            }
+        }
+        (self.redirects).insert(fence.owner.id, (fence, now + REDIRECT_LIFETIME));
+        self.next_expiry = self.next_expiry.min(now + REDIRECT_LIFETIME);
+    }
+
+    /// The worker that has taken over the connections of `issuer`, if `table` can route to it.
+    #[inline]
+    pub fn find_successor(&self, issuer: WorkerId, table: &MemberTable) -> Option<WorkerId> {
+        if self.redirects.is_empty() {
+            return None;
+        }
+        let (fence, _) = self.redirects.get(&issuer)?;
+        let has_restarted = (table.get_node(issuer.server_id))
+            .is_some_and(|node| node.endpoint.incarnation != fence.owner.incarnation);
+        let node = table.get_node(fence.successor.id.server_id)?;
+        let is_routable = node.endpoint.incarnation == fence.successor.incarnation
+            && node.state != MemberState::Drained;
+        (is_routable && !has_restarted).then_some(fence.successor.id)
+    }
+
+    /// Whether the replies of the session `session_id` may leave. A replaced owner that starts another
+    /// term serves again, which ends its redirect.
+    #[inline]
+    pub fn admit_session(&mut self, session_id: u64) -> bool {
+        if self.fences.is_empty() {
+            return true;
+        }
+        (self.redirects).retain(|_, (fence, _)| !fence.term.to_next().contains(session_id));
+        let mut earlier = self.fences.range(..=SessionTerm::starting_at(session_id));
+        (earlier.next_back()).is_none_or(|(term, _)| !term.contains(session_id))
+    }
+
+    /// The terms whose replies may not leave.
+    pub fn list_fenced_terms(&self) -> impl Iterator<Item = SessionTerm> {
+        self.fences.keys().copied()
+    }
+
+    /// Probes suspected owners, and removes what has expired. Call it after the received messages.
+    #[inline]
+    pub fn poll(&mut self, now: Instant, output: &mut impl ControlOutput) {
+        self.witness.poll(now, output);
+        if now >= self.next_expiry {
+            self.fences.retain(|_, expiry| now < *expiry);
+            self.redirects.retain(|_, (_, expiry)| now < *expiry);
+            let expiries = (self.redirects.values().map(|it| &it.1)).chain(self.fences.values());
+            self.next_expiry = expiries.min().copied().unwrap_or(Instant::NEVER);
+        }
+    }
+
+    /// When [`Self::poll`] is due.
+    #[inline]
+    pub fn next_timeout(&self) -> Instant {
+        self.witness.next_timeout().min(self.next_expiry)
+    }
+}

@@ -1,0 +1,336 @@
+//! A standby: it stores its owners' logs, and asks for the vote when one falls silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quic_handoff_peer::{Peer, Priority, RetryTimer, Route, Segment, StreamKind, StreamReceiver};
+use quic_handoff_routing::MemberState;
+use quic_handoff_types::{Instant, SecretBytes};
+
+use crate::context::{Context, Host};
+use crate::control::{Fence, Verdict, VoteRequest};
+use crate::item::{
+    Item, ItemHeader, Notice, Start, build_stream_id, read_item_length, split_stream_id,
+};
+use crate::machine::{Contender, ReplicaId, ReplicaState, StandbyMachine, WorkerProcess};
+use crate::takeover::Takeover;
+use crate::timing::{ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT, PeakSilence};
+
+const MAX_ITEM_LENGTH: usize = 1 << 30;
+
+struct Replica<Store> {
+    id: ReplicaId,
+    peer: Peer,
+    receiver: StreamReceiver,
+    log: LogReader<Store>,
+    /// When the owner was last known to run, in running time.
+    heard_at: Instant,
+    /// When its latest segment arrived, in running time.
+    received_at: Instant,
+    gaps: PeakSilence,
+    vote_request: Option<(VoteRequest, RetryTimer)>,
+    lost_ballot_number: u64,
+}
+
+/// Joins the segments of a stream into items, and applies those.
+struct LogReader<Store> {
+    start: Option<Start>,
+    store: Store,
+    /// The first segments of an item, and its length.
+    partial_item: Option<(SecretBytes, usize)>,
+    owner_pause: Duration,
+}
+
+pub(crate) struct Standby<Store> {
+    /// They are never removed, because a replica must not start twice.
+    machines: BTreeMap<WorkerProcess, StandbyMachine>,
+    replicas: BTreeMap<WorkerProcess, Replica<Store>>,
+    pub takeovers: Vec<Takeover<Store>>,
+}
+
+impl<Store> Standby<Store> {
+    pub fn new() -> Self {
+        Self {
+            machines: BTreeMap::new(),
+            replicas: BTreeMap::new(),
+            takeovers: Vec::new(),
+        }
+    }
+
+    /// The stores of the replicas that could take over, each with its owner.
+    pub fn list_eligible(&self) -> impl Iterator<Item = (WorkerProcess, &Store)> {
+        let replicas = self.replicas.iter();
+        replicas.filter_map(|(owner, replica)| {
+            let ballot = self.machines.get(owner)?.ballot()?;
+            (ballot.number != replica.lost_ballot_number).then_some((*owner, &replica.log.store))
+        })
+    }
+
+    pub fn handle_segment<H: Host<Store = Store>>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        peer: Peer,
+        segment: &Segment<'_>,
+    ) {
+        let (incarnation, id) = split_stream_id(segment.stream_id);
+        let owner = WorkerProcess {
+            id: peer.worker,
+            incarnation,
+        };
+        let machine = self.machines.entry(owner).or_default();
+        let current_id = self.replicas.get(&owner).map(|it| it.id);
+        match machine.get_state(id) {
+            ReplicaState::Unknown if current_id > Some(id) => return,
+            ReplicaState::Unknown if current_id < Some(id) => {
+                machine.depart();
+                let replica = Replica::new(context, peer, segment.stream_id);
+                self.replicas.insert(owner, replica);
+            }
+            ReplicaState::Unknown | ReplicaState::Following => {}
+            state => return send_notice(context, peer, segment.stream_id, state),
+        }
+        let Some(replica) = self.replicas.get_mut(&owner) else {
+            return;
+        };
+        let gap = context.running_time - replica.received_at;
+        replica.gaps.record_silence(context.now, gap);
+        (replica.heard_at, replica.received_at) = (context.running_time, context.running_time);
+        let mut result = Ok(());
+        replica.receiver.receive(segment, |data| {
+            if result.is_ok() {
+                result = replica.log.read_segment(context, machine, id, data);
+            }
+        });
+        if let Err(reason) = result {
+            tracing::warn!(owner = %owner.id, reason, "this worker cannot be a standby");
+            self.depart(context, owner);
+        }
+    }
+
+    /// Acknowledges the segments that have arrived. Returns whether there were any.
+    pub fn send_acks<H: Host>(&mut self, context: &mut Context<'_, H>) -> bool {
+        let mut has_sent = false;
+        for replica in self.replicas.values_mut() {
+            if replica.receiver.needs_ack() && replica.log.start.is_some() {
+                replica.receiver.send_ack(context.channel, context.host);
+                has_sent = true;
+            }
+        }
+        has_sent
+    }
+
+    pub fn handle_vote<H: Host>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        request: VoteRequest,
+        verdict: Verdict,
+    ) {
+        let (owner, ballot_number) = (request.owner, request.ballot.number);
+        let replica = (self.replicas.get_mut(&owner))
+            .filter(|replica| request.contender == Contender::Replica(replica.id));
+        let (Some(replica), Some(machine)) = (replica, self.machines.get_mut(&owner)) else {
+            return;
+        };
+        (replica.vote_request).take_if(|(pending, _)| *pending == request);
+        match verdict {
+            Verdict::OwnerAlive => replica.heard_at = context.running_time,
+            Verdict::Refused => {
+                replica.lost_ballot_number = replica.lost_ballot_number.max(ballot_number)
+            }
+            Verdict::Granted if machine.handle_grant(replica.id, ballot_number) => {
+                self.start_takeover(context, owner)
+            }
+            Verdict::Granted => {}
+        }
+    }
+
+    fn start_takeover<H: Host>(&mut self, context: &mut Context<'_, H>, owner: WorkerProcess) {
+        let Some(Replica { id, peer, log, .. }) = self.replicas.remove(&owner) else {
+            return;
+        };
+        tracing::warn!(owner = %owner.id, "taking over the connections of a silent worker");
+        context.statistics.promotions += 1;
+        let stream_id = build_stream_id(owner.incarnation, id);
+        send_notice(context, peer, stream_id, ReplicaState::Promoted);
+        let start = log.start.expect("an eligible replica has started");
+        let fence = Fence {
+            owner,
+            term: start.term,
+            successor: context.local,
+        };
+        (self.takeovers).push(Takeover::start(context, fence, log.store));
+    }
+
+    fn depart<H: Host>(&mut self, context: &mut Context<'_, H>, owner: WorkerProcess) {
+        if let Some(replica) = self.replicas.remove(&owner)
+            && let Some(machine) = self.machines.get_mut(&owner)
+        {
+            machine.depart();
+            let stream_id = build_stream_id(owner.incarnation, replica.id);
+            let state = machine.get_state(replica.id);
+            send_notice(context, replica.peer, stream_id, state);
+        }
+    }
+
+    /// Returns the latest time for the next call.
+    pub fn poll<H: Host<Store = Store>>(&mut self, context: &mut Context<'_, H>) -> Instant {
+        let mut timeout = Instant::NEVER;
+        let mut ended_owners = Vec::new();
+        // Routers and lookups avoid a drained node, and it may stop at any time.
+        let is_drained = (context.host.members().get_node(context.local.id.server_id))
+            .is_some_and(|node| node.state == MemberState::Drained);
+        for (&owner, replica) in &mut self.replicas {
+            match replica.poll(context, owner, &self.machines[&owner]) {
+                Some(time) if !is_drained => timeout = timeout.min(time),
+                _ => ended_owners.push(owner),
+            }
+        }
+        for owner in ended_owners {
+            self.depart(context, owner);
+        }
+        self.takeovers.retain_mut(|it| it.poll(context));
+        let timeouts = self.takeovers.iter().map(|it| it.next_timeout(context.now));
+        timeouts.fold(timeout, Instant::min)
+    }
+}
+
+impl<Store> Replica<Store> {
+    fn new<H: Host<Store = Store>>(
+        context: &mut Context<'_, H>,
+        peer: Peer,
+        stream_id: u128,
+    ) -> Self {
+        Self {
+            id: split_stream_id(stream_id).1,
+            peer,
+            receiver: StreamReceiver::new(StreamKind::Replication, stream_id, peer),
+            log: LogReader {
+                start: None,
+                store: context.host.create_store(),
+                partial_item: None,
+                owner_pause: Duration::ZERO,
+            },
+            heard_at: context.running_time,
+            received_at: context.running_time,
+            gaps: PeakSilence::default(),
+            vote_request: None,
+            lost_ballot_number: 0,
+        }
+    }
+
+    /// Returns the latest time for the next call, or `None` if the replica has become useless.
+    fn poll<H: Host>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        owner: WorkerProcess,
+        machine: &StandbyMachine,
+    ) -> Option<Instant> {
+        let silence = context.running_time - self.heard_at;
+        let ballot = (machine.ballot()).filter(|it| it.number != self.lost_ballot_number);
+        (self.vote_request).take_if(|(request, _)| Some(request.ballot) != ballot);
+        let (Some(ballot), Some(start)) = (ballot, self.log.start) else {
+            return (silence < LOSER_TIMEOUT).then_some(Instant::NEVER);
+        };
+        if silence >= ISOLATION_TIMEOUT {
+            return None;
+        }
+        if let Some((request, timer)) = &mut self.vote_request {
+            if timer.poll(context.now, context.host).is_some() {
+                request.send(context.host);
+            }
+            return Some(timer.due_at);
+        }
+        let retry_timeout = context.channel.get_retry_timeout(owner.id.server_id);
+        let timeout = match context.host.members().is_proven_dead(owner.incarnation) {
+            true => Duration::ZERO,
+            false if start.needs_proof_of_death => return Some(Instant::NEVER),
+            false => (self.gaps.get_peak(context.now).max(self.log.owner_pause) * 3 / 2)
+                .max(MIN_OWNER_TIMEOUT)
+                .max(4 * retry_timeout),
+        };
+        if silence < timeout {
+            return Some(context.now + (timeout - silence));
+        }
+        let request = VoteRequest {
+            owner,
+            owner_endpoint: start.owner_endpoint,
+            ballot,
+            contender: Contender::Replica(self.id),
+            reply_to: context.get_address()?,
+        };
+        request.send(context.host);
+        context.statistics.owner_timeouts += 1;
+        let timer = RetryTimer::start(context.now, retry_timeout, Priority::Urgent);
+        self.vote_request = Some((request, timer));
+        Some(timer.due_at)
+    }
+}
+
+impl<Store> LogReader<Store> {
+    fn read_segment<H: Host<Store = Store>>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        machine: &mut StandbyMachine,
+        id: ReplicaId,
+        segment: &[u8],
+    ) -> Result<(), String> {
+        let (mut item, length) = match self.partial_item.take() {
+            Some(partial_item) => partial_item,
+            None => match read_item_length(segment) {
+                Some(length) if length == segment.len() => {
+                    return self.apply_item(context, machine, id, segment);
+                }
+                Some(length @ ..=MAX_ITEM_LENGTH) => (Vec::with_capacity(length).into(), length),
+                length => return Err(format!("an item has the invalid length {length:?}")),
+            },
+        };
+        item.extend_from_slice(segment);
+        if item.len() >= length {
+            return self.apply_item(context, machine, id, &item);
+        }
+        self.partial_item = Some((item, length));
+        Ok(())
+    }
+
+    fn apply_item<H: Host<Store = Store>>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        machine: &mut StandbyMachine,
+        id: ReplicaId,
+        bytes: &[u8],
+    ) -> Result<(), String> {
+        let (header, body) = ItemHeader::decode(bytes).ok_or("an item is malformed")?;
+        let index = header.index;
+        self.owner_pause = header.owner_pause;
+        let is_accepted = match &header.item {
+            Item::Start(start) => {
+                self.start = Some(*start);
+                start.standby == context.local.incarnation && machine.start_replica(id, index)
+            }
+            Item::Configuration(it) => machine.accept_item(id, index, Some(it)),
+            Item::Heartbeat | Item::Entry => machine.accept_item(id, index, None),
+        };
+        match header.item {
+            _ if !is_accepted => Err(format!("item {index} does not continue the log")),
+            Item::Entry => context.host.apply_entry(&mut self.store, body),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Tells an owner that its replica has ended. It sends nothing in any other `state`.
+fn send_notice<H: Host>(
+    context: &mut Context<'_, H>,
+    peer: Peer,
+    stream_id: u128,
+    state: ReplicaState,
+) {
+    if matches!(state, ReplicaState::Departed | ReplicaState::Promoted) {
+        let notice = Notice {
+            stream_id,
+            standby: context.local.incarnation,
+            has_taken_over: state == ReplicaState::Promoted,
+        };
+        (context.channel).send(peer, Route::Direct, &notice, context.host);
+    }
+}

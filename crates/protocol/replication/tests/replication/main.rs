@@ -1,0 +1,3 @@
+//! Tests of replication in virtual time.
+
+mod model;

@@ -1,0 +1,321 @@
+//! Connects the [`Replicator`], which decides about standbys and takeovers, to the worker's log and replicas.
+
+use quic_handoff_application::Application;
+use quic_handoff_locator::{OwnerCache, Redirect};
+use quic_handoff_peer::{Peer, PeerChannel, PeerOutput, Priority, Route};
+use quic_handoff_replication::machine::WorkerProcess;
+use quic_handoff_replication::{ControlOutput, Host, Partners, Replicator};
+use quic_handoff_routing::{DecodedId, Destination, MemberTable, SessionTerm};
+use quic_handoff_snapshot::ReplicaStore;
+use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
+use quic_handoff_worker_messages::ReplicationStatus;
+
+use super::Worker;
+use crate::output::Output;
+use crate::packet::{HeldPacket, Packet};
+use crate::transfer::{Takeover, WorkerHost};
+
+/// The most memory for the replicas of one owner worker.
+const MAX_STORE_BYTES: usize = 1 << 30;
+/// The connections that are promoted between two reads of the sockets, in about a millisecond.
+const PROMOTION_BATCH_SIZE: usize = 64;
+/// The most client packets that wait for a fence. Clients repeat the others.
+const MAX_HELD_PACKET_COUNT: usize = 8_192;
+
+/// One owner's connections on their standby.
+pub(super) enum Replicas {
+    Stored(ReplicaStore),
+    Promoting(Takeover),
+}
+
+impl Replicas {
+    fn store(&self) -> &ReplicaStore {
+        match self {
+            Self::Stored(store) => store,
+            Self::Promoting(takeover) => takeover.store(),
+        }
+    }
+
+    fn start_promotion(&mut self) -> &mut Takeover {
+        if let Self::Stored(store) = self {
+            *self = Self::Promoting(Takeover::new(std::mem::replace(
+                store,
+                ReplicaStore::new(0),
+            )));
+        }
+        match self {
+            Self::Promoting(takeover) => takeover,
+            Self::Stored(_) => unreachable!("the store has just been converted"),
+        }
+    }
+}
+
+pub(super) struct Pairs {
+    pub(super) replicator: Replicator<Replicas>,
+    /// Packets that one router has redirected here, while another has not yet fenced their owner.
+    held_packets: Vec<HeldPacket>,
+    takeover_count: u64,
+}
+
+impl Pairs {
+    pub(super) fn new(local: WorkerProcess) -> Self {
+        Self {
+            replicator: Replicator::new(local),
+            held_packets: Vec::new(),
+            takeover_count: 0,
+        }
+    }
+}
+
+struct PairHost<'a, A: Application, O> {
+    worker: WorkerHost<'a, A, O>,
+    owners: &'a mut OwnerCache,
+    takeover_count: &'a mut u64,
+}
+
+impl<A: Application, O: Output> PairHost<'_, A, O> {
+    fn record_promotions(&mut self, promoted: Vec<(ConnectionKey, u64)>) {
+        for (key, _) in promoted {
+            self.owners.remove_redirect(key);
+            self.owners.index_connection(self.worker.now, key);
+            *self.takeover_count += u64::from(!self.worker.groups.is_group(key));
+        }
+    }
+}
+
+impl<A: Application, O: Output> PeerOutput for PairHost<'_, A, O> {
+    fn send_message(&mut self, destination: WorkerId, route: Route, message: &[u8]) {
+        (self.worker.core.egress).send_log_message(destination, route, message);
+    }
+
+    fn take_tokens(&mut self, priority: Priority, cost: u32) -> bool {
+        self.worker.take_tokens(priority, cost)
+    }
+}
+
+impl<A: Application, O: Output> ControlOutput for PairHost<'_, A, O> {
+    fn send_control(&mut self, destination: &Destination, message: &[u8]) {
+        (self.worker.core.egress).send_takeover_message(destination, message);
+    }
+}
+
+impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
+    type Store = Replicas;
+
+    fn members(&self) -> &MemberTable {
+        self.worker.core.egress.members()
+    }
+
+    fn get_session_term(&self) -> SessionTerm {
+        self.worker.core.egress.get_session_term()
+    }
+
+    fn flush_messages(&mut self) {
+        quic_handoff_handoff::HandoffHost::flush_messages(&mut self.worker);
+    }
+
+    fn start_enrollment(&mut self) {
+        self.worker.core.transport.issuer.0.detach_store();
+        self.worker.open_log();
+    }
+
+    fn is_enrollment_complete(&self) -> bool {
+        self.worker.core.log.enrollment.is_complete()
+    }
+
+    fn has_entry(&self, enrollment_budget: usize) -> bool {
+        let log = &self.worker.core.log;
+        log.has_changes()
+            || enrollment_budget > 0 && log.enrollment.next_timeout() <= self.worker.now
+    }
+
+    fn write_entry(&mut self, enrollment_budget: usize, buffer: &mut Vec<u8>) -> u64 {
+        self.worker.write_entry(enrollment_budget, buffer)
+    }
+
+    fn commit_entries(&mut self, number: u64) {
+        self.worker.commit_entries(number);
+    }
+
+    fn close_log(&mut self) {
+        self.worker.close_log();
+    }
+
+    fn abandon_log(&mut self, successor: Option<WorkerId>) {
+        let (now, worker) = (self.worker.now, &mut self.worker);
+        // The replies that are queued belong to the term that the routers fence.
+        worker.core.egress.start_term(now, worker.output);
+        worker.core.transport.issuer.0.start_generation();
+        let keys = worker.abandon_log();
+        for (key, owner) in keys.into_iter().zip(successor.into_iter().cycle()) {
+            let redirect = Redirect {
+                owner,
+                epoch: 0,
+                route: Route::Direct,
+            };
+            self.owners.insert_redirect(now, key, redirect);
+        }
+    }
+
+    fn create_store(&mut self) -> Replicas {
+        Replicas::Stored(ReplicaStore::new(MAX_STORE_BYTES))
+    }
+
+    fn apply_entry(&mut self, replicas: &mut Replicas, entry: &[u8]) -> Result<(), String> {
+        let Replicas::Stored(store) = replicas else {
+            return Err("the replicas are already being promoted".into());
+        };
+        (store.apply_entry(self.worker.now, entry)).map_err(|error| error.to_string())
+    }
+
+    fn promote_replicas(&mut self, replicas: &mut Replicas) -> bool {
+        let takeover = replicas.start_promotion();
+        let promoted = (self.worker).promote_replicas(takeover, PROMOTION_BATCH_SIZE);
+        self.record_promotions(promoted);
+        takeover.is_complete()
+    }
+}
+
+impl<A: Application> Worker<A> {
+    /// The connections that the worker has taken over as a standby.
+    pub fn count_takeovers(&self) -> u64 {
+        self.pairs.takeover_count
+    }
+
+    pub(super) fn set_partners(&mut self, now: Instant, partners: Partners) {
+        if self.core.application.supports_replication() {
+            self.pairs.replicator.set_partners(now, partners);
+        }
+    }
+
+    /// Handles a sealed message of an owner or a standby.
+    pub(super) fn handle_log_message(
+        &mut self,
+        now: Instant,
+        message: (Peer, &[u8]),
+        output: &mut impl Output,
+    ) {
+        let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
+        let result = replicator.handle_peer_message(now, message, channel, host);
+        self.core.counters.rejected_site_datagrams += u64::from(result.is_none());
+    }
+
+    /// Handles a message to or from a witness, or the acknowledgment of a fence.
+    pub(super) fn handle_takeover_message(
+        &mut self,
+        now: Instant,
+        message: &[u8],
+        output: &mut impl Output,
+    ) {
+        let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
+        let result = replicator.handle_control_message(now, message, channel, host);
+        self.core.counters.rejected_site_datagrams += u64::from(result.is_none());
+    }
+
+    #[inline]
+    pub(super) fn acknowledge_logs(&mut self, now: Instant, output: &mut impl Output) {
+        if self.pairs.replicator.is_active() {
+            let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
+            replicator.send_acks(now, channel, host);
+        }
+    }
+
+    #[inline]
+    pub(super) fn poll_pairs(&mut self, now: Instant, output: &mut impl Output) {
+        if !self.pairs.replicator.is_active() {
+            return;
+        }
+        let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
+        replicator.poll(now, channel, host);
+        for mut held in std::mem::take(&mut self.pairs.held_packets) {
+            let packet = held.as_packet(now);
+            let id = self.core.decode_id(packet.bytes);
+            self.handle_client_packet(now, packet, id, output);
+        }
+    }
+
+    /// Handles a client datagram, whose decoded connection ID is `id`.
+    #[inline]
+    pub(super) fn handle_client_packet(
+        &mut self,
+        now: Instant,
+        packet: Packet<'_>,
+        id: Option<DecodedId>,
+        output: &mut impl Output,
+    ) {
+        if self.pairs.replicator.is_taking_over()
+            && id.is_some_and(|id| !self.promote_early(now, id.key, output))
+        {
+            let held_packets = &mut self.pairs.held_packets;
+            match held_packets.len() < MAX_HELD_PACKET_COUNT {
+                true => held_packets.push(HeldPacket::new(now, &packet)),
+                false => self.core.counters.dropped_packets += 1,
+            }
+            return;
+        }
+        (self.borrow_ingress()).handle_client_packet(now, packet, id, output);
+    }
+
+    /// Promotes the replica of `key` before its turn, if there is one. Returns false if it may not run yet.
+    #[cold]
+    fn promote_early(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        output: &mut impl Output,
+    ) -> bool {
+        let (replicator, _, host) = &mut self.borrow_pairs(now, output);
+        let mut takeovers = replicator.list_takeovers(now);
+        match takeovers.find(|(replicas, _)| replicas.store().contains(key)) {
+            Some((_, false)) => return false,
+            Some((replicas, true)) => {
+                let promoted = (host.worker).promote_replica(replicas.start_promotion(), key);
+                host.record_promotions(promoted);
+            }
+            None => {}
+        }
+        true
+    }
+
+    pub(super) fn get_replication_status(&self) -> ReplicationStatus {
+        let replicator = &self.pairs.replicator;
+        let standby = replicator.get_standby();
+        let protected_count = (self.core.log.count_protected())
+            .saturating_sub(self.groups.count_groups())
+            .min(self.count_connections());
+        ReplicationStatus {
+            standby,
+            protected_count: standby.map_or(0, |_| protected_count),
+            replica_count: (replicator.list_replicas().map(|it| it.1.store().len())).sum(),
+            takeover_count: self.pairs.takeover_count,
+            statistics: replicator.statistics(),
+        }
+    }
+
+    fn borrow_pairs<'a, O>(
+        &'a mut self,
+        now: Instant,
+        output: &'a mut O,
+    ) -> (
+        &'a mut Replicator<Replicas>,
+        &'a mut PeerChannel,
+        PairHost<'a, A, O>,
+    ) {
+        let worker = WorkerHost {
+            now,
+            core: &mut self.core,
+            groups: &mut self.groups,
+            transfers: &mut self.transfers,
+            registrations: &mut self.registrations,
+            admission: &self.admission,
+            output,
+        };
+        let host = PairHost {
+            worker,
+            owners: self.protocols.locator.cache_mut(),
+            takeover_count: &mut self.pairs.takeover_count,
+        };
+        let channel = &mut self.protocols.channel;
+        (&mut self.pairs.replicator, channel, host)
+    }
+}
