@@ -15,6 +15,9 @@ use crate::connections::{ConnectionTable, Core};
 
 /// After this many probe timeouts, a join leaves a node that its client has not confirmed.
 const MAX_UNCONFIRMED_TIMEOUT_COUNT: u8 = 4;
+/// A larger group does not move for one joiner. Each of its members would have to confirm the next node,
+/// and any that is late would move it again (`journal/join-storm.md`).
+const MAX_RETURNING_MEMBER_COUNT: usize = 32;
 
 impl<A: Application> Groups<A> {
     /// Queues the joins that should move and may, and withdraws those that have ended. `has_link` tells
@@ -82,15 +85,27 @@ impl<A: Application> Groups<A> {
         let Some(entry) = entry.filter(|entry| entry.joined_members.contains(&key)) else {
             return true;
         };
-        if (self.members.get_node(source)).is_none_or(|node| node.state == MemberState::Cordoned) {
-            return false;
-        }
-        let group_key = entry.metadata.key;
-        let entry = (self.entries.get_mut(&group_key)).expect("it has just been found");
-        let families =
-            (entry.families).get_or_scan(now, || find_families(&core.table, now, &entry.members));
         let dependencies = core.application.list_dependencies();
-        (self.join_targets).check_target(now, source, &dependencies, families)
+        entry.members.len() <= MAX_RETURNING_MEMBER_COUNT
+            && (self.members.get_node(source)).is_some_and(|it| it.state != MemberState::Cordoned)
+            && {
+                let families = find_families(&core.table, now, &entry.members);
+                (self.join_targets).check_target(now, source, &dependencies, families)
+            }
+    }
+
+    /// Whether the group `group_key` may admit the connection `key` now. A group that is too large to
+    /// follow a joiner waits for its client's confirmation, so that the joiner can still return alone.
+    pub(super) fn can_admit_member(
+        &self,
+        core: &mut Core<A>,
+        now: Instant,
+        group_key: ConnectionKey,
+        key: ConnectionKey,
+    ) -> bool {
+        self.get_members(group_key).len() < MAX_RETURNING_MEMBER_COUNT
+            || !may_be_recalled(core, key)
+            || (core.poll_client_response(now, key)).is_some_and(|it| it.was_silent)
     }
 
     /// The worker through which the joining connection `key` should move to `holder`, if it cannot

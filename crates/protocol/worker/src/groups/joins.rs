@@ -218,9 +218,13 @@ impl<A: Application> Groups<A> {
             return;
         }
         let local = self.keys_by_name.get(&join.hash).copied();
-        if let Some(group_key) = local.filter(|key| self.entries[key].group.is_some()) {
-            self.admit_member(core, now, group_key, key);
-        } else if now >= join.deadline {
+        if let Some(group_key) = local.filter(|key| self.entries[key].group.is_some())
+            && self.can_admit_member(core, now, group_key, key)
+        {
+            return self.admit_member(core, now, group_key, key);
+        }
+        let join = (self.joins.entries.get_mut(&key)).expect("it has just been found");
+        if now >= join.deadline {
             let holder = join.holder.map(|holder| holder.server_id);
             let error = holder.map_or(JoinError::ExistenceUnknown, JoinError::Unreachable);
             self.fail_join(core, now, key, error);
@@ -228,8 +232,9 @@ impl<A: Application> Groups<A> {
             self.joins.asking.insert((join.hash, key));
             self.directory.send_query(join.hash, true);
         } else {
-            join.holder = Some(core.id);
-            self.joins.changed_keys.push(key);
+            let previous_holder = join.holder.replace(core.id);
+            (self.joins.changed_keys)
+                .extend(previous_holder.filter(|it| *it != core.id).map(|_| key));
         }
     }
 

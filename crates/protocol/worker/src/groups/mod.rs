@@ -22,7 +22,7 @@ use quic_handoff_worker_messages::{GroupCommand, GroupStatus};
 use rand::SeedableRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::join_targets::{FamilyCache, JoinTargets};
+use self::join_targets::JoinTargets;
 use self::joins::Joins;
 pub(crate) use self::suspension::{DetachedGroup, GroupAges};
 use crate::connections::{Core, Metadata, Phase, Request, Slot};
@@ -56,7 +56,6 @@ struct GroupEntry<State> {
     members: Vec<ConnectionKey>,
     /// The members that have not arrived with the group.
     joined_members: FxHashSet<ConnectionKey>,
-    families: FamilyCache,
     /// Until then it does not move to another worker of the node.
     stay_end: Instant,
     /// It is `None` during a handoff, whose batch then owns the group, and during a call of it.
@@ -226,7 +225,6 @@ impl<State> GroupEntry<State> {
             metadata: Metadata::new(ConnectionKey::from_bits(id.nonce), epoch, now, age),
             members: Vec::new(),
             joined_members: FxHashSet::default(),
-            families: FamilyCache::default(),
             stay_end: now,
             group: None,
         }
