@@ -16,6 +16,7 @@ mod lock;
 mod logging;
 mod missing_nodes;
 mod node_control;
+mod node_set;
 mod output;
 mod program;
 mod rebalance;
@@ -72,9 +73,9 @@ enum Command {
     Drain(drain::Arguments),
     /// Cancel or end a drain or a cordon, and wait until the node gets new connections
     #[command(visible_alias = "uncordon")]
-    Undrain(NodeSelection),
+    Undrain(node_set::NodeSet),
     /// Stop new connections and handoffs to a node or a connector, and leave its connections on it
-    Cordon(NodeSelection),
+    Cordon(node_set::NodeSet),
     /// Tell the site that a node on this machine has exited, so that its clients are reset
     ReportExit(death::ReportArguments),
     /// Tell the site that a node's machine is off, so that its clients are reset

@@ -1,27 +1,41 @@
 //! `undrain`, `cordon` and `reload`.
 
 use anyhow::{Result, ensure};
-use quic_handoff_admin::NodeStatus;
+use quic_handoff_admin::{Client, NodeStatus};
 use quic_handoff_config::AnyConfig;
 use quic_handoff_gateway::connector::ConnectorRequest;
 
 use crate::connector::{call_selected_connector, print_connector_state};
+use crate::node_set::{NodeSet, call_concurrently};
 use crate::output::print_outcome;
 use crate::site::NodeSelection;
 
-pub fn run_undrain(selection: &NodeSelection) -> Result<()> {
-    match call_selected_connector(selection, ConnectorRequest::Uncordon)? {
-        Some(status) => print_connector_state(&status),
-        None => print_state(&selection.connect()?.0.undrain()?),
-    }
-    Ok(())
+pub fn run_undrain(nodes: &NodeSet) -> Result<()> {
+    change_state(nodes, ConnectorRequest::Uncordon, Client::undrain)
 }
 
-pub fn run_cordon(selection: &NodeSelection) -> Result<()> {
-    match call_selected_connector(selection, ConnectorRequest::Cordon)? {
-        Some(status) => print_connector_state(&status),
-        None => print_state(&selection.connect()?.0.cordon()?),
+pub fn run_cordon(nodes: &NodeSet) -> Result<()> {
+    change_state(nodes, ConnectorRequest::Cordon, Client::cordon)
+}
+
+fn change_state(
+    nodes: &NodeSet,
+    connector_request: ConnectorRequest,
+    request: fn(&mut Client) -> Result<NodeStatus, quic_handoff_admin::Error>,
+) -> Result<()> {
+    if let Some(selection) = nodes.to_single_node() {
+        match call_selected_connector(&selection, connector_request)? {
+            Some(status) => print_connector_state(&status),
+            None => print_state(&request(&mut selection.connect()?.0)?),
+        }
+        return Ok(());
     }
+    let results = call_concurrently(&mut nodes.connect()?.0, |node| {
+        let result = request(&mut node.client).map(|status| print_state(&status));
+        result.map_err(|error| format!("node {}: {error}", node.status.server_id))
+    });
+    let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(())
 }
 

@@ -12,6 +12,7 @@ mod exhaustion;
 mod fast_path;
 mod flood;
 mod id_rotation;
+mod joint_drains;
 mod keys;
 mod load_generator;
 mod mixed_releases;

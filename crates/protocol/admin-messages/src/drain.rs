@@ -164,6 +164,8 @@ pub struct DrainPlan {
     pub targets: Vec<PlannedTarget>,
     /// Nodes that were considered and cannot be targets.
     pub rejected_targets: Vec<RejectedTarget>,
+    /// How many other nodes must keep serving. Release 0.1.1 does not report it.
+    pub min_serving_nodes: usize,
     /// Why the drain would be refused. Empty if it would start.
     pub reasons: Vec<String>,
 }

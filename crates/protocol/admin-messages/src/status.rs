@@ -97,6 +97,9 @@ pub struct NodeStatus {
     /// Release 0.1.1 does not report them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missing_nodes: Vec<MissingNode>,
+    /// The `labels` of its configuration file.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
 }
 
 /// A node process that is no longer heard.

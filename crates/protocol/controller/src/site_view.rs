@@ -107,6 +107,7 @@ impl SiteView {
             if options.on_timeout == TimeoutAction::Close {
                 plan.reasons.clear();
             }
+            plan.min_serving_nodes = self.policy.min_serving_nodes;
             plan.reasons.extend(self.check_serving_nodes().err());
             plan.reasons.extend(self.describe_dependent_link());
         }

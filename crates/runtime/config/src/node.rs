@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -25,6 +26,9 @@ pub struct NodeConfig {
     pub workers: usize,
     /// The bandwidth for replies in Mbit/s. Defaults to the speed of the interface that they take.
     pub bandwidth_mbit_s: Option<u32>,
+    /// Any names and values, such as `rack = "r12"`, by which commands select members.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
     /// Where `/metrics`, `/ready` and `/live` are served over HTTP. Off by default.
     pub metrics_address: Option<SocketAddr>,
     /// The [`SiteKeyring`](crate::SiteKeyring) file.

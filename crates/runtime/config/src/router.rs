@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,6 +21,9 @@ pub struct RouterConfig {
     #[serde(default, with = "crate::duration")]
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub routing_lag: Duration,
+    /// Any names and values, such as `rack = "r12"`, by which commands select members.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
     /// Where `/metrics`, `/ready` and `/live` are served over HTTP. Off by default.
     pub metrics_address: Option<SocketAddr>,
     /// The [`SiteKeyring`](crate::SiteKeyring) file.

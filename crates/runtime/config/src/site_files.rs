@@ -198,12 +198,14 @@ impl SiteFiles {
             replication: Default::default(),
             xdp: None,
             bandwidth_mbit_s: None,
+            labels: Default::default(),
         })
     }
 
     /// Returns a router's configuration with default settings.
     pub fn create_router_config(&self, site: SiteConfig, service: ServiceConfig) -> RouterConfig {
         RouterConfig {
+            labels: Default::default(),
             drain: Default::default(),
             fast_path: Default::default(),
             workers: get_default_worker_count(),

@@ -194,6 +194,7 @@ impl ControlThread {
             false => Vec::new(),
         });
         Response::Status(Box::new(NodeStatus {
+            labels: self.shared.get_settings().config.labels.clone(),
             server_id: settings.config.server_id,
             state: controller.get_state(),
             connections: controller

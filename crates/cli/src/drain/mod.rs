@@ -1,15 +1,21 @@
 //! `drain`.
 
+mod joint;
+
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quic_handoff_admin::{DrainOptions, DrainPhase, DrainPlan, NodeStatus, TimeoutAction};
+use quic_handoff_admin::{
+    Client, DrainOptions, DrainPhase, DrainPlan, DrainProgress, NodeStatus, TimeoutAction,
+};
 use quic_handoff_types::ServerId;
+use serde::Serialize;
 
+use crate::node_set::NodeSet;
 use crate::output::{print_json, print_json_outcome, print_outcome, print_progress, print_result};
-use crate::site::{NodeSelection, parse_server_id};
+use crate::site::parse_server_id;
 
 const EXIT_REFUSED: u8 = 3;
 const EXIT_TIMED_OUT: u8 = 4;
@@ -24,14 +30,14 @@ pub const EXIT_LOST: u8 = 6;
 )]
 pub struct Arguments {
     #[command(flatten)]
-    selection: NodeSelection,
+    nodes: NodeSet,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
     /// Check the targets' capacity, versions and configuration, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Move at most N connections, and leave the node's state as it is
+    /// Move at most N connections of each node, and leave its state as it is
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..), conflicts_with = "on_timeout")]
     limit: Option<u64>,
     /// Move connections only to these nodes
@@ -110,28 +116,32 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
         targets: arguments.targets.clone(),
         ..arguments.deadline.to_drain_options()
     };
-    let (mut client, status) = arguments.selection.connect()?;
-    let server_id = status.server_id;
+    let Some(selection) = arguments.nodes.to_single_node() else {
+        return joint::run_joint_drain(arguments, options);
+    };
+    let (mut client, status) = selection.connect()?;
+    let subject = format!("node {}", status.server_id);
     (arguments.deadline).check_running_drain(&status, &options.targets)?;
     if arguments.dry_run {
         let plan = client.plan_drain(&options)?;
-        if arguments.json {
-            print_json(&plan)?;
-        } else {
-            print_result(format_args!("node {server_id}: {}", describe_plan(&plan)))?;
-        }
-        return Ok(ExitCode::from(if plan.reasons.is_empty() {
-            0
-        } else {
-            EXIT_REFUSED
-        }));
+        return report_plan(arguments, &subject, &plan, &plan);
     }
+    let progress = drain_node(arguments, &mut client, status.server_id, &options)?;
+    report_progress(arguments, &subject, &progress, &progress)
+}
 
+/// Prints the progress until the drain has ended, unless the command detaches.
+fn drain_node(
+    arguments: &Arguments,
+    client: &mut Client,
+    server_id: ServerId,
+    options: &DrainOptions,
+) -> Result<DrainProgress> {
     let mut progress = if arguments.detach {
-        client.start_drain(&options)?
+        client.start_drain(options)?
     } else {
         let mut previous_line = String::new();
-        client.run_drain(&options, |progress| {
+        client.run_drain(options, |progress| {
             let line = progress.to_string();
             if line != previous_line {
                 print_progress(format_args!("node {server_id}: {line}"));
@@ -141,6 +151,32 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
     };
     // A node of an earlier release reports neither count.
     progress.unconfirmed = progress.moved.saturating_sub(progress.confirmed);
+    Ok(progress)
+}
+
+fn report_plan(
+    arguments: &Arguments,
+    subject: &str,
+    plan: &DrainPlan,
+    json: &impl Serialize,
+) -> Result<ExitCode> {
+    if arguments.json {
+        print_json(json)?;
+    } else {
+        print_result(format_args!("{subject}: {}", describe_plan(plan)))?;
+    }
+    Ok(ExitCode::from(match plan.reasons.is_empty() {
+        true => 0,
+        false => EXIT_REFUSED,
+    }))
+}
+
+fn report_progress(
+    arguments: &Arguments,
+    subject: &str,
+    progress: &DrainProgress,
+    json: &impl Serialize,
+) -> Result<ExitCode> {
     let exit_status = match progress.phase {
         DrainPhase::Refused => EXIT_REFUSED,
         DrainPhase::TimedOut => EXIT_TIMED_OUT,
@@ -148,9 +184,9 @@ pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
         _ if progress.has_losses() => EXIT_LOST,
         _ => 0,
     };
-    let summary = format!("node {server_id}: {progress}");
+    let summary = format!("{subject}: {progress}");
     if arguments.json {
-        print_json_outcome(&progress)?;
+        print_json_outcome(json)?;
     }
     if arguments.json || exit_status != 0 {
         print_progress(summary);
