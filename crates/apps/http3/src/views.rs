@@ -1,7 +1,8 @@
 //! Shows the application and the service their own parts of the worker's connections.
 
 use quic_handoff_application::{
-    Address, Connection, ConnectionKey, Connections, GroupError, Instant, MessageId, Unavailable,
+    Address, CommitProgress, Connection, ConnectionKey, Connections, GroupError, Instant,
+    MessageId, Unavailable,
 };
 
 use crate::{LayerState, Requests, ServiceConnections, Session};
@@ -13,6 +14,10 @@ pub(crate) struct LayerConnections<'a, State, R, E>(
 impl<State, R, E: Session> Connections<State> for LayerConnections<'_, State, R, E> {
     fn now(&self) -> Instant {
         self.0.now()
+    }
+
+    fn commit_progress(&self) -> CommitProgress {
+        self.0.commit_progress()
     }
 
     fn is_descriptor_readable(&self) -> bool {

@@ -326,6 +326,12 @@ pub trait Connections<State> {
         action: &mut dyn FnMut(&mut State, &mut dyn Connection),
     ) -> Result<(), Unavailable>;
 
+    /// How far the standby has the worker's changes, for output that many connections share.
+    /// [`Application::poll`] is called whenever that advances.
+    fn commit_progress(&self) -> CommitProgress {
+        CommitProgress::default()
+    }
+
     /// Like [`Connection::send_message`].
     fn send_message(
         &mut self,
@@ -334,6 +340,17 @@ pub trait Connections<State> {
     ) -> Result<MessageId, GroupError> {
         Err(GroupError::Unsupported)
     }
+}
+
+/// Positions in a worker's replication log. Without a standby, `committed` is not below `required`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CommitProgress {
+    /// Output that reveals the changes so far may leave once `committed` has reached this value.
+    pub required: u64,
+    /// The standby has the changes up to this position.
+    pub committed: u64,
+    /// Rises when the standby has taken over from this worker. Discard all held output then.
+    pub term: u64,
 }
 
 /// Why [`Connections::access`] did not reach a connection.

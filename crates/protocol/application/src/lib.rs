@@ -14,8 +14,8 @@ mod message;
 mod metrics;
 
 pub use application::{
-    Application, Connections, Descriptor, RestoreError, SettingsReloader, Unavailable,
-    WorkerContext,
+    Application, CommitProgress, Connections, Descriptor, RestoreError, SettingsReloader,
+    Unavailable, WorkerContext,
 };
 pub use bytes::Bytes;
 pub use connection::{Connection, Direction, Shutdown};

@@ -1,8 +1,8 @@
 //! Lets one type of worker run any built-in application.
 
 use quic_handoff_application::{
-    Application, Bytes, Connection, ConnectionKey, Connections, Descriptor, Event, Group, Instant,
-    Notice, Removal, RestoreError, Unavailable, delegate_worker_methods,
+    Application, Bytes, CommitProgress, Connection, ConnectionKey, Connections, Descriptor, Event,
+    Group, Instant, Notice, Removal, RestoreError, Unavailable, delegate_worker_methods,
 };
 use quic_handoff_gateway::Gateway;
 use quic_handoff_gateway::application::GatewayState;
@@ -65,6 +65,23 @@ impl Application for NodeApplication {
 
     fn save(&self, state: &State, output: &mut Vec<u8>) {
         dispatch!(self, application, state => application.save(state, output));
+    }
+
+    fn checkpoint(&self, state: &State, output: &mut Vec<u8>) {
+        dispatch!(self, application, state => application.checkpoint(state, output));
+    }
+
+    fn save_changes(&self, state: &mut State, output: &mut Vec<u8>) -> bool {
+        dispatch!(self, application, state => application.save_changes(state, output))
+    }
+
+    fn apply_changes(
+        &self,
+        state: &mut State,
+        version: u32,
+        bytes: &[u8],
+    ) -> Result<(), RestoreError> {
+        dispatch!(self, application, state => application.apply_changes(state, version, bytes))
     }
 
     fn save_pages(&self, state: &State) -> Option<Vec<Bytes>> {
@@ -180,6 +197,10 @@ struct GatewayConnections<'a>(&'a mut dyn Connections<State>);
 impl Connections<GatewayState> for GatewayConnections<'_> {
     fn now(&self) -> Instant {
         self.0.now()
+    }
+
+    fn commit_progress(&self) -> CommitProgress {
+        self.0.commit_progress()
     }
 
     fn is_descriptor_readable(&self) -> bool {

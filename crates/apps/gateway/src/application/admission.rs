@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use quic_handoff_application::{Connection, Incoming, Instant, StreamId};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Route;
 use crate::protocol::{ClientInfo, DatagramQueue, DropCounts, DropReason, SessionInfo};
@@ -43,7 +43,7 @@ pub enum Verdict {
     Failed(String),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Stage {
     /// The limits are those at the connection's start, whatever a reload does.
     FirstMessage {
@@ -52,7 +52,8 @@ pub(super) enum Stage {
         max_size: usize,
         callback_timeout: Duration,
     },
-    Authorizing,
+    /// With the first message, for which a standby asks the callback again.
+    Authorizing(Option<Vec<u8>>),
     /// The encoded [`SessionInfo`], which is sent again on a new link.
     Opening(Vec<u8>),
 }

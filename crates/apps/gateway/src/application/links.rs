@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quic_handoff_application::{ConnectionKey, Instant, Metrics};
+use quic_handoff_application::{CommitProgress, ConnectionKey, Instant, Metrics};
 
+use super::held_frames::HeldFrames;
 use crate::ConnectorEntry;
 use crate::protocol::{ConnectorId, Frame, NO_SESSION, Output};
 
@@ -42,6 +43,7 @@ struct Link {
     /// The echoes that must arrive before the connector is known to have what connections left.
     unsettled_count: u32,
     output: Output,
+    held: HeldFrames,
 }
 
 /// The connector at one address.
@@ -71,6 +73,8 @@ pub(super) struct Links {
     /// The indices that have got an address or lost it, for the network.
     pub changes: Vec<(usize, Option<SocketAddr>)>,
     pub ping_at: Instant,
+    /// See [`CommitProgress::term`].
+    term: u64,
 }
 
 impl Links {
@@ -252,17 +256,35 @@ impl Links {
         count_unsent_bytes: impl Fn(LinkAddress) -> usize,
     ) -> Vec<LinkAddress> {
         let is_ready = |(address, link): (_, &mut Link)| {
-            link.output.backlog_size = count_unsent_bytes(address);
+            link.output.backlog_size = count_unsent_bytes(address) + link.held.count_bytes();
             link.output.has_ready_channel().then_some(address)
         };
         self.iter_links().filter_map(is_ready).collect()
     }
 
-    /// Passes every output that has frames to `transmit`, and clears it.
-    pub fn flush(&mut self, mut transmit: impl FnMut(LinkAddress, &Output)) {
-        for (address, link) in (self.iter_links()).filter(|(_, link)| !link.output.is_empty()) {
-            transmit(address, &link.output);
-            link.output.clear();
+    /// Returns the links that must close, because a standby has taken over since the previous call.
+    /// Their frames may reveal what that standby lacks, and the remaining sessions attach again.
+    pub fn enter_term(&mut self, term: u64) -> Vec<LinkAddress> {
+        if std::mem::replace(&mut self.term, term) == term {
+            return Vec::new();
+        }
+        let links = self.iter_links().filter(|(_, link)| link.is_up);
+        links.map(|(address, _)| address).collect()
+    }
+
+    /// Passes every output that has frames to `transmit`, and clears it. Reliable frames wait for the standby.
+    pub fn flush(
+        &mut self,
+        progress: CommitProgress,
+        mut transmit: impl FnMut(LinkAddress, &Output),
+    ) {
+        for (address, link) in self.iter_links() {
+            link.held
+                .exchange_frames(&mut link.output.reliable, progress);
+            if !link.output.is_empty() {
+                transmit(address, &link.output);
+                link.output.clear();
+            }
         }
     }
 

@@ -3,9 +3,11 @@
 mod admission;
 mod backlog;
 mod callback;
+mod checkpoint;
 mod counters;
 mod dependency;
 mod factory;
+mod held_frames;
 mod http;
 mod links;
 mod relay;
@@ -161,11 +163,6 @@ impl<N: Network> Gateway<N> {
 impl<N: Network> Application for Gateway<N> {
     type State = GatewayState;
 
-    /// A takeover would lose the frames that the connector has confirmed to the replaced owner.
-    fn supports_replication(&self) -> bool {
-        false
-    }
-
     fn describe(&self) -> Descriptor {
         let relay = self.relay.borrow();
         let names = relay.settings.protocols.iter();
@@ -203,6 +200,9 @@ impl<N: Network> Application for Gateway<N> {
     }
 
     fn restore(&self, _version: u32, bytes: &[u8]) -> Result<GatewayState, RestoreError> {
+        if let Some(result) = self.restore_checkpoint(bytes) {
+            return result;
+        }
         let ((connector, source, session), rest): ((_, WorkerId, GatewaySession), _) =
             postcard::take_from_bytes(bytes)?;
         let process = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
@@ -212,6 +212,25 @@ impl<N: Network> Application for Gateway<N> {
         };
         let connector = self.find_connector(&dependency, source == self.worker_id)?;
         Ok(GatewayState::new(connector, session, None))
+    }
+
+    fn checkpoint(&self, state: &GatewayState, output: &mut Vec<u8>) {
+        self.write_checkpoint(state, output);
+    }
+
+    fn save_changes(&self, state: &mut GatewayState, output: &mut Vec<u8>) -> bool {
+        state.session.save_changes(output);
+        let is_open = state.is_open();
+        std::mem::replace(&mut state.is_logged_open, is_open)
+    }
+
+    fn apply_changes(
+        &self,
+        state: &mut GatewayState,
+        _version: u32,
+        bytes: &[u8],
+    ) -> Result<(), RestoreError> {
+        Ok(state.session.apply_changes(bytes)?)
     }
 
     fn list_dependencies(&self) -> Vec<String> {
@@ -238,9 +257,7 @@ impl<N: Network> Application for Gateway<N> {
     }
 
     fn activate(&mut self, state: &mut GatewayState, connection: &mut dyn Connection) {
-        let relay = self.relay.get_mut();
-        relay.attach(state, connection);
-        relay.resume_backlog(connection);
+        self.relay.get_mut().activate(state, connection);
         self.request_poll();
     }
 
@@ -283,6 +300,10 @@ impl<N: Network> Application for Gateway<N> {
     fn poll(&mut self, connections: &mut dyn Connections<GatewayState>) -> Instant {
         let (network, relay) = (&mut self.network, self.relay.get_mut());
         self.is_wake_pending = false;
+        for link in relay.links.enter_term(connections.commit_progress().term) {
+            network.close_link(link);
+            relay.handle_network_event(connections, NetworkEvent::Down(link));
+        }
         for (key, request) in relay.authorization_requests.drain(..) {
             network.authorize(key, request);
         }
@@ -304,7 +325,9 @@ impl<N: Network> Application for Gateway<N> {
         for link in (relay.links).list_ready_links(|link| network.count_unsent_bytes(link)) {
             relay.resume_channels(connections, link);
         }
-        (relay.links).flush(|link, output| network.transmit(link, output));
+        (relay.links).flush(connections.commit_progress(), |link, output| {
+            network.transmit(link, output)
+        });
         let ready_links = (relay.links).list_ready_links(|link| network.count_unsent_bytes(link));
         match ready_links.is_empty() {
             true => deadline,

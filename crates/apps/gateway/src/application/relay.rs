@@ -33,6 +33,8 @@ pub struct GatewayState {
     attachment_count: u32,
     /// It is `None` once the connector has confirmed the session.
     admission: Option<Box<Admission>>,
+    /// Whether the replication log has the session as open.
+    pub(super) is_logged_open: bool,
 }
 
 impl GatewayState {
@@ -46,6 +48,7 @@ impl GatewayState {
             session,
             attachment_count: 0,
             admission,
+            is_logged_open: false,
         }
     }
 
@@ -57,7 +60,7 @@ impl GatewayState {
         self.admission.is_none()
     }
 
-    fn get_stage(&self) -> Option<&Stage> {
+    pub(super) fn get_stage(&self) -> Option<&Stage> {
         Some(&self.admission.as_ref()?.stage)
     }
 }
@@ -127,12 +130,12 @@ impl Relay {
         if (connection.origin()).is_some_and(|origin| !settings.allows_origin(origin)) {
             let reason = "the page's origin is not in allowed_origins";
             self.close(connection, ErrorCode::Rejected, reason);
-            return GatewayState::start_admission(Stage::Authorizing);
+            return GatewayState::start_admission(Stage::Authorizing(None));
         }
         if settings.route.is_none() && settings.authorization.is_none() {
             let reason = "the gateway serves only HTTP requests";
             self.close(connection, ErrorCode::Rejected, reason);
-            return GatewayState::start_admission(Stage::Authorizing);
+            return GatewayState::start_admission(Stage::Authorizing(None));
         }
         connection.defer_admission();
         let is_native = connection.request_path().is_none();
@@ -148,7 +151,7 @@ impl Relay {
             Some(authorization) => {
                 self.request_authorization(connection, None, authorization.timeout)
             }
-            None => Stage::Authorizing,
+            None => Stage::Authorizing(None),
         };
         let mut state = GatewayState::start_admission(stage);
         if let Some(route) = &settings.route
@@ -186,7 +189,7 @@ impl Relay {
         let request = AuthorizationRequest::new(connection, first_message);
         self.authorization_requests
             .push((connection.key(), request));
-        Stage::Authorizing
+        Stage::Authorizing(first_message.map(Vec::from))
     }
 
     fn apply_verdict(
@@ -195,7 +198,7 @@ impl Relay {
         connection: &mut dyn Connection,
         verdict: &Verdict,
     ) {
-        if !matches!(state.get_stage(), Some(Stage::Authorizing)) {
+        if !matches!(state.get_stage(), Some(Stage::Authorizing(_))) {
             return;
         }
         match verdict {
@@ -240,8 +243,21 @@ impl Relay {
         }
     }
 
+    /// Continues a connection that runs again. Only a takeover can interrupt its admission.
+    pub fn activate(&mut self, state: &mut GatewayState, connection: &mut dyn Connection) {
+        match state.get_stage() {
+            Some(Stage::FirstMessage { .. }) => {}
+            Some(Stage::Authorizing(first_message)) => {
+                let request = AuthorizationRequest::new(connection, first_message.as_deref());
+                (self.authorization_requests).push((connection.key(), request));
+            }
+            Some(Stage::Opening(_)) | None => self.attach(state, connection),
+        }
+        self.backlogs.resume(connection);
+    }
+
     /// Opens or claims the session if its link is up, and otherwise starts to wait for the link.
-    pub fn attach(&mut self, state: &mut GatewayState, connection: &mut dyn Connection) {
+    fn attach(&mut self, state: &mut GatewayState, connection: &mut dyn Connection) {
         let key = connection.key();
         if self.routed.insert(key, state.connector).is_none() {
             self.links.use_endpoint(state.connector).session_count += 1;
@@ -326,17 +342,15 @@ impl Relay {
         }
     }
 
-    /// Sends the waiting datagrams of a connection that runs again.
-    pub fn resume_backlog(&mut self, connection: &mut dyn Connection) {
-        self.backlogs.resume(connection);
-    }
-
     /// Sends the waiting datagrams that fit now, and returns the time for the next attempt.
     pub fn poll_backlogs(&mut self, connections: &mut dyn Connections<GatewayState>) -> Instant {
         let now = connections.now();
         for key in self.backlogs.list_due_keys(now) {
             // A frozen connection keeps its datagrams until it is activated or removed.
-            let _ = connections.access(key, &mut |_, connection| self.backlogs.resume(connection));
+            let _ = connections.access(key, &mut |_, connection| {
+                connection.mark_stateless();
+                self.backlogs.resume(connection);
+            });
         }
         self.backlogs.next_timeout()
     }
@@ -394,12 +408,20 @@ impl Relay {
             Event::Readable(stream) => state.session.handle_readable(connection, stream, sink),
             Event::Writable(stream) => state.session.handle_writable(connection, stream, sink),
             Event::Stopped { stream, .. } => state.session.handle_stopped(connection, stream, sink),
-            Event::Datagram(payload) => match sink {
-                Some(output) => output.push(key, Frame::Datagram(payload)),
-                None => self.backlogs.drops.add(DropReason::LinkDown, 1),
-            },
+            Event::Datagram(payload) => {
+                connection.mark_stateless();
+                self.relay_datagram(state, key, payload);
+            }
             Event::Timer => self.close_unreachable(connection),
             Event::StreamsAvailable => {}
+        }
+    }
+
+    #[inline]
+    fn relay_datagram(&mut self, state: &GatewayState, key: ConnectionKey, payload: &[u8]) {
+        match self.get_sink(state, key) {
+            Some(output) => output.push(key, Frame::Datagram(payload)),
+            None => self.backlogs.drops.add(DropReason::LinkDown, 1),
         }
     }
 
@@ -443,7 +465,7 @@ impl Relay {
                 let reason = "first message timed out";
                 self.close(connection, ErrorCode::InvalidFirstMessage, reason);
             }
-            (Event::Timer, Stage::Authorizing) => {
+            (Event::Timer, Stage::Authorizing(_)) => {
                 let verdict = Verdict::Failed("the callback timed out".to_owned());
                 self.apply_verdict(state, connection, &verdict);
             }
@@ -495,6 +517,7 @@ impl Relay {
             NetworkEvent::Frame(link, key, Frame::Datagram(payload)) => {
                 let now = connections.now();
                 let result = connections.access(key, &mut |state, connection| {
+                    connection.mark_stateless();
                     if state.connector == link.connector {
                         (self.backlogs).send_datagram(now, key, Some(connection), payload);
                     }
@@ -571,7 +594,7 @@ impl Relay {
                 if let Some(mut admission) = state.admission.take_if(is_opening) {
                     self.attach(state, connection);
                     for payload in admission.early_datagrams.take_all() {
-                        self.handle_event(state, connection, Event::Datagram(&payload));
+                        self.relay_datagram(state, key, &payload);
                     }
                 }
             }

@@ -36,6 +36,9 @@ struct Channel {
     /// It is not saved either.
     #[serde(skip)]
     deferred_failure: Option<Box<DeferredFailure>>,
+    /// The end of the pipe's output at the latest [`GatewaySession::save_changes`].
+    #[serde(skip)]
+    logged_offset: u64,
 }
 
 /// Firefox also fails its read at a STOP_SENDING, so a WebTransport stream's failure waits behind the
@@ -95,6 +98,32 @@ impl GatewaySession {
             + usize::from(is_close_pending)
     }
 
+    /// Appends the session without the client's bytes that the previous call had.
+    pub fn save_changes(&mut self, output: &mut Vec<u8>) {
+        let mut prefixes = Vec::new();
+        for (index, channel) in self.channels.iter_mut().enumerate() {
+            let offset = channel.pipe.get_output_offset();
+            let offset = std::mem::replace(&mut channel.logged_offset, offset);
+            let prefix = channel.pipe.take_output_before(offset);
+            prefixes.extend((!prefix.is_empty()).then_some((index, prefix)));
+        }
+        postcard::to_io(self, output).expect("writing to a vector cannot fail");
+        for (index, prefix) in prefixes {
+            self.channels[index].pipe.prepend_output(prefix);
+        }
+    }
+
+    pub fn apply_changes(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        let mut session: Self = postcard::from_bytes(bytes)?;
+        for channel in &mut session.channels {
+            if let Some(index) = self.find_channel(channel.number) {
+                (channel.pipe).prepend_output_of(&mut self.channels[index].pipe);
+            }
+        }
+        *self = session;
+        Ok(())
+    }
+
     fn find_stream(&self, stream: StreamId) -> Option<usize> {
         self.channels
             .iter()
@@ -149,6 +178,7 @@ impl GatewaySession {
                 is_stopped: false,
                 pending_reset: None,
                 deferred_failure: None,
+                logged_offset: 0,
             });
             if let Some(output) = &mut sink {
                 output.push(connection.key(), Frame::OpenChannel(number, stream));

@@ -119,6 +119,31 @@ impl Pipe {
         ]
     }
 
+    /// Removes the unconfirmed output before `offset`, so that only the rest is serialized.
+    /// [`Self::prepend_output`] must follow before any other call.
+    pub(crate) fn take_output_before(&mut self, offset: u64) -> VecDeque<u8> {
+        match offset.saturating_sub(self.confirmed_offset) as usize {
+            0 => VecDeque::new(),
+            length => {
+                let rest = (self.unconfirmed).split_off(length.min(self.unconfirmed.len()));
+                std::mem::replace(&mut self.unconfirmed, rest)
+            }
+        }
+    }
+
+    pub(crate) fn prepend_output(&mut self, mut prefix: VecDeque<u8>) {
+        if !prefix.is_empty() {
+            prefix.append(&mut self.unconfirmed);
+            self.unconfirmed = prefix;
+        }
+    }
+
+    /// Takes back the output that was left out, from the `earlier` state of this pipe.
+    pub(crate) fn prepend_output_of(&mut self, earlier: &mut Self) {
+        earlier.confirm(self.confirmed_offset);
+        self.prepend_output(std::mem::take(&mut earlier.unconfirmed));
+    }
+
     /// Returns the previous value.
     pub(super) fn set_deferred(&mut self, is_deferred: bool) -> bool {
         std::mem::replace(&mut self.transient.is_deferred, is_deferred)

@@ -4,7 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Address, Application, Connection, Connections, GroupError, MessageId, Unavailable,
+    Address, Application, CommitProgress, Connection, Connections, GroupError, MessageId,
+    Unavailable,
 };
 use quic_handoff_transport::BufferPool;
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
@@ -95,6 +96,10 @@ impl<A: Application> Core<A> {
 impl<State> Connections<State> for Access<'_, State> {
     fn now(&self) -> Instant {
         self.now
+    }
+
+    fn commit_progress(&self) -> CommitProgress {
+        self.log.get_commit_progress()
     }
 
     fn is_descriptor_readable(&self) -> bool {

@@ -13,6 +13,8 @@ impl<A: Application> Core<A> {
         if !self.log.gate.has_committed_entry() {
             return;
         }
+        // The application may hold output too, so it needs another poll.
+        self.event_count += 1;
         while let Some(batch) = self.log.gate.pop_committed() {
             let mut remaining = &batch.bytes[..];
             for datagram in &batch.datagrams {

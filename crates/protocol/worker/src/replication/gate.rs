@@ -48,6 +48,7 @@ pub(crate) struct OutputGate {
     released_entry: EntryNumber,
     committed_entry: EntryNumber,
     held_bytes: usize,
+    discard_count: u64,
     pub(crate) released_effects: VecDeque<Effect>,
 }
 
@@ -56,6 +57,17 @@ impl OutputGate {
     #[inline]
     pub(crate) fn is_released(&self, entry: EntryNumber) -> bool {
         entry <= self.released_entry
+    }
+
+    #[inline]
+    pub(crate) fn released_entry(&self) -> EntryNumber {
+        self.released_entry
+    }
+
+    /// How often [`Self::discard_output`] has been called.
+    #[inline]
+    pub(super) fn discard_count(&self) -> u64 {
+        self.discard_count
     }
 
     pub(super) fn record_commit(&mut self, entry: EntryNumber) {
@@ -128,5 +140,6 @@ impl OutputGate {
         let effects = self.batches.drain(..).flat_map(|batch| batch.effects);
         (self.released_effects).extend(effects.filter(|it| matches!(it, Effect::Notice(_))));
         self.held_bytes = 0;
+        self.discard_count += 1;
     }
 }

@@ -8,6 +8,7 @@ mod enrollment;
 mod gate;
 mod protection;
 
+use quic_handoff_application::CommitProgress;
 use quic_handoff_transport::Connection;
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -270,9 +271,17 @@ impl Log {
         Some(protection.required_entry).filter(|&entry| !self.gate.is_released(entry))
     }
 
+    #[inline]
+    pub(crate) fn get_commit_progress(&self) -> CommitProgress {
+        CommitProgress {
+            required: self.written_entry + u64::from(self.has_changes()),
+            committed: self.gate.released_entry(),
+            term: self.gate.discard_count(),
+        }
+    }
+
     /// Holds `effect` until the commit of all changes so far.
     pub(crate) fn hold_effect(&mut self, effect: Effect) {
-        let entry = self.written_entry + u64::from(self.has_changes());
-        self.gate.hold_effect(entry, effect);
+        (self.gate).hold_effect(self.get_commit_progress().required, effect);
     }
 }

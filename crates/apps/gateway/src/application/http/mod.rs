@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quic_handoff_application::{
-    Application, CloseReason, Connection, ConnectionKey, Connections, Event, Instant, Removal,
-    RestoreError, StreamId, Unavailable, WorkerId,
+    Application, CloseReason, CommitProgress, Connection, ConnectionKey, Connections, Event,
+    Instant, Removal, RestoreError, StreamId, Unavailable, WorkerId,
 };
 use quic_handoff_http3::http::Method;
 use quic_handoff_http3::{Code, RequestHead, Requests, Service, ServiceConnections};
@@ -408,6 +408,10 @@ struct AllSessions<'a> {
 impl Connections<GatewayState> for AllSessions<'_> {
     fn now(&self) -> Instant {
         self.connections.now()
+    }
+
+    fn commit_progress(&self) -> CommitProgress {
+        self.connections.commit_progress()
     }
 
     fn is_descriptor_readable(&self) -> bool {
