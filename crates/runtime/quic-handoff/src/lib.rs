@@ -65,7 +65,9 @@ mod worker;
 pub use application_metrics::{encode_metrics, list_application_metrics};
 pub use error::{ApplicationError, Error};
 pub use exit_proof::prove_exit;
-pub use logging::{LOG_FILTER_VARIABLE, LOG_FORMAT_VARIABLE, install_log_subscriber};
+pub use logging::{
+    LOG_FILTER_VARIABLE, LOG_FORMAT_VARIABLE, install_default_subscriber, install_log_subscriber,
+};
 pub use node::{Node, NodeHandle};
 pub use process::{run_node, take_over_node};
 pub use quic_handoff_admin as admin;

@@ -52,8 +52,8 @@ pub fn install_log_subscriber(filter: &str, format: &str) -> Result<(), Error> {
     Ok(())
 }
 
-/// Installs the log that the environment describes, unless the program has its own.
-pub(crate) fn install_default_subscriber() -> Result<(), Error> {
+/// Installs the log that the environment describes, unless the program has its own. `run_node` calls it.
+pub fn install_default_subscriber() -> Result<(), Error> {
     if tracing::dispatcher::has_been_set() {
         return Ok(());
     }

@@ -1,0 +1,16 @@
+//! The implementation of `include/quic_handoff.h`.
+//!
+//! Workers and the program meet in one [`hub::Hub`]. A worker's [`bridge::Bridge`] queues events there,
+//! and applies the program's calls. A move asks the program for its state, and waits for the answer.
+
+mod bridge;
+mod connection;
+mod error;
+mod event;
+#[expect(unsafe_code, reason = "it takes C pointers")]
+mod exports;
+mod hub;
+mod node;
+mod program_calls;
+#[cfg(test)]
+mod tests;
