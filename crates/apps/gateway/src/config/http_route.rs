@@ -21,6 +21,10 @@ pub struct HttpRoute {
     pub connector: String,
     /// The address of the HTTP/1.1 server, as the connector reaches it.
     pub backend: SocketAddr,
+    /// Confirms that any client may use the route, although the gateway has an `authorization`
+    /// callback. That admits sessions, and never sees a request.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub public: bool,
     /// How long the server may neither read the request nor write the head of its response.
     #[serde(
         default = "get_default_response_timeout",
@@ -45,6 +49,7 @@ impl HttpRoute {
             path_prefix: get_root_path(),
             connector: connector.to_owned(),
             backend,
+            public: false,
             response_timeout: get_default_response_timeout(),
         }
     }

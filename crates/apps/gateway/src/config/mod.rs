@@ -199,6 +199,10 @@ impl GatewaySettings {
                 route.connector
             );
             ensure!(
+                route.public || self.authorization.is_none(),
+                "authorization does not protect http_routes[{index}]; set public = true in it if its backend authenticates requests itself"
+            );
+            ensure!(
                 !self.http_routes[..index]
                     .iter()
                     .any(|it| it.is_duplicate_of(route)),

@@ -20,6 +20,25 @@ fn validate_settings(text: &str) -> anyhow::Result<()> {
 }
 
 #[test]
+fn http_route_beside_a_callback_must_be_declared_public() {
+    let create_settings = |extra_keys: &str| {
+        let route = format!("connector = 'a', backend = '127.0.0.1:80'{extra_keys}");
+        let keys = format!(
+            "http_routes = [{{ {route} }}]\nauthorization = {{ url = 'http://localhost' }} #"
+        );
+        SETTINGS.replace("route =", &keys)
+    };
+    let message = validate_settings(&create_settings(""))
+        .unwrap_err()
+        .to_string();
+    assert!(
+        message.contains("does not protect http_routes[0]"),
+        "{message}"
+    );
+    validate_settings(&create_settings(", public = true")).unwrap();
+}
+
+#[test]
 fn invalid_settings_are_refused() {
     validate_settings(SETTINGS).unwrap();
     for (from, to, expected) in [
