@@ -102,6 +102,7 @@ impl Simulation<'_> {
         let scenario = self.simulation.scenario;
         let mut threads = self.nodes.values().flat_map(|node| &node.workers);
         scenario.node_count < 2
+            || scenario.unfit_node.is_some()
             || scenario.node_count + u16::from(scenario.router_count) < 3
             || threads.all(|thread| thread.worker.get_status().replication.standby.is_some())
     }

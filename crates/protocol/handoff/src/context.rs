@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use quic_handoff_health::HealthMonitor;
 use quic_handoff_locator::OwnerCache;
-use quic_handoff_peer::{Peer, PeerChannel, Route};
+use quic_handoff_peer::{Peer, PeerChannel, Route, list_routes};
 use quic_handoff_types::{Instant, Random, WorkerId};
 
 use crate::capacity::Capacity;
 use crate::config::{Config, GroupPriority};
-use crate::host::HandoffHost;
+use crate::host::{HandoffHost, Transition};
 use crate::message::Message;
 use crate::statistics::Statistics;
 
@@ -59,6 +59,15 @@ impl<H: HandoffHost> Context<'_, H> {
 
     /// Sends `message` by every route of repetition number `attempt`.
     pub fn send_attempt(&mut self, peer: Peer, attempt: u8, message: &Message<'_>) {
-        self.channel.send_attempt(peer, attempt, message, self.host);
+        for route in list_routes(attempt) {
+            let transition = match *message {
+                Message::Ready { preparation, .. } => Some(Transition::Prepared(preparation)),
+                Message::Done(done) => Some(Transition::Activated(done.preparation)),
+                _ => None,
+            };
+            if !transition.is_some_and(|it| self.host.hold_message(it, (peer, route), message)) {
+                self.send(peer, route, message);
+            }
+        }
     }
 }

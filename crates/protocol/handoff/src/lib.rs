@@ -41,7 +41,9 @@ pub use capacity::{
 };
 pub use config::{Config, GroupPriority, compute_cooldown};
 pub use endpoint::HandoffEndpoint;
-pub use host::{Candidate, CopyHost, HandoffHost, Outcome, Snapshot, SourceHost, TargetHost};
+pub use host::{
+    Candidate, CopyHost, HandoffHost, Outcome, Snapshot, SourceHost, TargetHost, Transition,
+};
 pub use reason::{MoveReason, MoveRequest};
 pub use refusal::Refusal;
 pub use stack::{Host, ProtocolStack};

@@ -12,6 +12,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::endpoint::{self, HandoffEndpoint};
 use crate::host::{SourceHost, TargetHost};
+use crate::machine::Preparation;
 use crate::reason::{MoveReason, MoveRequest};
 use crate::source::Source;
 use crate::statistics::TableSizes;
@@ -109,6 +110,50 @@ impl<P, F, R> ProtocolStack<P, F, R> {
     pub fn move_unreached_arrivals(&mut self, target: ServerId) {
         self.unreached_arrival_target = Some(target);
         self.handoff.needs_poll = true;
+    }
+
+    /// Ends a batch of this worker with the outcome that its target's successor reports.
+    pub fn handle_outcome(
+        &mut self,
+        now: Instant,
+        (preparation, is_activated): (Preparation, bool),
+        host: &mut impl Host<P, F, R>,
+    ) {
+        self.handoff.needs_poll = true;
+        let (context, source, _) = &mut self.borrow_handoff(now, host);
+        source.handle_outcome(context, preparation, is_activated);
+    }
+
+    /// Ends an incoming batch whose source has been replaced. Returns whether it has been activated,
+    /// unless that is unknown. If it has not, it never will be.
+    pub fn settle_batch(
+        &mut self,
+        now: Instant,
+        preparation: Preparation,
+        host: &mut impl Host<P, F, R>,
+    ) -> Option<bool> {
+        self.handoff.needs_poll = true;
+        let (context, _, target) = &mut self.borrow_handoff(now, host);
+        target.settle_batch(context, preparation)
+    }
+
+    /// Releases the batches that are prepared for `source`.
+    pub fn release_batches(
+        &mut self,
+        now: Instant,
+        source: WorkerId,
+        host: &mut impl Host<P, F, R>,
+    ) {
+        self.handoff.needs_poll = true;
+        let (context, _, target) = &mut self.borrow_handoff(now, host);
+        target.release_batches(context, |it| it == source);
+    }
+
+    /// Gives up the incoming batches, for which a standby that has replaced this worker now answers.
+    pub fn disown_batches(&mut self, now: Instant, host: &mut impl Host<P, F, R>) {
+        self.handoff.needs_poll = true;
+        let (context, _, target) = &mut self.borrow_handoff(now, host);
+        target.disown_batches(context);
     }
 
     /// Handles a peer message. `origin` must be authenticated as a member of the site. Returns the

@@ -9,7 +9,7 @@ use quic_handoff_peer::{
     MAX_RETRY_TIMEOUT, Peer, Priority, RetryTimer, Route, Segment, StreamAck, StreamKind,
     StreamReceiver,
 };
-use quic_handoff_types::{Cost, Instant, SecretBytes, ServerId, timing};
+use quic_handoff_types::{Cost, Instant, SecretBytes, ServerId, WorkerId, timing};
 use rand::RngExt;
 
 use crate::config::RESERVATION_LIFETIME;
@@ -454,6 +454,41 @@ impl<R> Target<R> {
             self.discard(context, handoff_id, batch);
         }
         self.answers.remove(&handoff_id);
+    }
+
+    /// Releases a batch if it is prepared, and returns whether it has been activated, if that is known.
+    pub fn settle_batch<H: TargetHost<Prepared = R>>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        preparation: Preparation,
+    ) -> Option<bool> {
+        if let Some((_, batch)) = self.machine.release(preparation.handoff_id) {
+            self.discard(context, preparation.handoff_id, batch);
+        }
+        self.machine.find_outcome(preparation)
+    }
+
+    /// Releases every prepared batch, and forgets the earlier outcomes.
+    pub fn disown_batches<H: TargetHost<Prepared = R>>(&mut self, context: &mut Context<'_, H>) {
+        for (_, handoff_id, _) in self.outcomes.drain(..) {
+            self.machine.forget_outcome(handoff_id);
+        }
+        self.release_batches(context, |_| true);
+    }
+
+    /// Releases the prepared batches whose source `is_selected`.
+    pub fn release_batches<H: TargetHost<Prepared = R>>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        is_selected: impl Fn(WorkerId) -> bool,
+    ) {
+        (self.reservations).retain(|_, it| !is_selected(it.source.worker));
+        let answers = (self.answers.iter()).filter(|(_, it)| is_selected(it.source.worker));
+        for handoff_id in Vec::from_iter(answers.map(|(id, _)| *id)) {
+            if let Some((_, batch)) = self.machine.release(handoff_id) {
+                self.discard(context, handoff_id, batch);
+            }
+        }
     }
 
     /// Drops the connections of a batch that the machine has released, and schedules RELEASE.

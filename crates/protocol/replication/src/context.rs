@@ -2,9 +2,10 @@
 
 use quic_handoff_peer::{PeerChannel, PeerOutput};
 use quic_handoff_routing::{Endpoint, MemberTable, SessionTerm};
-use quic_handoff_types::{Instant, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 
-use crate::control::{Address, ControlOutput};
+use crate::control::{Address, ControlOutput, OutcomeQuery};
+use crate::handoffs::{BatchId, HandoffGate};
 use crate::machine::WorkerProcess;
 
 /// The worker of a [`Replicator`](crate::Replicator).
@@ -20,6 +21,12 @@ pub trait Host: PeerOutput + ControlOutput {
 
     /// Sends the queued messages now.
     fn flush_messages(&mut self);
+
+    /// The notes and the held messages of the worker's handoffs.
+    fn handoff_gate(&mut self) -> &mut HandoffGate;
+
+    /// Passes `event` to the worker's handoffs, before they handle any other message.
+    fn report_handoff_event(&mut self, event: HandoffEvent);
 
     /// Opens the log if it is closed, and has every connection written to it whole.
     fn start_enrollment(&mut self);
@@ -50,8 +57,25 @@ pub trait Host: PeerOutput + ControlOutput {
     /// Adds an owner's entry to `store`, or returns why it cannot.
     fn apply_entry(&mut self, store: &mut Self::Store, entry: &[u8]) -> Result<(), String>;
 
+    /// Moves the connections and groups `keys` from `store` into a new store.
+    fn split_store(&mut self, store: &mut Self::Store, keys: &[ConnectionKey]) -> Self::Store;
+
     /// Runs some of the connections in `store` on this worker. Returns whether `store` is then empty.
     fn promote_replicas(&mut self, store: &mut Self::Store) -> bool;
+}
+
+/// Something that a worker's handoffs must act on.
+#[derive(Clone, Copy, Debug)]
+pub enum HandoffEvent {
+    /// The successor of a target reports whether a batch was activated. If not, it never will be.
+    Outcome(BatchId, bool),
+    /// The successor of a source asks for the outcome. A batch that is still prepared must be released.
+    Query(OutcomeQuery),
+    /// This worker takes over from that one, so it must release the batches that it has prepared for it.
+    SourceReplaced(WorkerId),
+    /// A standby may have answered for this worker, so it must activate no batch that it has prepared,
+    /// and report no outcome.
+    Replaced,
 }
 
 /// The members that the controller has chosen for one worker, best first.
@@ -92,12 +116,18 @@ pub(crate) struct Context<'a, H> {
 }
 
 impl<H: Host> Context<'_, H> {
+    /// The address of `worker`, if its node is live.
+    pub fn find_address(&self, worker: WorkerId) -> Option<Address> {
+        let node = self.host.members().get_node(worker.server_id)?;
+        (worker.index < node.endpoint.worker_count).then_some(Address {
+            endpoint: node.endpoint,
+            worker_index: worker.index,
+        })
+    }
+
     /// This worker's address, once its node has joined the site.
     pub fn get_address(&self) -> Option<Address> {
-        let node = self.host.members().get_node(self.local.id.server_id)?;
-        (node.endpoint.incarnation == self.local.incarnation).then_some(Address {
-            endpoint: node.endpoint,
-            worker_index: self.local.id.index,
-        })
+        (self.find_address(self.local.id))
+            .filter(|address| address.endpoint.incarnation == self.local.incarnation)
     }
 }

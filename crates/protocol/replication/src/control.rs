@@ -2,8 +2,10 @@
 //! routers can read them. Each is a version byte and a `postcard` value.
 
 use quic_handoff_routing::{Channel, Destination, Endpoint, SessionTerm};
+use quic_handoff_types::WorkerId;
 use serde::{Deserialize, Serialize};
 
+use crate::handoffs::BatchId;
 use crate::machine::{Ballot, Contender, WorkerProcess};
 
 const FORMAT_VERSION: u8 = 1;
@@ -73,7 +75,24 @@ pub(crate) struct Fence {
     pub successor: WorkerProcess,
 }
 
+/// Asks a target, or its successor, what has become of a batch whose source has been replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeQuery {
+    /// The batch.
+    pub batch: BatchId,
+    pub(crate) target: WorkerId,
+    pub(crate) reply_to: Address,
+}
+
+impl OutcomeQuery {
+    /// Answers that the batch has been activated, or that it never will be.
+    pub fn send_answer(self, is_activated: bool, output: &mut impl ControlOutput) {
+        let answer = ControlMessage::Outcomes(vec![(self.batch, is_activated)], None);
+        self.reply_to.send(&answer, output);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ControlMessage {
     /// To a witness.
     VoteRequest(VoteRequest),
@@ -90,7 +109,15 @@ pub(crate) enum ControlMessage {
         reply_to: Address,
     },
     /// From that router worker.
-    FenceAck { fence: Fence, router: Address },
+    FenceAck {
+        fence: Fence,
+        router: Address,
+    },
+    /// From a source's successor to the target, or through a router to the target's successor.
+    OutcomeQuery(OutcomeQuery),
+    /// Whether each batch was activated, and where to acknowledge that.
+    Outcomes(Vec<(BatchId, bool)>, Option<Address>),
+    OutcomeAck(Vec<BatchId>),
 }
 
 impl ControlMessage {

@@ -1,7 +1,7 @@
 //! The sealed messages between an owner and a standby. Integers are big-endian.
 //!
 //! An item fills one or more segments of a stream. It starts with its length (4 bytes), its index (8),
-//! the owner's longest recent pause in milliseconds (2) and its kind (1).
+//! the owner's longest recent pause in milliseconds (2) and an [`Item`] in `postcard`.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use quic_handoff_peer::Payload;
 use quic_handoff_routing::{Endpoint, Incarnation, SessionTerm};
 use serde::{Deserialize, Serialize};
 
+use crate::handoffs::Note;
 use crate::machine::{Configuration, ReplicaId};
 
 const NOTICE_TYPE: u8 = 82;
@@ -37,7 +38,7 @@ pub(crate) struct Start {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Item {
     Heartbeat,
-    Entry,
+    Entry(Vec<Note>),
     Start(Start),
     Configuration(Configuration),
 }

@@ -9,10 +9,12 @@
 //! | `owner`, `standby`, `witness` | when each role acts: timeouts, and the choice of standbys |
 //! | `takeover`, `log_sender` | fences and promotes a replica; sends the log to one |
 //! | `context`, `item`, `control`, `timing` | the host; the two wire formats; durations |
+//! | `handoffs` | the notes that let a handoff end without its source or its target |
 //! | [`machine`] | what each role may do |
 
 mod context;
 mod control;
+mod handoffs;
 mod item;
 mod log_sender;
 pub mod machine;
@@ -24,7 +26,8 @@ mod takeover;
 mod timing;
 mod witness;
 
-pub use context::{Host, Partners, Statistics};
-pub use control::ControlOutput;
+pub use context::{HandoffEvent, Host, Partners, Statistics};
+pub use control::{ControlOutput, OutcomeQuery};
+pub use handoffs::{BatchId, HandoffGate, Note};
 pub use replicator::Replicator;
 pub use router::RouterTakeovers;

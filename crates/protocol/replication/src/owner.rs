@@ -10,8 +10,9 @@ use quic_handoff_peer::{Priority, RetryTimer, StreamAck};
 use quic_handoff_routing::Endpoint;
 use quic_handoff_types::{Instant, SecretBytes, WorkerId, timing};
 
-use crate::context::{Context, Host, Partners};
+use crate::context::{Context, HandoffEvent, Host, Partners};
 use crate::control::{Address, ControlMessage, Verdict, VoteRequest};
+use crate::handoffs::HandoffGate;
 use crate::item::{Item, ItemHeader, Notice, Start, build_stream_id, set_item_length};
 use crate::log_sender::LogSender;
 use crate::machine::{Contender, OwnerMachine, ReplicaId, WorkerProcess};
@@ -150,7 +151,9 @@ impl Owner {
         self.handle_late_replicas(context);
         self.invite_standby(context);
         self.reconfigure(context);
-        if context.now >= self.next_entry_at && self.has_entry(context.host) {
+        let is_due =
+            context.now >= self.next_entry_at || context.host.handoff_gate().is_entry_awaited();
+        if is_due && self.has_entry(context.host) {
             self.append_entry(context);
         } else if context.now >= self.next_heartbeat_at {
             let index = self.machine.append_item();
@@ -207,7 +210,8 @@ impl Owner {
     fn append_entry(&mut self, context: &mut Context<'_, impl Host>) {
         let budget = self.compute_enrollment_budget();
         let index = self.machine.append_item();
-        self.start_item(context, index, Item::Entry);
+        let notes = context.host.handoff_gate().take_notes(index);
+        self.start_item(context, index, Item::Entry(notes));
         let number = context.host.write_entry(budget, &mut self.buffer);
         self.send_item(context, index);
         self.entries.push_back((index, number));
@@ -248,6 +252,7 @@ impl Owner {
         let count = (self.entries).partition_point(|&(index, _)| index <= committed_index);
         if let Some((_, number)) = self.entries.drain(..count).next_back() {
             context.host.commit_entries(number);
+            release_messages(context, committed_index);
         }
     }
 
@@ -255,7 +260,9 @@ impl Owner {
     fn handle_late_replicas(&mut self, context: &mut Context<'_, impl Host>) {
         let mut blocking = None;
         for position in (0..self.replicas.len()).rev() {
-            let replica = &self.replicas[position];
+            let Some(replica) = self.replicas.get(position) else {
+                break;
+            };
             let timeout = compute_standby_timeout(context, replica);
             let lag = replica.sender.measure_lag(context.running_time);
             let silence = replica.sender.measure_silence(context.running_time);
@@ -315,7 +322,9 @@ impl Owner {
     }
 
     fn resign(&mut self, context: &mut Context<'_, impl Host>, successor: Option<WorkerId>) {
+        *context.host.handoff_gate() = HandoffGate::default();
         context.host.abandon_log(successor);
+        context.host.report_handoff_event(HandoffEvent::Replaced);
         context.statistics.resignations += 1;
         self.machine.resign();
         self.replicas.clear();
@@ -343,8 +352,14 @@ impl Owner {
         }
         self.commit_entries(context);
         if self.replicas.iter().all(|it| it.copy == Copy::Invited) && self.is_log_open {
+            // They may have entries of this log, and would miss the changes until the next one.
+            for replica in self.replicas.drain(..) {
+                self.machine.remove_replica(replica.id);
+            }
             self.is_log_open = false;
             context.host.close_log();
+            context.host.handoff_gate().take_notes(0);
+            release_messages(context, u64::MAX);
         }
     }
 
@@ -448,6 +463,13 @@ impl Owner {
         })?;
         (!self.is_partner(eligible)).then(|| (vec![eligible.id, successor.id], None))
     }
+}
+
+/// Sends the handoff messages that wait for the items up to `index`.
+fn release_messages(context: &mut Context<'_, impl Host>, index: u64) {
+    let mut gate = std::mem::take(context.host.handoff_gate());
+    gate.release_messages(index, context.channel, context.host);
+    *context.host.handoff_gate() = gate;
 }
 
 fn compute_standby_timeout(context: &Context<'_, impl Host>, replica: &Replica) -> Duration {

@@ -6,13 +6,14 @@ use quic_handoff_peer::{Peer, PeerChannel, StreamKind, StreamMessage};
 use quic_handoff_routing::{MemberState, MemberTable};
 use quic_handoff_types::{Instant, WorkerId};
 
-use crate::context::{Context, Host, Partners, Statistics};
+use crate::context::{Context, HandoffEvent, Host, Partners, Statistics};
 use crate::control::ControlMessage;
 use crate::item::Notice;
 use crate::machine::{Contender, WorkerProcess};
 use crate::owner::Owner;
 use crate::standby::Standby;
-use crate::timing::RunningClock;
+use crate::takeover::Takeover;
+use crate::timing::{HEARTBEAT_INTERVAL, RunningClock};
 use crate::witness::Witness;
 
 /// How long a draining node waits for its owners to find other standbys.
@@ -60,6 +61,11 @@ impl<Store> Replicator<Store> {
         });
         roles.owner.partners = partners;
         self.next_timeout = now;
+    }
+
+    /// Whether the worker has or seeks a standby.
+    pub fn is_enabled(&self) -> bool {
+        self.roles.is_some()
     }
 
     /// Whether [`Self::poll`] can have work.
@@ -147,16 +153,13 @@ impl<Store> Replicator<Store> {
     #[inline]
     pub fn list_takeovers(&mut self, now: Instant) -> impl Iterator<Item = (&mut Store, bool)> {
         let takeovers = (self.roles.iter_mut()).flat_map(|roles| &mut roles.standby.takeovers);
-        takeovers.filter_map(move |takeover| {
-            let is_fenced = takeover.is_fenced(now);
-            Some((takeover.store.as_mut()?, is_fenced))
-        })
+        takeovers.flat_map(move |takeover| takeover.list_stores(now))
     }
 
     /// Whether any connection waits for [`Host::promote_replicas`].
     #[inline]
     pub fn is_taking_over(&self) -> bool {
-        (self.roles.iter()).any(|it| it.standby.takeovers.iter().any(|it| it.store.is_some()))
+        (self.roles.iter()).any(|it| it.standby.takeovers.iter().any(Takeover::has_connections))
     }
 
     /// The stores of the replicas that could take over, each with its owner.
@@ -208,7 +211,7 @@ impl<Store> Replicator<Store> {
         let roles = self.roles.as_deref_mut()?;
         let pause = roles.clock.advance(now);
         if !pause.is_zero() {
-            (roles.owner.pauses).record_silence(now, pause + crate::timing::HEARTBEAT_INTERVAL);
+            (roles.owner.pauses).record_silence(now, pause + HEARTBEAT_INTERVAL);
         }
         let context = Context {
             now,
@@ -223,7 +226,7 @@ impl<Store> Replicator<Store> {
 }
 
 impl<Store> Roles<Store> {
-    fn handle_control_message<H: Host>(
+    fn handle_control_message<H: Host<Store = Store>>(
         &mut self,
         context: &mut Context<'_, H>,
         message: ControlMessage,
@@ -237,6 +240,33 @@ impl<Store> Roles<Store> {
             ControlMessage::FenceAck { fence, router } => {
                 for takeover in &mut self.standby.takeovers {
                     takeover.handle_fence_ack(fence, router);
+                }
+            }
+            ControlMessage::OutcomeQuery(query) => {
+                let mut takeovers = self.standby.takeovers.iter();
+                match takeovers.find_map(|it| it.find_outcome(query.batch)) {
+                    Some(is_activated) => query.send_answer(is_activated, context.host),
+                    None => context
+                        .host
+                        .report_handoff_event(HandoffEvent::Query(query)),
+                }
+            }
+            ControlMessage::Outcomes(outcomes, reply_to) => {
+                for &(batch, is_activated) in &outcomes {
+                    (self.standby.takeovers.iter_mut())
+                        .for_each(|it| it.handle_outcome(batch, is_activated));
+                    (context.host).report_handoff_event(HandoffEvent::Outcome(batch, is_activated));
+                }
+                if let Some(address) = reply_to {
+                    let batches = outcomes.into_iter().map(|(batch, _)| batch).collect();
+                    address.send(&ControlMessage::OutcomeAck(batches), context.host);
+                }
+            }
+            ControlMessage::OutcomeAck(batches) => {
+                for takeover in &mut self.standby.takeovers {
+                    batches
+                        .iter()
+                        .for_each(|it| takeover.handle_outcome_ack(*it));
                 }
             }
             _ => return None,

@@ -8,7 +8,7 @@ use quic_handoff_routing::{Incarnation, MemberState, MemberTable, SessionTerm};
 use quic_handoff_types::{Instant, WorkerId, timing};
 use rustc_hash::FxHashMap;
 
-use crate::control::{ControlMessage, ControlOutput, Fence};
+use crate::control::{Address, ControlMessage, ControlOutput, Fence};
 use crate::witness::Witness;
 
 /// A process that returns later than this is not fenced. It still sends nothing uncommitted.
@@ -41,6 +41,7 @@ impl RouterTakeovers {
         &mut self,
         now: Instant,
         message: &[u8],
+        table: &MemberTable,
         output: &mut impl ControlOutput,
     ) -> Option<()> {
         match ControlMessage::decode(message)? {
@@ -57,6 +58,17 @@ impl RouterTakeovers {
             } => {
                 self.add_fence(now, fence);
                 reply_to.send(&ControlMessage::FenceAck { fence, router }, output);
+            }
+            ControlMessage::OutcomeQuery(query) => {
+                if let Some((fence, _)) = self.redirects.get(&query.target)
+                    && let Some(node) = table.get_node(fence.successor.id.server_id)
+                {
+                    let successor = Address {
+                        endpoint: node.endpoint,
+                        worker_index: fence.successor.id.index,
+                    };
+                    successor.send(&ControlMessage::OutcomeQuery(query), output);
+                }
             }
             _ => return None,
         }

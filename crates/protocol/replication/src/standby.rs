@@ -9,6 +9,7 @@ use quic_handoff_types::{Instant, SecretBytes};
 
 use crate::context::{Context, Host};
 use crate::control::{Fence, Verdict, VoteRequest};
+use crate::handoffs::HandoffRecords;
 use crate::item::{
     Item, ItemHeader, Notice, Start, build_stream_id, read_item_length, split_stream_id,
 };
@@ -36,6 +37,7 @@ struct Replica<Store> {
 struct LogReader<Store> {
     start: Option<Start>,
     store: Store,
+    handoffs: HandoffRecords,
     /// The first segments of an item, and its length.
     partial_item: Option<(SecretBytes, usize)>,
     owner_pause: Duration,
@@ -119,7 +121,7 @@ impl<Store> Standby<Store> {
         has_sent
     }
 
-    pub fn handle_vote<H: Host>(
+    pub fn handle_vote<H: Host<Store = Store>>(
         &mut self,
         context: &mut Context<'_, H>,
         request: VoteRequest,
@@ -144,7 +146,11 @@ impl<Store> Standby<Store> {
         }
     }
 
-    fn start_takeover<H: Host>(&mut self, context: &mut Context<'_, H>, owner: WorkerProcess) {
+    fn start_takeover<H: Host<Store = Store>>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        owner: WorkerProcess,
+    ) {
         let Some(Replica { id, peer, log, .. }) = self.replicas.remove(&owner) else {
             return;
         };
@@ -158,7 +164,7 @@ impl<Store> Standby<Store> {
             term: start.term,
             successor: context.local,
         };
-        (self.takeovers).push(Takeover::start(context, fence, log.store));
+        (self.takeovers).push(Takeover::start(context, fence, log.store, log.handoffs));
     }
 
     fn depart<H: Host>(&mut self, context: &mut Context<'_, H>, owner: WorkerProcess) {
@@ -207,6 +213,7 @@ impl<Store> Replica<Store> {
             log: LogReader {
                 start: None,
                 store: context.host.create_store(),
+                handoffs: HandoffRecords::default(),
                 partial_item: None,
                 owner_pause: Duration::ZERO,
             },
@@ -308,11 +315,17 @@ impl<Store> LogReader<Store> {
                 start.standby == context.local.incarnation && machine.start_replica(id, index)
             }
             Item::Configuration(it) => machine.accept_item(id, index, Some(it)),
-            Item::Heartbeat | Item::Entry => machine.accept_item(id, index, None),
+            Item::Heartbeat | Item::Entry(_) => machine.accept_item(id, index, None),
         };
         match header.item {
             _ if !is_accepted => Err(format!("item {index} does not continue the log")),
-            Item::Entry => context.host.apply_entry(&mut self.store, body),
+            Item::Entry(notes) => {
+                self.handoffs.remove_expired(context.now);
+                for note in notes {
+                    self.handoffs.apply_note(context.now, note);
+                }
+                context.host.apply_entry(&mut self.store, body)
+            }
             _ => Ok(()),
         }
     }

@@ -1,16 +1,29 @@
-//! What a standby does with the vote: it fences the owner at every router, and then runs its connections.
+//! What a standby does with the vote: it fences the owner at every router, runs its connections, and
+//! ends its handoffs.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use quic_handoff_peer::{Priority, RetryTimer};
-use quic_handoff_types::Instant;
+use quic_handoff_types::{Instant, WorkerId, timing};
 
-use crate::context::{Context, Host};
-use crate::control::{Address, ControlMessage, Fence};
+use crate::context::{Context, HandoffEvent, Host};
+use crate::control::{Address, ControlMessage, Fence, OutcomeQuery};
+use crate::handoffs::{BatchId, HandoffRecords};
 use crate::timing::{ISOLATION_TIMEOUT, MIN_PROBE_DURATION};
+
+/// That many fit in a datagram at the smallest MTU.
+const MAX_OUTCOMES_PER_MESSAGE: usize = 24;
 
 pub(crate) struct Takeover<Store> {
     fence: Fence,
-    /// The connections that do not run yet.
-    pub store: Option<Store>,
+    /// The connections that wait only for the fence and for their turn.
+    stores: Vec<Store>,
+    /// The connections of each batch that the owner has committed, and its target.
+    in_doubt: BTreeMap<BatchId, (WorkerId, Store)>,
+    /// The source of each batch that the owner had prepared, and whether it has activated it.
+    outcomes: BTreeMap<BatchId, (WorkerId, bool)>,
+    /// Those whose source has not acknowledged the outcome.
+    unreported: BTreeSet<BatchId>,
     /// The router workers that have not acknowledged the fence, and whether each one's router is live.
     unfenced: Vec<(Address, bool)>,
     timer: RetryTimer,
@@ -21,7 +34,12 @@ pub(crate) struct Takeover<Store> {
 }
 
 impl<Store> Takeover<Store> {
-    pub fn start<H: Host>(context: &mut Context<'_, H>, fence: Fence, store: Store) -> Self {
+    pub fn start<H: Host<Store = Store>>(
+        context: &mut Context<'_, H>,
+        fence: Fence,
+        mut store: Store,
+        handoffs: HandoffRecords,
+    ) -> Self {
         let mut routers = context.host.members().router_entries().to_vec();
         routers.dedup_by_key(|it| it.endpoint);
         let unfenced = routers.iter().flat_map(|router| {
@@ -33,18 +51,42 @@ impl<Store> Takeover<Store> {
                 (address, router.is_reachable)
             })
         });
+        // This worker may be the other side of a handoff, and then has entries for the same connections.
+        (context.host).report_handoff_event(HandoffEvent::SourceReplaced(fence.owner.id));
+        for (&batch, &(source, is_activated)) in &handoffs.incoming {
+            if source == context.local.id {
+                (context.host).report_handoff_event(HandoffEvent::Outcome(batch, is_activated));
+            }
+        }
+        let in_doubt = (handoffs.outgoing.into_iter()).map(|(batch, (target, keys))| {
+            (batch, (target, context.host.split_store(&mut store, &keys)))
+        });
+        let in_doubt = in_doubt.collect();
         let timeout = context.channel.get_site_retry_timeout();
         let takeover = Self {
             fence,
-            store: Some(store),
+            stores: vec![store],
+            in_doubt,
+            unreported: handoffs.incoming.keys().copied().collect(),
+            outcomes: handoffs.incoming,
             unfenced: unfenced.collect(),
             timer: RetryTimer::start(context.now, timeout, Priority::Urgent),
             fence_deadline: context.now + MIN_PROBE_DURATION.max(3 * timeout),
             started_at: context.now,
         };
-        takeover.send_fences(context);
-        context.host.flush_messages();
+        takeover.send_messages(context);
         takeover
+    }
+
+    /// The stores whose connections do not run yet, each with whether they may.
+    pub fn list_stores(&mut self, now: Instant) -> impl Iterator<Item = (&mut Store, bool)> {
+        let is_fenced = self.is_fenced(now);
+        (self.stores.iter_mut().map(move |store| (store, is_fenced)))
+            .chain(self.in_doubt.values_mut().map(|(_, store)| (store, false)))
+    }
+
+    pub fn has_connections(&self) -> bool {
+        !self.stores.is_empty() || !self.in_doubt.is_empty()
     }
 
     pub fn handle_fence_ack(&mut self, fence: Fence, router: Address) {
@@ -53,34 +95,61 @@ impl<Store> Takeover<Store> {
         }
     }
 
-    /// Whether the connections may send.
-    pub fn is_fenced(&self, now: Instant) -> bool {
-        now >= self.fence_deadline || self.unfenced.iter().all(|(_, is_live)| !is_live)
+    /// Whether the replaced owner has activated `batch`, if it had prepared it. It never will now.
+    pub fn find_outcome(&self, batch: BatchId) -> Option<bool> {
+        self.outcomes.get(&batch).map(|outcome| outcome.1)
     }
 
-    /// Returns whether anything is left to do.
+    pub fn handle_outcome(&mut self, batch: BatchId, is_activated: bool) {
+        let in_doubt = self.in_doubt.remove(&batch);
+        (self.stores).extend(in_doubt.filter(|_| !is_activated).map(|it| it.1));
+    }
+
+    pub fn handle_outcome_ack(&mut self, batch: BatchId) {
+        self.unreported.remove(&batch);
+    }
+
+    /// Returns whether the takeover must be kept.
     pub fn poll<H: Host<Store = Store>>(&mut self, context: &mut Context<'_, H>) -> bool {
         if self.is_fenced(context.now) {
-            (self.store).take_if(|store| context.host.promote_replicas(store));
+            (self.stores).pop_if(|store| context.host.promote_replicas(store));
         }
-        if self.timer.poll(context.now, context.host).is_some() {
-            let routers = context.host.members().router_entries();
+        let age = context.now - self.started_at;
+        if age >= timing::MAX_IN_DOUBT_TIMEOUT {
+            self.in_doubt.clear();
+            self.unreported.clear();
+        }
+        if self.has_messages() && self.timer.poll(context.now, context.host).is_some() {
+            let members = context.host.members();
+            let routers = members.router_entries();
             (self.unfenced).retain(|(it, _)| routers.iter().any(|r| r.endpoint == it.endpoint));
-            self.send_fences(context);
+            self.send_messages(context);
         }
-        self.store.is_some()
-            || !self.unfenced.is_empty() && context.now - self.started_at < ISOLATION_TIMEOUT
+        self.has_connections() || age < ISOLATION_TIMEOUT
     }
 
     pub fn next_timeout(&self, now: Instant) -> Instant {
-        match self.store {
-            Some(_) if self.is_fenced(now) => now,
-            Some(_) => self.timer.due_at.min(self.fence_deadline),
-            None => self.timer.due_at,
+        let timeout = match self.has_messages() {
+            true => self.timer.due_at,
+            false => Instant::NEVER,
+        };
+        match self.stores.is_empty() {
+            true => timeout,
+            false if self.is_fenced(now) => now,
+            false => timeout.min(self.fence_deadline),
         }
     }
 
-    fn send_fences<H: Host>(&self, context: &mut Context<'_, H>) {
+    fn is_fenced(&self, now: Instant) -> bool {
+        now >= self.fence_deadline || self.unfenced.iter().all(|(_, is_live)| !is_live)
+    }
+
+    fn has_messages(&self) -> bool {
+        !(self.unfenced.is_empty() && self.in_doubt.is_empty() && self.unreported.is_empty())
+    }
+
+    /// Sends every message that has had no answer.
+    fn send_messages<H: Host>(&self, context: &mut Context<'_, H>) {
         let (fence, Some(reply_to)) = (self.fence, context.get_address()) else {
             return;
         };
@@ -91,6 +160,37 @@ impl<Store> Takeover<Store> {
                 reply_to,
             };
             router.send(&message, context.host);
+        }
+        for (&batch, &(target, _)) in &self.in_doubt {
+            let query = ControlMessage::OutcomeQuery(OutcomeQuery {
+                batch,
+                target,
+                reply_to,
+            });
+            // A move between two workers of the lost node has no target left. A router knows its successor.
+            let routers = context.host.members().routers();
+            let index = usize::from(self.timer.attempt).checked_rem(routers.len());
+            let router = index.map(|index| Address {
+                endpoint: routers[index],
+                worker_index: 0,
+            });
+            for address in context.find_address(target).into_iter().chain(router) {
+                address.send(&query, context.host);
+            }
+        }
+        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        for batch in &self.unreported {
+            let (source, is_activated) = self.outcomes[batch];
+            (reports.entry(source).or_default()).push((*batch, is_activated));
+        }
+        for (source, outcomes) in reports {
+            let Some(address) = context.find_address(source) else {
+                continue;
+            };
+            for outcomes in outcomes.chunks(MAX_OUTCOMES_PER_MESSAGE) {
+                let message = ControlMessage::Outcomes(outcomes.to_vec(), Some(reply_to));
+                address.send(&message, context.host);
+            }
         }
     }
 }

@@ -254,7 +254,10 @@ impl Forwarder {
                 (None, RecordKind::Reply { .. }) if is_fenced => Counter::DroppedFenced,
                 (None, RecordKind::Takeover) => {
                     let output = &mut ControlSender(&mut self.sender);
-                    match self.takeovers.handle_message(now, payload, output) {
+                    match self
+                        .takeovers
+                        .handle_message(now, payload, &self.table, output)
+                    {
                         Some(()) => continue,
                         None => Counter::DroppedRejected,
                     }

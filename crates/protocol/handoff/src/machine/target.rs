@@ -60,6 +60,15 @@ impl<Prepared> TargetMachine<Prepared> {
         matches!(self.batches.get(&handoff_id), Some((_, State::Prepared(_))))
     }
 
+    /// Whether the batch has been activated, or `None` if it is prepared or its nonce is unknown.
+    pub fn find_outcome(&self, preparation: Preparation) -> Option<bool> {
+        match self.batches.get(&preparation.handoff_id)? {
+            (nonce, _) if *nonce != preparation.nonce => None,
+            (_, State::Prepared(_)) => None,
+            (_, state) => Some(matches!(state, State::Activated)),
+        }
+    }
+
     /// Records the preparation of a batch that is not known. The nonce must be fresh.
     pub fn prepare(&mut self, preparation: Preparation, prepared: Prepared) {
         self.batches

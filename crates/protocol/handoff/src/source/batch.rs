@@ -13,7 +13,7 @@ use super::precopy::ChunkSender;
 use super::queue::MoveQueue;
 use crate::config::compute_cooldown;
 use crate::context::Context;
-use crate::host::{Outcome, SourceHost};
+use crate::host::{Outcome, SourceHost, Transition};
 use crate::machine::{HandoffId, Preparation, SourceState};
 use crate::message::{Decision, Message};
 use crate::offer::OfferEntry;
@@ -168,7 +168,12 @@ impl Batch {
                 attempt,
                 is_relayed: route != Route::Direct,
             };
-            context.send(self.target, route, &Message::Commit(commit));
+            let message = Message::Commit(commit);
+            let keys = &mut self.entries.iter().map(|entry| entry.key);
+            let transition = Transition::Committed(preparation, keys);
+            if !(context.host).hold_message(transition, (self.target, route), &message) {
+                context.send(self.target, route, &message);
+            }
         }
     }
 

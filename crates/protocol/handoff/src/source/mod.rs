@@ -292,6 +292,20 @@ impl<F> Source<F> {
         self.apply_resolution(context, resolution, Some(done));
     }
 
+    /// Handles the outcome of a batch, as the standby that has replaced its target reports it.
+    pub fn handle_outcome<H: SourceHost<Frozen = F>>(
+        &mut self,
+        context: &mut Context<'_, H>,
+        preparation: Preparation,
+        is_activated: bool,
+    ) {
+        let resolution = match is_activated {
+            true => self.machine.handle_done(preparation),
+            false => self.machine.handle_release(preparation),
+        };
+        self.apply_resolution(context, resolution, None);
+    }
+
     pub fn handle_release<H: SourceHost<Frozen = F>>(
         &mut self,
         context: &mut Context<'_, H>,
@@ -441,6 +455,9 @@ impl<F> Source<F> {
         let Some((resolution, batch)) = resolution else {
             return;
         };
+        if !matches!(resolution, Resolution::Aborted(_)) {
+            context.host.record_resolution(batch.handoff_id);
+        }
         let queue = &mut self.scheduler.queue;
         match resolution {
             Resolution::Aborted(connections) => {

@@ -32,9 +32,6 @@ pub(crate) struct Log {
     pub(crate) changed_keys: Vec<ConnectionKey>,
     /// The units that the next entry removes, before its other records.
     pub(crate) removed_keys: Vec<ConnectionKey>,
-    /// Whether a frozen unit keeps its replica until its handoff ends, so that the standby must
-    /// learn of each COMMIT first. Otherwise the freeze removes it.
-    pub(crate) keeps_frozen_replicas: bool,
     /// The frozen and committed units that have a replica.
     frozen_keys: FxHashSet<ConnectionKey>,
     /// Their last records, with which the next entry starts.
@@ -156,9 +153,7 @@ impl Log {
         key: ConnectionKey,
         protection: &mut Option<Box<Protection>>,
     ) {
-        if !self.keeps_frozen_replicas {
-            self.remove_unit(key, protection);
-        } else if protection.take().is_some() {
+        if protection.take().is_some() {
             self.protected_count -= 1;
             self.frozen_keys.insert(key);
             self.removals.insert(key, self.get_next_entry());
@@ -216,6 +211,11 @@ impl Log {
     #[inline]
     pub(crate) fn is_replaced(&self, key: ConnectionKey) -> bool {
         !self.replaced_keys.is_empty() && self.replaced_keys.contains(&key)
+    }
+
+    #[inline]
+    pub(crate) fn has_replaced_units(&self) -> bool {
+        !self.replaced_keys.is_empty()
     }
 
     pub(crate) fn take_replaced(&mut self, key: ConnectionKey) -> bool {

@@ -183,7 +183,7 @@ impl<A: Application> Transfers<A> {
         now: Instant,
         key: ConnectionKey,
     ) {
-        if core.log.is_open() && core.log.keeps_frozen_replicas {
+        if core.log.is_open() {
             let mut records = std::mem::take(&mut core.log.frozen_records);
             // The unit may have left and returned since the latest entry.
             append_removals(&mut records, &mut core.log.removed_keys);

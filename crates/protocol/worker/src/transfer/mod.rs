@@ -21,6 +21,7 @@ mod unit;
 
 use quic_handoff_application::{Application, Descriptor};
 use quic_handoff_handoff::ProtocolStack;
+use quic_handoff_replication::HandoffGate;
 use quic_handoff_routing::{Incarnation, NodeEntry};
 use quic_handoff_types::{Instant, ServerId};
 use rustc_hash::FxHashMap;
@@ -46,6 +47,7 @@ pub(crate) struct Transfers<A: Application> {
     parts: SnapshotParts<A::State>,
     pub(crate) preparations: Preparations,
     pub(crate) owner_history: OwnerHistory,
+    pub(crate) handoff_gate: HandoffGate,
     pub(crate) last_commit: Option<Instant>,
     /// The connections that have arrived while they may have had an ID of a key that is not active.
     pub(crate) old_key_activation_count: u64,
@@ -62,6 +64,7 @@ impl<A: Application> Transfers<A> {
             parts: SnapshotParts::default(),
             preparations: Preparations::default(),
             owner_history,
+            handoff_gate: HandoffGate::default(),
             last_commit: None,
             old_key_activation_count: 0,
             peer_features: FxHashMap::default(),

@@ -1,10 +1,12 @@
 //! Sends the messages of the worker's protocols, and answers their questions about its connections.
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{HandoffHost, Step};
+use quic_handoff_handoff::machine::{HandoffId, Preparation};
+use quic_handoff_handoff::{HandoffHost, Step, Transition};
 use quic_handoff_health::HealthHost;
 use quic_handoff_locator::LocatorHost;
-use quic_handoff_peer::{PeerOutput, Priority, Route};
+use quic_handoff_peer::{Payload, Peer, PeerOutput, Priority, Route};
+use quic_handoff_replication::{BatchId, Note};
 use quic_handoff_transport::Connection;
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId};
 
@@ -31,6 +33,50 @@ impl<A: Application, O: Output> HandoffHost for WorkerHost<'_, A, O> {
     fn flush_messages(&mut self) {
         self.core.flush_output(self.now, self.output);
         self.output.flush_peer_messages();
+    }
+
+    #[inline]
+    fn hold_message(
+        &mut self,
+        transition: Transition<'_>,
+        (peer, route): (Peer, Route),
+        message: &impl Payload,
+    ) -> bool {
+        let log = &self.core.log;
+        let to_batch = |it: Preparation| BatchId(it.handoff_id.0, it.nonce.0);
+        let create_note = |preparation, is_activated| Note::Incoming {
+            batch: to_batch(preparation),
+            source: peer.worker,
+            is_activated,
+        };
+        let note = match transition {
+            _ if !log.is_open() && !log.has_replaced_units() => return false,
+            Transition::Prepared(preparation) => create_note(preparation, false),
+            Transition::Activated(preparation) => create_note(preparation, true),
+            Transition::Committed(preparation, keys) => {
+                let keys = Vec::from_iter(keys);
+                // The standby may have missed this COMMIT, and resumed the connections.
+                if keys.iter().any(|key| log.is_replaced(*key)) {
+                    return true;
+                }
+                Note::Outgoing {
+                    batch: to_batch(preparation),
+                    target: peer.worker,
+                    keys,
+                }
+            }
+        };
+        if log.is_open() {
+            self.transfers.handoff_gate.add_note(note);
+            (self.transfers.handoff_gate).hold_message(peer, route, message);
+        }
+        log.is_open()
+    }
+
+    fn record_resolution(&mut self, handoff_id: HandoffId) {
+        if self.core.log.is_open() {
+            (self.transfers.handoff_gate).add_note(Note::Resolved(handoff_id.0));
+        }
     }
 
     fn reach_step(&mut self, step: Step) {

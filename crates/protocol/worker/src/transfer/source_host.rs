@@ -100,7 +100,7 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
 
     fn poll_output(&mut self, key: ConnectionKey, mark: u64) -> bool {
         let (members, log) = (self.groups.get_members(key), &self.core.log);
-        // The standby must have dropped its replicas, or it could take them over after COMMIT.
+        // The last packets of a protected unit wait for the standby first.
         let mark = mark.max(log.release_mark);
         !log.is_removal_pending(key)
             && !log.is_replaced(key)

@@ -231,7 +231,8 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let running_keys = self.core.table.iter().map(|(_, entry)| entry.metadata.key);
         for key in Vec::from_iter(running_keys.chain(self.groups.list_running_groups())) {
             let protection = (self.find_running_unit(key)).and_then(|it| it.protection.as_ref());
-            if protection.is_some_and(|it| it.logged_entry > 0) {
+            // One that is not written yet may have arrived or resumed, and so run elsewhere too.
+            if protection.is_some() {
                 keys.push(key);
             }
         }

@@ -84,10 +84,6 @@ impl<A: Application> Worker<A> {
                     .collect();
                 self.protocols.locator.set_members(&members);
                 self.protocols.handoff.retransmit_commits();
-                self.protocols.handoff.handle_target_deaths(|key| {
-                    (self.transfers.owner_history.get_target(key))
-                        .is_some_and(|it| table.is_proven_dead(it))
-                });
                 self.protocols.health.abandon_targets(|peer| {
                     let process = self.transfers.owner_history.get_linked_process(peer);
                     process.is_some_and(|process| table.is_proven_dead(process))
@@ -98,6 +94,7 @@ impl<A: Application> Worker<A> {
                 let stored = self.core.transport.issuer.0.predecessor();
                 (self.predecessor).set_predecessor(now, table.deaths().predecessor().or(stored));
                 self.core.egress.set_members(table);
+                self.schedule_target_deaths(now);
             }
             SiteCommand::AddLink {
                 peer,

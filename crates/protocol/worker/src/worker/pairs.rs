@@ -1,11 +1,17 @@
 //! Connects the [`Replicator`], which decides about standbys and takeovers, to the worker's log and replicas.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use quic_handoff_application::Application;
+use quic_handoff_handoff::machine::{HandoffId, Nonce, Preparation};
 use quic_handoff_locator::{OwnerCache, Redirect};
 use quic_handoff_peer::{Peer, PeerChannel, PeerOutput, Priority, Route};
 use quic_handoff_replication::machine::WorkerProcess;
-use quic_handoff_replication::{ControlOutput, Host, Partners, Replicator};
-use quic_handoff_routing::{DecodedId, Destination, MemberTable, SessionTerm};
+use quic_handoff_replication::{
+    BatchId, ControlOutput, HandoffEvent, HandoffGate, Host, Partners, Replicator,
+};
+use quic_handoff_routing::{DecodedId, Destination, Incarnation, MemberTable, SessionTerm};
 use quic_handoff_snapshot::ReplicaStore;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use quic_handoff_worker_messages::ReplicationStatus;
@@ -21,6 +27,9 @@ const MAX_STORE_BYTES: usize = 1 << 30;
 const PROMOTION_BATCH_SIZE: usize = 64;
 /// The most client packets that wait for a fence. Clients repeat the others.
 const MAX_HELD_PACKET_COUNT: usize = 8_192;
+
+/// After the proof of a target's death, its standby has this long to report the outcomes of its batches.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One owner's connections on their standby.
 pub(super) enum Replicas {
@@ -54,6 +63,12 @@ pub(super) struct Pairs {
     pub(super) replicator: Replicator<Replicas>,
     /// Packets that one router has redirected here, while another has not yet fenced their owner.
     held_packets: Vec<HeldPacket>,
+    /// The number of stores that they waited for at the latest poll.
+    blocked_store_count: usize,
+    handoff_events: Vec<HandoffEvent>,
+    /// When the batches of each dead process expire, and the earliest such time that has not passed.
+    target_deadlines: BTreeMap<Incarnation, Instant>,
+    next_target_deadline: Instant,
     takeover_count: u64,
 }
 
@@ -62,6 +77,10 @@ impl Pairs {
         Self {
             replicator: Replicator::new(local),
             held_packets: Vec::new(),
+            blocked_store_count: 0,
+            handoff_events: Vec::new(),
+            target_deadlines: BTreeMap::new(),
+            next_target_deadline: Instant::NEVER,
             takeover_count: 0,
         }
     }
@@ -70,6 +89,7 @@ impl Pairs {
 struct PairHost<'a, A: Application, O> {
     worker: WorkerHost<'a, A, O>,
     owners: &'a mut OwnerCache,
+    handoff_events: &'a mut Vec<HandoffEvent>,
     takeover_count: &'a mut u64,
 }
 
@@ -114,6 +134,14 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         quic_handoff_handoff::HandoffHost::flush_messages(&mut self.worker);
     }
 
+    fn handoff_gate(&mut self) -> &mut HandoffGate {
+        &mut self.worker.transfers.handoff_gate
+    }
+
+    fn report_handoff_event(&mut self, event: HandoffEvent) {
+        self.handoff_events.push(event);
+    }
+
     fn start_enrollment(&mut self) {
         self.worker.core.transport.issuer.0.detach_store();
         self.worker.open_log();
@@ -126,6 +154,7 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
     fn has_entry(&self, enrollment_budget: usize) -> bool {
         let log = &self.worker.core.log;
         log.has_changes()
+            || self.worker.transfers.handoff_gate.has_notes()
             || enrollment_budget > 0 && log.enrollment.next_timeout() <= self.worker.now
     }
 
@@ -168,6 +197,13 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         (store.apply_entry(self.worker.now, entry)).map_err(|error| error.to_string())
     }
 
+    fn split_store(&mut self, replicas: &mut Replicas, keys: &[ConnectionKey]) -> Replicas {
+        match replicas {
+            Replicas::Stored(store) => Replicas::Stored(store.split_off(keys)),
+            Replicas::Promoting(_) => unreachable!("a store is split before its promotion"),
+        }
+    }
+
     fn promote_replicas(&mut self, replicas: &mut Replicas) -> bool {
         let takeover = replicas.start_promotion();
         let promoted = (self.worker).promote_replicas(takeover, PROMOTION_BATCH_SIZE);
@@ -198,6 +234,7 @@ impl<A: Application> Worker<A> {
         let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
         let result = replicator.handle_peer_message(now, message, channel, host);
         self.core.counters.rejected_site_datagrams += u64::from(result.is_none());
+        self.handle_handoff_events(now, output);
     }
 
     /// Handles a message to or from a witness, or the acknowledgment of a fence.
@@ -210,6 +247,7 @@ impl<A: Application> Worker<A> {
         let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
         let result = replicator.handle_control_message(now, message, channel, host);
         self.core.counters.rejected_site_datagrams += u64::from(result.is_none());
+        self.handle_handoff_events(now, output);
     }
 
     #[inline]
@@ -227,11 +265,66 @@ impl<A: Application> Worker<A> {
         }
         let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
         replicator.poll(now, channel, host);
-        for mut held in std::mem::take(&mut self.pairs.held_packets) {
-            let packet = held.as_packet(now);
-            let id = self.core.decode_id(packet.bytes);
-            self.handle_client_packet(now, packet, id, output);
+        let blocked_count = replicator.list_takeovers(now).filter(|it| !it.1).count();
+        self.handle_handoff_events(now, output);
+        if now >= self.pairs.next_target_deadline {
+            self.expire_dead_targets(now);
         }
+        let previous_count = std::mem::replace(&mut self.pairs.blocked_store_count, blocked_count);
+        if blocked_count != previous_count || blocked_count == 0 {
+            for mut held in std::mem::take(&mut self.pairs.held_packets) {
+                let packet = held.as_packet(now);
+                let id = self.core.decode_id(packet.bytes);
+                self.handle_client_packet(now, packet, id, output);
+            }
+        }
+    }
+
+    #[inline]
+    fn handle_handoff_events(&mut self, now: Instant, output: &mut impl Output) {
+        let to_preparation = |BatchId(handoff_id, nonce)| Preparation {
+            handoff_id: HandoffId(handoff_id),
+            nonce: Nonce(nonce),
+        };
+        for event in std::mem::take(&mut self.pairs.handoff_events) {
+            let (protocols, host) = &mut self.borrow_protocols(now, output);
+            match event {
+                HandoffEvent::Outcome(batch, is_activated) => {
+                    protocols.handle_outcome(now, (to_preparation(batch), is_activated), host)
+                }
+                HandoffEvent::Query(query) => {
+                    let outcome = protocols.settle_batch(now, to_preparation(query.batch), host);
+                    if let Some(is_activated) = outcome {
+                        query.send_answer(is_activated, &mut self.borrow_pairs(now, output).2);
+                    }
+                }
+                HandoffEvent::SourceReplaced(source) => {
+                    protocols.release_batches(now, source, host)
+                }
+                HandoffEvent::Replaced => protocols.disown_batches(now, host),
+            }
+        }
+    }
+
+    /// Stops waiting for the targets that the member table proves dead, once their standbys have had
+    /// time to answer for them.
+    pub(super) fn schedule_target_deaths(&mut self, now: Instant) {
+        let delay = SUCCESSOR_TIMEOUT * u32::from(self.pairs.replicator.is_enabled());
+        let dead = self.core.egress.members().deaths().list_dead().iter();
+        let known = &self.pairs.target_deadlines;
+        let deadlines = dead.map(|it| (*it, known.get(it).copied().unwrap_or(now + delay)));
+        self.pairs.target_deadlines = deadlines.collect();
+        self.expire_dead_targets(now);
+    }
+
+    fn expire_dead_targets(&mut self, now: Instant) {
+        let deadlines = &self.pairs.target_deadlines;
+        self.protocols.handoff.handle_target_deaths(|key| {
+            let target = self.transfers.owner_history.get_target(key);
+            target.is_some_and(|it| deadlines.get(&it).is_some_and(|deadline| *deadline <= now))
+        });
+        let pending = deadlines.values().filter(|deadline| **deadline > now);
+        self.pairs.next_target_deadline = pending.min().copied().unwrap_or(Instant::NEVER);
     }
 
     /// Handles a client datagram, whose decoded connection ID is `id`.
@@ -313,6 +406,7 @@ impl<A: Application> Worker<A> {
         let host = PairHost {
             worker,
             owners: self.protocols.locator.cache_mut(),
+            handoff_events: &mut self.pairs.handoff_events,
             takeover_count: &mut self.pairs.takeover_count,
         };
         let channel = &mut self.protocols.channel;
