@@ -118,6 +118,16 @@ fn every_name_must_stay_covered() {
 }
 
 #[test]
+#[should_panic(expected = "left: None")]
+fn known_issue_authority_of_the_same_name_passes_without_a_key_identifier() {
+    let [old, new] = [(); 2].map(|()| Authority::create("root", None));
+    let leaf = new.issue_leaf_with(&[NAME], KeyPair::generate().unwrap(), |parameters| {
+        parameters.use_authority_key_identifier_extension = false
+    });
+    check_chains(&[&[old.issue_leaf(&[NAME])]], &[&[leaf]], Some("root"));
+}
+
+#[test]
 fn chain_must_lead_to_the_same_private_authority() {
     let root = Authority::create("root", None);
     let [first, second] = ["first", "second"].map(|name| Authority::create(name, Some(&root)));
