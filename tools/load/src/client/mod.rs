@@ -310,7 +310,8 @@ impl Client {
                     self.link.is_blackhole = true;
                     self.abandon(now);
                 }
-                self.deadline = self.compute_deadline();
+                // After an outage, an ACK can set the probe timer to a past time, which is no lag.
+                self.deadline = self.compute_deadline().max(now);
                 return None;
             }
             if !self.link.draw_loss(now) {
