@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use quic_handoff_checker::Report;
+use quic_handoff_load::{ClientSummary, Outcome};
 use quic_handoff_routing::SessionTerm;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -108,16 +108,16 @@ impl Simulation<'_> {
     }
 }
 
-/// No single failure loses a connection. Returns the violation.
-pub(crate) fn check_survival(scenario: &Scenario, report: &Report) -> Option<String> {
-    let counts = &report.counts;
-    let lost_count = counts.lost_with_owner + counts.lost_in_doubt + counts.lost_joining;
-    let is_covered =
-        scenario.has_replication && scenario.has_spare_members() && scenario.has_single_failure();
-    (is_covered && lost_count > 0).then(|| {
-        format!(
-            "a single failure has lost {lost_count} replicated connections, {} of them in doubt",
-            counts.lost_in_doubt
-        )
-    })
+/// No single failure loses a connection that was established before it. Returns the violation.
+pub(crate) fn check_survival(scenario: &Scenario, clients: &[ClientSummary]) -> Option<String> {
+    if !(scenario.has_replication && scenario.has_spare_members() && scenario.has_single_failure())
+    {
+        return None;
+    }
+    let mut initial = clients.iter().take(scenario.client_count);
+    let index =
+        initial.position(|it| !matches!(it.outcome, Outcome::Completed | Outcome::Abandoned))?;
+    Some(format!(
+        "a single failure has lost the replicated client {index}"
+    ))
 }

@@ -160,11 +160,12 @@ impl Simulation<'_> {
         let (scenario, mut recorder) = (self.simulation.scenario, self.simulation.recorder);
         let report = (self.clients)
             .read_history(|key_log, records| recorder.check_histories(scenario, key_log, records));
-        (recorder.invariant_violations).extend(check_survival(scenario, &report));
+        let clients = self.clients.list_summaries();
+        (recorder.invariant_violations).extend(check_survival(scenario, &clients));
         Outcome {
             log: recorder.format_log(scenario.logs_packets),
             report,
-            clients: self.clients.list_summaries(),
+            clients,
             digest: recorder.compute_digest(),
             invariant_violations: recorder.invariant_violations,
             drains: recorder.drain_outcomes,

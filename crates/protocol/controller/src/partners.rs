@@ -3,7 +3,9 @@
 //! A worker has a fixed number of each, whatever the site's size. It keeps a partner for as long as no
 //! other is in a better failure domain, because each change of standby copies all its connections.
 
-use quic_handoff_membership::MemberInfo;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use quic_handoff_membership::{Location, MemberInfo};
 use quic_handoff_replication::Partners;
 use quic_handoff_replication::machine::WorkerProcess;
 use quic_handoff_routing::{Endpoint, MemberState, Role, mix_bits};
@@ -16,17 +18,19 @@ use crate::workers::Workers;
 
 /// The second is linked in advance, so protection returns soon after the first has failed.
 const STANDBY_COUNT: usize = 2;
-/// A worker skips the witness that is also its standby.
-const WITNESS_COUNT: usize = 2;
+/// A worker skips the witnesses that are also its standbys, of which it has two during a change.
+const WITNESS_COUNT: usize = 3;
 /// This release answers no request for a vote.
 const RELEASE_WITHOUT_WITNESS: &str = "0.1.1";
 
 /// A member that could be a partner. Those with a lower rank are strictly better.
 #[derive(Clone, Copy)]
 struct Candidate {
-    rank: [bool; 3],
+    rank: [bool; 4],
     role: Role,
     endpoint: Endpoint,
+    /// A hash of its zone and its rack, if it has a rack.
+    rack: Option<u64>,
 }
 
 pub(crate) struct PartnerSelector {
@@ -114,18 +118,14 @@ impl PartnerSelector {
         standbys: &[Candidate],
         index: usize,
     ) -> Vec<Endpoint> {
-        let shares_machine = |candidate: &Candidate| {
-            let ip = candidate.endpoint.site_address.ip();
-            standbys
-                .iter()
-                .any(|it| it.endpoint.site_address.ip() == ip)
-                || site.membership.local().endpoint.site_address.ip() == ip
-        };
-        // With a router as the witness, the side that clients reach wins a partition.
+        // An owner stops while its standby and its witness are both lost. With a router as the witness,
+        // the side that clients reach wins a partition.
+        let local = Candidate::new(site.membership.local());
         let candidates = routers.iter().chain(nodes).map(|candidate| Candidate {
             rank: [
                 candidate.rank[0],
-                shares_machine(candidate),
+                standbys.iter().any(|it| it.shares_fate(candidate)),
+                local.shares_fate(candidate),
                 candidate.role != Role::Router,
             ],
             ..*candidate
@@ -140,6 +140,26 @@ impl PartnerSelector {
 }
 
 impl Candidate {
+    fn new(member: &MemberInfo) -> Self {
+        let Location { zone, rack } = &member.location;
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        Self {
+            rank: Default::default(),
+            role: member.role,
+            endpoint: member.endpoint,
+            rack: (!rack.is_empty()).then(|| hasher.hash_one((zone, rack))),
+        }
+    }
+
+    fn shares_machine(&self, other: &Self) -> bool {
+        self.endpoint.site_address.ip() == other.endpoint.site_address.ip()
+    }
+
+    /// Whether one failure can take both.
+    fn shares_fate(&self, other: &Self) -> bool {
+        self.shares_machine(other) || self.rack.is_some() && self.rack == other.rack
+    }
+
     /// Whether the node has a link and can be a standby, or `None` if a dial must still show that.
     fn get_link_state(&self, now: Instant, site: &SiteView) -> Option<bool> {
         let peer = self.role.server_id()?;
@@ -182,15 +202,20 @@ fn list_candidates(site: &SiteView) -> (Vec<Candidate>, Vec<Candidate>) {
             && !["", RELEASE_WITHOUT_WITNESS].contains(&member.release.as_str())
     };
     let members = site.membership.members().filter(is_usable);
-    let candidates = members.map(|member| Candidate {
-        rank: [
-            member.state != MemberState::Serving
-                || (member.role.server_id()).is_some_and(|id| table.get_upgrade_peer(id).is_some()),
-            member.endpoint.site_address.ip() == local.endpoint.site_address.ip(),
-            false,
-        ],
-        role: member.role,
-        endpoint: member.endpoint,
+    let owner = Candidate::new(local);
+    let candidates = members.map(|member| {
+        let candidate = Candidate::new(member);
+        let may_leave = match member.role {
+            Role::Node(id) => table.get_upgrade_peer(id).is_some(),
+            Role::Router => !table.routers().contains(&member.endpoint),
+        };
+        let rank = [
+            may_leave || member.state != MemberState::Serving,
+            owner.shares_machine(&candidate),
+            owner.shares_fate(&candidate),
+            member.location.zone != local.location.zone,
+        ];
+        Candidate { rank, ..candidate }
     });
     let (mut routers, mut nodes): (Vec<_>, Vec<_>) =
         candidates.partition(|it| it.role == Role::Router);

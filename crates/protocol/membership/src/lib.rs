@@ -39,7 +39,7 @@ pub use death::{Departure, QueryProgress, SurvivorQuery};
 use feed::{ChangeLog, MAX_NOTIFIED_PEERS, Subscription};
 use heartbeat::Request;
 pub use join::KnownMembers;
-pub use member::{JoinStatus, MemberInfo};
+pub use member::{JoinStatus, Location, MemberInfo};
 
 use peer::Peer;
 pub use port_probe::{BlockedPort, PortCheck};

@@ -1,5 +1,6 @@
 //! What a member announces about itself.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -34,6 +35,9 @@ pub struct MemberInfo {
     /// Whether it asks routers to route as if it were drained.
     #[serde(default)]
     pub is_bypassed: bool,
+    /// Its labels `zone` and `rack`, or empty strings.
+    #[serde(default)]
+    pub location: Location,
     /// The version of its binary.
     pub release: String,
     /// The snapshot format versions that it restores.
@@ -75,6 +79,7 @@ impl MemberInfo {
             service_idle_duration: None,
             weight_shift: 0,
             is_bypassed: false,
+            location: Location::default(),
             release: env!("CARGO_PKG_VERSION").to_owned(),
             snapshot_versions: 0..=0,
             keyring_fingerprints: KeyringFingerprints::default(),
@@ -100,6 +105,23 @@ impl MemberInfo {
             capacity: self.capacity,
             is_reachable,
         })
+    }
+}
+
+/// Where a member runs. An empty name is unknown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// Round trips within a zone are short.
+    pub zone: String,
+    /// The members of one rack of one zone can fail together.
+    pub rack: String,
+}
+
+impl Location {
+    /// The location that a member's `labels` name.
+    pub fn from_labels(labels: &BTreeMap<String, String>) -> Self {
+        let [zone, rack] = ["zone", "rack"].map(|it| labels.get(it).cloned().unwrap_or_default());
+        Self { zone, rack }
     }
 }
 

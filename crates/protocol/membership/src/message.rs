@@ -128,6 +128,10 @@ pub(super) struct Announcement {
     is_overloaded: bool,
     #[prost(uint32, tag = "52")]
     weight_shift: u32,
+    #[prost(string, tag = "80")]
+    zone: String,
+    #[prost(string, tag = "81")]
+    rack: String,
     #[prost(bool, tag = "53")]
     is_bypassed: bool,
     /// Always true. Only release 0.1.1 reads it.
@@ -196,6 +200,8 @@ impl Announcement {
                 .collect(),
             is_overloaded: info.measured_load.is_some_and(|load| load.is_overloaded),
             weight_shift: info.weight_shift.into(),
+            zone: info.location.zone.clone(),
+            rack: info.location.rack.clone(),
             is_bypassed: info.is_bypassed,
             reads_bypass: true,
             service_idle_millis: (info.service_idle_duration)
@@ -260,6 +266,10 @@ impl Announcement {
                     is_overloaded: self.is_overloaded,
                 }),
                 _ => None,
+            },
+            location: crate::Location {
+                zone: self.zone.clone(),
+                rack: self.rack.clone(),
             },
             weight_shift: self.weight_shift.try_into().unwrap_or(u8::MAX),
             is_bypassed: self.is_bypassed,

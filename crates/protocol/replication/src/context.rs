@@ -31,6 +31,9 @@ pub trait Host: PeerOutput + ControlOutput {
     /// Opens the log if it is closed, and has every connection written to it whole.
     fn start_enrollment(&mut self);
 
+    /// While it is set, new connections wait for [`Self::write_entry`] to enroll them, and so for no standby.
+    fn set_enrollment_paused(&mut self, is_paused: bool);
+
     /// Whether every connection has been written since [`Self::start_enrollment`].
     fn is_enrollment_complete(&self) -> bool;
 
@@ -48,8 +51,9 @@ pub trait Host: PeerOutput + ControlOutput {
     fn close_log(&mut self);
 
     /// Silently discards every connection in the log and its output, and starts a new session term.
-    /// `successor` may have those connections.
-    fn abandon_log(&mut self, successor: Option<WorkerId>);
+    /// `successor` may have those connections. It has no entry from `first_missed_entry` on, so the
+    /// connections that only those have enrolled stay.
+    fn abandon_log(&mut self, successor: Option<WorkerId>, first_missed_entry: Option<u64>);
 
     /// An empty store.
     fn create_store(&mut self) -> Self::Store;

@@ -89,7 +89,8 @@ pub(crate) struct Notice {
     pub stream_id: u128,
     /// Another process of that node cannot know what became of the replica.
     pub standby: Incarnation,
-    pub has_taken_over: bool,
+    /// The index of the last item with which the replica has taken over, or `None` if it has left.
+    pub takeover_index: Option<u64>,
 }
 
 impl Notice {
@@ -98,7 +99,7 @@ impl Notice {
         Some(Self {
             stream_id: plaintext.try_get_u128().ok()?,
             standby: Incarnation(plaintext.try_get_u64().ok()?),
-            has_taken_over: plaintext.try_get_u8().ok()? != 0,
+            takeover_index: plaintext.try_get_u64().ok(),
         })
     }
 }
@@ -108,6 +109,8 @@ impl Payload for Notice {
         buffer.put_u8(NOTICE_TYPE);
         buffer.put_u128(self.stream_id);
         buffer.put_u64(self.standby.0);
-        buffer.put_u8(self.has_taken_over.into());
+        self.takeover_index
+            .iter()
+            .for_each(|index| buffer.put_u64(*index));
     }
 }

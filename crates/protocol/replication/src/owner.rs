@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_peer::{Priority, RetryTimer, StreamAck};
-use quic_handoff_routing::Endpoint;
+use quic_handoff_routing::{Endpoint, Incarnation, MemberTable};
 use quic_handoff_types::{Instant, SecretBytes, WorkerId, timing};
 
 use crate::context::{Context, HandoffEvent, Host, Partners};
@@ -47,6 +47,7 @@ enum Copy {
 struct Replica {
     id: ReplicaId,
     standby: WorkerProcess,
+    endpoint: Endpoint,
     sender: LogSender,
     copy: Copy,
 }
@@ -104,11 +105,11 @@ impl Owner {
             return;
         };
         let Replica { id, standby, .. } = self.replicas[position];
-        if notice.has_taken_over {
+        if let Some(last_index) = notice.takeover_index {
             tracing::warn!(standby = %standby.id, "the standby has taken over this worker's connections");
             let silence = self.pauses.get_peak(context.now).max(MIN_OWNER_TIMEOUT);
             self.pauses.record_silence(context.now, 2 * silence);
-            self.resign(context, Some(standby.id));
+            self.resign(context, Some(standby.id), last_index);
         } else {
             self.machine.handle_departure(id);
             self.remove_replica(context, position, true);
@@ -268,27 +269,32 @@ impl Owner {
             let silence = replica.sender.measure_silence(context.running_time);
             let overrun = (silence.checked_sub(timeout)).max(lag.checked_sub(timeout + MAX_LAG));
             if self.machine.may_take_over(replica.id) {
-                blocking = blocking.max(overrun.map(|overrun| (overrun, replica.standby)));
+                blocking = blocking.max(overrun.map(|overrun| (overrun, replica.id)));
             } else if overrun >= Some(REMOVAL_DELAY) || !self.is_partner(replica) {
                 self.remove_replica(context, position, overrun.is_some());
             }
         }
         let contested = self.machine.get_contested_ballot();
         (self.vote_request).take_if(|(request, _)| Some(request.ballot) != contested);
-        if let Some((overrun, standby)) = blocking {
+        // If both partners are lost, new connections are better off outside the log.
+        let is_stalled = blocking.is_some_and(|(overrun, _)| overrun >= REMOVAL_DELAY);
+        context.host.set_enrollment_paused(is_stalled);
+        if let Some((overrun, id)) = blocking
+            && let Some(replica) = self.replicas.iter().find(|it| it.id == id)
+        {
             let members = context.host.members();
-            let is_unanswerable = members.is_proven_dead(standby.incarnation)
-                && contested.is_some_and(|it| members.is_proven_dead(it.witness.incarnation));
+            let is_unanswerable = has_ended(members, replica.endpoint)
+                && contested.is_some_and(|it| has_ended(members, it.witness));
             let max_overrun = match self.has_lost_ballot() || is_unanswerable {
                 true => LOSER_TIMEOUT,
                 false => ISOLATION_TIMEOUT,
             };
             if overrun >= max_overrun {
                 tracing::error!(
-                    standby = %standby.id,
+                    standby = %replica.standby.id,
                     "discarding this worker's protected connections, because their silent standby may have taken over"
                 );
-                return self.resign(context, None);
+                return self.resign(context, None, u64::MAX);
             }
             self.request_vote(context);
         }
@@ -321,9 +327,18 @@ impl Owner {
         }
     }
 
-    fn resign(&mut self, context: &mut Context<'_, impl Host>, successor: Option<WorkerId>) {
+    /// Gives up the connections that a standby may have, which has no item after `last_index`.
+    fn resign(
+        &mut self,
+        context: &mut Context<'_, impl Host>,
+        successor: Option<WorkerId>,
+        last_index: u64,
+    ) {
+        let missed = self.entries.iter().find(|(index, _)| *index > last_index);
         *context.host.handoff_gate() = HandoffGate::default();
-        context.host.abandon_log(successor);
+        context
+            .host
+            .abandon_log(successor, missed.map(|(_, number)| *number));
         context.host.report_handoff_event(HandoffEvent::Replaced);
         context.statistics.resignations += 1;
         self.machine.resign();
@@ -375,10 +390,13 @@ impl Owner {
         let invitation = self.partners.standbys.iter().find_map(|standby| {
             let retry_time = self.failures.get(&standby.id).map(|it| it.0);
             (retry_time <= Some(context.now)).then_some(())?;
-            self.select_witness(context, *standby)?;
-            Some((*standby, context.channel.get_peer(standby.id)?))
+            self.select_witness(context, &[standby.incarnation])?;
+            let endpoint = context.find_address(standby.id)?.endpoint;
+            (endpoint.incarnation == standby.incarnation).then_some(())?;
+            Some((*standby, endpoint, context.channel.get_peer(standby.id)?))
         });
-        let (Some((standby, peer)), Some(address)) = (invitation, context.get_address()) else {
+        let (Some((standby, endpoint, peer)), Some(address)) = (invitation, context.get_address())
+        else {
             return;
         };
         let (id, index) = (self.machine.add_replica(), self.machine.last_index());
@@ -396,21 +414,21 @@ impl Owner {
         self.replicas.push(Replica {
             id,
             standby,
+            endpoint,
             sender,
             copy: Copy::Invited,
         });
     }
 
-    /// The best witness that does not fail together with `standby`.
+    /// The best witness that is none of the processes `standbys`.
     fn select_witness(
         &self,
         context: &Context<'_, impl Host>,
-        standby: WorkerProcess,
+        standbys: &[Incarnation],
     ) -> Option<Endpoint> {
         let members = context.host.members();
-        self.partners.witnesses.iter().copied().find(|witness| {
-            witness.incarnation != standby.incarnation
-                && !members.is_proven_dead(witness.incarnation)
+        (self.partners.witnesses.iter().copied()).find(|it| {
+            !standbys.contains(&it.incarnation) && !members.is_proven_dead(it.incarnation)
         })
     }
 
@@ -443,26 +461,38 @@ impl Owner {
         let eligible = match current.eligible[..] {
             [] => {
                 let replica = candidates.next()?;
-                let witness = self.select_witness(context, replica.standby)?;
+                let witness = self.select_witness(context, &[replica.standby.incarnation])?;
                 return Some((vec![replica.id], Some(witness)));
             }
             [id] => self.replicas.iter().find(|it| it.id == id)?,
             [.., newest] => return Some((vec![newest], None)),
         };
-        let witness = self.select_witness(context, eligible.standby);
-        // Without a witness, the loss of the standby would stop the owner too.
-        if witness.is_none() || self.partners.standbys.is_empty() {
-            return Some((Vec::new(), None));
-        }
-        if witness != current.ballot.map(|it| it.witness) || self.has_lost_ballot() {
-            return Some((vec![eligible.id], witness));
-        }
         let successor = candidates.find(|it| {
             let acknowledged_index = self.machine.get_acknowledged_index(it.id);
             matches!(it.copy, Copy::Whole(index) if acknowledged_index >= Some(index))
-        })?;
-        (!self.is_partner(eligible)).then(|| (vec![eligible.id, successor.id], None))
+                && !self.is_partner(eligible)
+        });
+        let standbys = [eligible, successor.unwrap_or(eligible)];
+        let witness = self.select_witness(context, &standbys.map(|it| it.standby.incarnation));
+        // Without a witness, the loss of a standby would stop the owner too. If only the two standbys
+        // could be each other's witness, the old one must therefore go first.
+        if witness.is_none() || self.partners.standbys.is_empty() {
+            Some((Vec::new(), None))
+        } else if witness != current.ballot.map(|it| it.witness) || self.has_lost_ballot() {
+            Some((vec![eligible.id], witness))
+        } else {
+            successor.map(|successor| (vec![eligible.id, successor.id], None))
+        }
     }
+}
+
+/// Whether `process` is proven dead, or another process has its address.
+fn has_ended(members: &MemberTable, process: Endpoint) -> bool {
+    let nodes = members.nodes().iter().map(|it| it.endpoint);
+    let routers = members.router_entries().iter().map(|it| it.endpoint);
+    let mut neighbors = (nodes.chain(routers)).filter(|it| it.site_address == process.site_address);
+    members.is_proven_dead(process.incarnation)
+        || neighbors.clone().next().is_some() && neighbors.all(|it| it != process)
 }
 
 /// Sends the handoff messages that wait for the items up to `index`.

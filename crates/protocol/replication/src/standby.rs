@@ -157,7 +157,12 @@ impl<Store> Standby<Store> {
         tracing::warn!(owner = %owner.id, "taking over the connections of a silent worker");
         context.statistics.promotions += 1;
         let stream_id = build_stream_id(owner.incarnation, id);
-        send_notice(context, peer, stream_id, ReplicaState::Promoted);
+        send_notice(
+            context,
+            peer,
+            stream_id,
+            self.machines[&owner].get_state(id),
+        );
         let start = log.start.expect("an eligible replica has started");
         let fence = Fence {
             owner,
@@ -338,12 +343,15 @@ fn send_notice<H: Host>(
     stream_id: u128,
     state: ReplicaState,
 ) {
-    if matches!(state, ReplicaState::Departed | ReplicaState::Promoted) {
-        let notice = Notice {
-            stream_id,
-            standby: context.local.incarnation,
-            has_taken_over: state == ReplicaState::Promoted,
-        };
-        (context.channel).send(peer, Route::Direct, &notice, context.host);
-    }
+    let takeover_index = match state {
+        ReplicaState::Unknown | ReplicaState::Following => return,
+        ReplicaState::Departed => None,
+        ReplicaState::Promoted(index) => Some(index),
+    };
+    let notice = Notice {
+        stream_id,
+        standby: context.local.incarnation,
+        takeover_index,
+    };
+    (context.channel).send(peer, Route::Direct, &notice, context.host);
 }

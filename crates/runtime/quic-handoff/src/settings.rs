@@ -157,6 +157,7 @@ impl Settings {
                         config::ReplyMode::Relay => Vec::new(),
                     },
                     forwarder_macs: config.fast_path.enabled.then(Vec::new),
+                    location: quic_handoff_membership::Location::from_labels(&config.labels),
                     ..MemberInfo::new(Role::Node(config.server_id), endpoint)
                 },
                 seeds: config.site.resolve_seeds()?,

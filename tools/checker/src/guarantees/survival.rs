@@ -16,6 +16,9 @@ const MIN_FATAL_OUTAGE_US: u64 = 2_000_000;
 /// After an outage, members exchange heartbeats and routers apply the change within this time.
 const RECOVERY_US: u64 = 500_000;
 
+/// After a failure, replicated connections are protected again within this time.
+const PROTECTION_US: u64 = 1_000_000;
+
 /// The most connections that one source may have in doubt with one target.
 const MAX_IN_DOUBT_COUNT: u64 = 128;
 const MAX_IN_DOUBT_COUNT_WITH_SLOW_TARGET: u64 = 512;
@@ -130,6 +133,9 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         }
         // A handshake moves, so it can also be in doubt.
     }
+    if (faults.clone()).any(|it| find_failed_node(it).is_some() && is_second_failure(run, it)) {
+        return Some(LossCause::OwnerFault);
+    }
     faults
         .filter(|fault| {
             matches!(fault.kind, FaultKind::Crash(_))
@@ -137,6 +143,24 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         })
         .filter_map(|fault| explain_loss_by_fault(run, connection, fault))
         .min_by_key(|&cause| cause as u8)
+}
+
+/// Whether `fault` hit a node while another member was failing, or before protection had returned. That
+/// node may have held the only copy or the vote of any connection, which the wire does not show.
+pub(super) fn is_second_failure(run: &Run, fault: &Fault) -> bool {
+    let (FaultKind::Crash(server_id) | FaultKind::Outage(server_id)) = fault.kind else {
+        return false;
+    };
+    let overlaps = |other: &Fault| {
+        let is_other_member = match other.kind {
+            FaultKind::Crash(other_id) | FaultKind::Outage(other_id) => other_id != server_id,
+            kind => kind == FaultKind::Router,
+        };
+        is_other_member
+            && other.start_us <= fault.start_us + PROTECTION_US
+            && fault.start_us <= other.end_us + PROTECTION_US
+    };
+    run.has_replication && run.faults.iter().any(overlaps)
 }
 
 /// Whether a fault of the process that held the connection's unread input, or of its path to a

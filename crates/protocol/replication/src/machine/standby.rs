@@ -13,8 +13,8 @@ pub enum ReplicaState {
     Following,
     /// It has not taken over, and never will.
     Departed,
-    /// It has taken over, or a later one has.
-    Promoted,
+    /// It has taken over with the items up to this index, or a later one has.
+    Promoted(u64),
 }
 
 /// One standby worker's replicas of one owner worker, of which only the latest can be live.
@@ -23,6 +23,8 @@ pub struct StandbyMachine {
     /// No replica up to this one starts again.
     latest: ReplicaId,
     promoted: ReplicaId,
+    /// The index of that replica's last item.
+    promoted_index: u64,
     /// The index of the latest replica's last item, unless it has ended.
     last_index: Option<u64>,
     ballot: Option<Ballot>,
@@ -32,7 +34,7 @@ impl StandbyMachine {
     /// The state of `replica`.
     pub fn get_state(&self, replica: ReplicaId) -> ReplicaState {
         if replica <= self.promoted && !Mutation::ReportTakeoverAsDeparture.is_active() {
-            ReplicaState::Promoted
+            ReplicaState::Promoted(self.promoted_index)
         } else if replica > self.latest {
             ReplicaState::Unknown
         } else if replica == self.latest && self.last_index.is_some() {
@@ -95,7 +97,8 @@ impl StandbyMachine {
         }
         self.ballot = None;
         if !Mutation::AcknowledgeAfterTakeover.is_active() {
-            (self.promoted, self.last_index) = (replica, None);
+            self.promoted = replica;
+            self.promoted_index = self.last_index.take().unwrap_or(u64::MAX);
         }
         true
     }

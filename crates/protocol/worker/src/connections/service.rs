@@ -419,7 +419,7 @@ impl<A: Application> Core<A> {
             log: &mut self.log,
             is_stateless: false,
         });
-        (self.log).add_unit(now, metadata.key, &mut metadata.protection);
+        (self.log).add_local_unit(now, metadata.key, &mut metadata.protection);
         self.table
             .replace_session(slot, ApplicationSession::Established(state));
         self.counters.accepted_connections += 1;

@@ -32,6 +32,8 @@ struct Takeover {
 
 #[derive(Default)]
 pub(crate) struct Enrollment {
+    /// Whether new units are queued too, because the log commits nothing.
+    pub(crate) is_paused: bool,
     queue: VecDeque<ConnectionKey>,
     /// The units that cannot be written again before their handoff ends.
     blocked_keys: FxHashSet<ConnectionKey>,

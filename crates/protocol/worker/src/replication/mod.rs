@@ -113,8 +113,12 @@ impl Log {
 
     /// Makes the next entry start a replica of `key`, and holds the unit's output until its commit.
     pub(crate) fn protect(&mut self, key: ConnectionKey, protection: &mut Option<Box<Protection>>) {
-        self.protected_count += usize::from(protection.is_none());
+        let is_new = protection.is_none();
         let protection = protection.get_or_insert_default();
+        if is_new {
+            self.protected_count += 1;
+            protection.first_entry = self.get_next_entry();
+        }
         protection.request_start();
         protection.required_entry = self.list_unit(key, protection);
     }
@@ -129,6 +133,38 @@ impl Log {
     ) {
         if self.is_open && (self.thaw_unit(key) || !self.enrollment.defer_unit(now, key)) {
             self.protect(key, protection);
+            protection.iter_mut().for_each(|it| it.first_entry = 0);
+        }
+    }
+
+    /// Like [`Self::add_unit`], for a connection that has not just arrived: a new one, or one whose handoff
+    /// was aborted.
+    #[inline]
+    pub(crate) fn add_local_unit(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        protection: &mut Option<Box<Protection>>,
+    ) {
+        if !self.is_open {
+            return;
+        }
+        if self.frozen_keys.contains(&key) || self.is_removal_pending(key) {
+            self.add_unit(now, key, protection);
+        } else if self.enrollment.is_paused {
+            self.enrollment.push_unit(now, key);
+        } else if !self.enrollment.defer_unit(now, key) {
+            self.protect(key, protection);
+        }
+    }
+
+    /// Holds the output of a handshake that has arrived until the next entry, which tells the standby of
+    /// its activation. Until then the standby could return it to its source.
+    #[inline]
+    pub(crate) fn add_handshake(&mut self, key: ConnectionKey) {
+        if self.is_open {
+            self.removals.insert(key, self.get_next_entry());
+            self.is_entry_awaited = true;
         }
     }
 

@@ -12,6 +12,9 @@ const MAX_DELTA_RATIO: usize = 4;
 pub(crate) struct Protection {
     /// The entry with the latest durable change. The unit's output waits for its commit.
     pub(crate) required_entry: EntryNumber,
+    /// The entry that has enrolled the unit. It is 0 if the unit may also run elsewhere without that entry:
+    /// after its arrival, or after a freeze with a replica.
+    pub(crate) first_entry: EntryNumber,
     /// The latest entry that has the unit, or 0.
     pub(crate) logged_entry: EntryNumber,
     /// The packet numbers in that entry, and in one that is committed.

@@ -225,7 +225,7 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         if must_rotate_ids {
             connection.rotate_connection_ids();
         }
-        self.run_connection(metadata, connection, state, held);
+        self.run_connection(metadata, connection, state, held, false);
     }
 
     /// Starts a restored connection at `epoch`, with the input that was held for `key`.
@@ -249,7 +249,7 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         metadata.cooldown_end = now + compute_cooldown(frozen_for);
         let context = &mut self.core.transport.build_context(now);
         let connection = restored.transport.activate(context, frozen_for);
-        self.run_connection(metadata, connection, restored.state, held);
+        self.run_connection(metadata, connection, restored.state, held, true);
     }
 
     /// Runs a connection that was suspended. Its held packets come before any timer.
@@ -259,6 +259,7 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         mut connection: Box<Connection>,
         state: Option<A::State>,
         held: HeldPackets,
+        is_restored: bool,
     ) {
         let now = self.now;
         let session = match (state, connection.initial_destination_id()) {
@@ -266,8 +267,16 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
             (None, Some(initial_id)) => ApplicationSession::Handshaking { initial_id },
             (None, None) => ApplicationSession::Closed,
         };
-        if matches!(session, ApplicationSession::Established(_)) {
-            (self.core.log).add_unit(now, metadata.key, &mut metadata.protection);
+        let (log, key) = (&mut self.core.log, metadata.key);
+        match (&session, is_restored) {
+            (ApplicationSession::Established(_), true) => {
+                log.add_unit(now, key, &mut metadata.protection)
+            }
+            (ApplicationSession::Established(_), false) => {
+                log.add_local_unit(now, key, &mut metadata.protection)
+            }
+            (_, true) => log.add_handshake(key),
+            (_, false) => {}
         }
         if !self.admission.is_accepting {
             connection

@@ -147,6 +147,10 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         self.worker.open_log();
     }
 
+    fn set_enrollment_paused(&mut self, is_paused: bool) {
+        self.worker.core.log.enrollment.is_paused = is_paused;
+    }
+
     fn is_enrollment_complete(&self) -> bool {
         self.worker.core.log.enrollment.is_complete()
     }
@@ -170,12 +174,13 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         self.worker.close_log();
     }
 
-    fn abandon_log(&mut self, successor: Option<WorkerId>) {
+    fn abandon_log(&mut self, successor: Option<WorkerId>, first_missed_entry: Option<u64>) {
         let (now, worker) = (self.worker.now, &mut self.worker);
         // The replies that are queued belong to the term that the routers fence.
         worker.core.egress.start_term(now, worker.output);
         worker.core.transport.issuer.0.start_generation();
-        let keys = worker.abandon_log();
+        let keys =
+            worker.abandon_log(first_missed_entry.unwrap_or(worker.core.log.get_next_entry()));
         for (key, owner) in keys.into_iter().zip(successor.into_iter().cycle()) {
             let redirect = Redirect {
                 owner,

@@ -271,6 +271,7 @@ pub(super) fn create_membership(
             capacity: endpoint.worker_count.into(),
             keyring_fingerprints: keyrings.fingerprints,
             service_addresses: config.service.addresses.clone(),
+            location: quic_handoff_membership::Location::from_labels(&config.labels),
             ..MemberInfo::new(Role::Router, endpoint)
         },
         seeds: config.site.resolve_seeds()?,
