@@ -19,8 +19,8 @@ pub mod protocol;
 
 pub use application::{Gateway, GatewayFactory, HttpProxy};
 pub use config::{
-    AuthorizationSettings, BackendRange, ConnectorConfig, ConnectorEntry, GatewaySettings,
-    HttpRoute, Route,
+    AuthorizationSettings, BackendRange, ConnectorConfig, ConnectorEntry, DynamicConnectors,
+    GatewaySettings, HttpRoute, Route,
 };
 
 /// The ALPN protocol of a local gateway site.

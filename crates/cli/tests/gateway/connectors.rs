@@ -2,12 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use quic_handoff_cluster::Member;
 use quic_handoff_config::{Role, save_config};
 use quic_handoff_gateway::connector::{ConnectorRequest, ConnectorState, call_connector};
 use quic_handoff_gateway::protocol::ErrorCode;
-use quic_handoff_gateway::{AuthorizationSettings, ConnectorConfig};
+use quic_handoff_gateway::{AuthorizationSettings, ConnectorConfig, DynamicConnectors};
 use serde_json::{Value, json};
 
 use crate::callback::Callback;
@@ -33,6 +34,43 @@ async fn start_second_connector(site: &mut GatewaySite) -> (Member, SocketAddr, 
     let mut member = Member::new(BINARY.as_ref(), "connector", path);
     member.start().unwrap();
     (member, address, Backend::bind(backend_address).await)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn callback_names_a_connector_that_no_node_lists() {
+    let callback = Callback::start();
+    let mut site = GatewaySite::start_with(|_, settings| {
+        (settings.route, settings.connectors) = (None, Vec::new());
+        settings.dynamic_connectors = Some(DynamicConnectors {
+            networks: vec!["127.0.0.0/30".parse().unwrap()],
+            allowed_backends: vec!["127.0.0.1:1024-65535".to_owned().try_into().unwrap()],
+        });
+        settings.authorization = Some(AuthorizationSettings {
+            url: format!("http://{}/authorize", callback.address()),
+            ca_certificate: None,
+            timeout: Duration::from_secs(60),
+            max_first_message_size: 0,
+        });
+    });
+    let (_member, address, backend) = start_second_connector(&mut site).await;
+    let backend_address = backend.listener.local_addr().unwrap().to_string();
+    for (connector, backend) in [
+        (format!("127.0.0.9:{}", address.port()), &*backend_address),
+        (address.to_string(), "127.0.0.1:22"),
+    ] {
+        let client = site.connect_client().await;
+        callback.answer_request(200, &json!({"connector": connector, "backend": backend}));
+        expect_close(&client, ErrorCode::AuthorizationFailed).await;
+    }
+    let client = site.connect_client().await;
+    callback.answer_request(
+        200,
+        &json!({"connector": address, "backend": backend_address}),
+    );
+    let (mut send, mut receive, mut socket) = backend.open_stream(&client).await;
+    site.move_connection();
+    transfer_bytes(&mut send, &mut socket).await;
+    transfer_bytes(&mut socket, &mut receive).await;
 }
 
 pub fn reload_nodes(site: &GatewaySite) {

@@ -4,6 +4,7 @@ mod authorization;
 mod callback;
 mod closed_clients;
 mod connectors;
+mod control_socket;
 mod credentials;
 mod end_orders;
 mod failures;

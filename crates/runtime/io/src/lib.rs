@@ -7,6 +7,7 @@
 
 mod clock;
 mod descriptors;
+mod http;
 mod listeners;
 mod moderation;
 mod monitoring;
@@ -26,6 +27,7 @@ mod xdp;
 
 pub use clock::{read_clock, read_thread_cpu_time};
 pub use descriptors::{open_with_reserve, raise_open_file_limit, reserve_descriptors};
+pub use http::{HttpRequest, HttpResponse, serve_http_request};
 pub use listeners::{check_listener_address, have_overlap};
 pub use moderation::Moderator;
 pub use monitoring::{Monitored, serve_monitoring, start_monitoring_server};

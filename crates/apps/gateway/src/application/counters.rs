@@ -37,7 +37,7 @@ impl Counters {
 
     pub fn report_metrics(&self, metrics: &mut Metrics) {
         // A series that starts at 0 shows its first increase.
-        for code in ErrorCode::Rejected.to_u64()..=ErrorCode::ConnectorCordoned.to_u64() {
+        for code in ErrorCode::Rejected.to_u64()..=ErrorCode::ClosedByBackend.to_u64() {
             metrics.add_counter(
                 "closed_connections",
                 "Connections that the gateway closed, by error code",

@@ -36,12 +36,10 @@ impl Dependency {
         is_released: bool,
     ) -> Result<usize, String> {
         let name = &self.connector;
-        let named_index = (settings.find_connector(name))
-            .map(|index| links.find_or_add(name, settings.connectors[index].address));
+        let named_index =
+            (settings.resolve_connector(name)).map(|(address, _)| links.find_or_add(name, address));
         let index = match self.process {
-            None => {
-                named_index.ok_or_else(|| format!("connector {name:?} is not in connectors"))?
-            }
+            None => named_index.map_err(|error| error.to_string())?,
             Some((address, id)) => {
                 let known = links.iter().filter(|(_, it)| it.id == Some(id));
                 match known.min_by_key(|(_, endpoint)| !endpoint.is_reachable()) {

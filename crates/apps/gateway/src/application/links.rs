@@ -7,7 +7,7 @@ use quic_handoff_application::{CommitProgress, ConnectionKey, Instant, Metrics};
 
 use super::held_frames::HeldFrames;
 use crate::ConnectorEntry;
-use crate::protocol::{ConnectorId, Frame, NO_SESSION, Output};
+use crate::protocol::{ConnectorId, Frame, NO_SESSION, Output, select_worker};
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// After more pings than this since the latest echo, the node refuses handoffs. Pings do not wait
@@ -138,9 +138,7 @@ impl Links {
     /// The link that carries the session of `key`. Every node computes the same worker.
     #[inline]
     pub fn select(&self, connector: usize, key: ConnectionKey) -> LinkAddress {
-        // These bits also select the node's worker, so each worker uses few links, in large batches.
-        let position = key.to_bits() & u64::from(u32::MAX);
-        let worker = ((position * self.endpoints[connector].links.len() as u64) >> 32) as u8;
+        let worker = select_worker(key, self.endpoints[connector].links.len());
         LinkAddress { connector, worker }
     }
 

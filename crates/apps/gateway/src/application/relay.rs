@@ -16,7 +16,8 @@ use super::links::Links;
 use super::session::{GatewaySession, Sink};
 use super::{AuthorizationRequest, LinkAddress, NetworkEvent, Verdict};
 use crate::protocol::{
-    Attachment, DropReason, ErrorCode, Frame, NO_SESSION, Output, encode_http_session_info,
+    Attachment, DropReason, ErrorCode, Frame, NO_SESSION, Output, PathReport,
+    encode_http_session_info,
 };
 use crate::{GatewaySettings, Route};
 
@@ -224,9 +225,9 @@ impl Relay {
         route: &Route,
         is_from_callback: bool,
     ) -> Result<(), String> {
-        let entry = (self.settings.check_route(route, is_from_callback))
+        let address = (self.settings.check_route(route, is_from_callback))
             .map_err(|error| error.to_string())?;
-        state.connector = self.links.find_or_add(&entry.name, entry.address);
+        state.connector = self.links.find_or_add(&route.connector, address);
         if let Some(admission) = &mut state.admission {
             admission.stage = Stage::Opening(encode_session_info(connection, route));
         }
@@ -599,6 +600,17 @@ impl Relay {
                 }
             }
             Frame::Closing => state.session.is_close_confirmed = true,
+            Frame::QueryPath => {
+                connection.mark_stateless();
+                let report = postcard::to_stdvec(&PathReport::new(connection));
+                if let (Some(output), Ok(report)) = (self.get_sink(state, key), report) {
+                    output.push(key, Frame::PathReport(&report));
+                }
+            }
+            Frame::ClosedByBackend(reason) => {
+                let reason = String::from_utf8_lossy(reason);
+                self.close(connection, ErrorCode::ClosedByBackend, &reason);
+            }
             Frame::Closed(code) => {
                 let reason = ErrorCode::describe(code).unwrap_or("the connector ended the session");
                 self.counters.close_connection(connection, code, reason);

@@ -21,6 +21,8 @@ pub struct ConnectorConfig {
     pub workers: u8,
     /// Where `/metrics`, `/live` and `/ready` are served over plain HTTP.
     pub metrics_address: Option<SocketAddr>,
+    /// The absolute path of a Unix socket on which backends inspect and close sessions.
+    pub control_socket: Option<PathBuf>,
     /// The only backends that the connector opens sockets to.
     pub allowed_backends: Vec<BackendRange>,
     /// How long a session waits for a node before its backend connections are reset.
@@ -53,6 +55,7 @@ impl ConnectorConfig {
             address,
             workers: get_default_worker_count(),
             metrics_address: None,
+            control_socket: None,
             allowed_backends,
             resume_timeout: get_default_timeout(),
             credentials,
@@ -81,6 +84,12 @@ impl ConnectorConfig {
             !self.allowed_backends.is_empty(),
             "allowed_backends = [] must list at least one backend"
         );
+        if let Some(path) = &self.control_socket {
+            ensure!(
+                path.is_absolute(),
+                "control_socket = {path:?} must be an absolute path"
+            );
+        }
         validate_resume_timeout(self.resume_timeout)
     }
 }

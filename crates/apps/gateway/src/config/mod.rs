@@ -4,6 +4,7 @@ mod authorization;
 mod backend_range;
 mod connector;
 mod connector_entry;
+mod dynamic_connectors;
 mod http_route;
 
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ pub use backend_range::BackendRange;
 pub(crate) use backend_range::is_allowed;
 pub use connector::ConnectorConfig;
 pub use connector_entry::ConnectorEntry;
+pub use dynamic_connectors::DynamicConnectors;
 pub use http_route::HttpRoute;
 pub(crate) use http_route::select_route;
 
@@ -32,7 +34,10 @@ pub struct GatewaySettings {
     /// The ALPN protocols of native QUIC clients.
     pub protocols: Vec<String>,
     /// The connectors that a route can name.
+    #[serde(default)]
     pub connectors: Vec<ConnectorEntry>,
+    /// Further connectors, which the callback names by their addresses.
+    pub dynamic_connectors: Option<DynamicConnectors>,
     /// The route of every connection. Set either this or `authorization`.
     pub route: Option<Route>,
     /// The callback that decides each connection's route.
@@ -60,7 +65,7 @@ pub struct GatewaySettings {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Route {
-    /// The name of the connector.
+    /// The name of the connector, or the address of a dynamic one.
     pub connector: String,
     /// The TCP address for streams, as the connector reaches it.
     pub backend: SocketAddr,
@@ -110,6 +115,7 @@ impl GatewaySettings {
                 host: None,
                 allowed_backends: Vec::new(),
             }],
+            dynamic_connectors: None,
             authorization: None,
             http_routes: Vec::new(),
             allowed_origins: None,
@@ -149,9 +155,16 @@ impl GatewaySettings {
             self.protocols
         );
         ensure!(
-            !self.connectors.is_empty(),
+            !self.connectors.is_empty() || self.dynamic_connectors.is_some(),
             "connectors = [] must list at least one connector"
         );
+        if let Some(dynamic_connectors) = &self.dynamic_connectors {
+            (dynamic_connectors.validate()).context("dynamic_connectors is invalid")?;
+            ensure!(
+                self.authorization.is_some(),
+                "dynamic_connectors needs an authorization callback, which names them"
+            );
+        }
         for (index, entry) in self.connectors.iter().enumerate() {
             ensure!(
                 self.find_connector(&entry.name) == Some(index),
@@ -223,16 +236,25 @@ impl GatewaySettings {
         self.connectors.iter().position(|entry| entry.name == name)
     }
 
-    /// The route's connector. A route from the callback must be on the allowlist.
-    pub(crate) fn check_route(
-        &self,
-        route: &Route,
-        is_from_callback: bool,
-    ) -> Result<&ConnectorEntry> {
+    /// The address of the connector `name`, and the backends that the callback can select through it.
+    pub(crate) fn resolve_connector(&self, name: &str) -> Result<(SocketAddr, &[BackendRange])> {
+        if let Some(entry) = self.connectors.iter().find(|entry| entry.name == name) {
+            return Ok((entry.address, &entry.allowed_backends));
+        }
+        let (Some(dynamic), Ok(address)) = (&self.dynamic_connectors, name.parse()) else {
+            bail!("connector {name:?} is not in connectors");
+        };
+        ensure!(
+            dynamic.contains(address),
+            "connector {address} is not in dynamic_connectors.networks"
+        );
+        Ok((address, &dynamic.allowed_backends))
+    }
+
+    /// The address of the route's connector. A route from the callback must be on the allowlist.
+    pub(crate) fn check_route(&self, route: &Route, is_from_callback: bool) -> Result<SocketAddr> {
         let name = &route.connector;
-        let index = self
-            .find_connector(name)
-            .with_context(|| format!("connector {name:?} is not in connectors"))?;
+        let (address, allowed_backends) = self.resolve_connector(name)?;
         let player_id_length = route.player_id.as_ref().map_or(0, String::len);
         ensure!(
             player_id_length <= 255,
@@ -241,12 +263,12 @@ impl GatewaySettings {
         if is_from_callback {
             for backend in [route.backend].into_iter().chain(route.datagram_backend) {
                 ensure!(
-                    is_allowed(&self.connectors[index].allowed_backends, backend),
+                    is_allowed(allowed_backends, backend),
                     "backend {backend} is not in the allowed_backends of connector {name:?}"
                 );
             }
         }
-        Ok(&self.connectors[index])
+        Ok(address)
     }
 }
 

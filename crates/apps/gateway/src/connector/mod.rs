@@ -3,6 +3,7 @@
 mod admin;
 mod backend;
 mod channel;
+mod control_socket;
 mod copies;
 mod descriptors;
 mod downlink;
@@ -17,6 +18,7 @@ mod ports;
 mod process;
 mod proxy;
 mod session;
+mod session_control;
 mod shared;
 mod spare_ports;
 mod state;
@@ -47,6 +49,7 @@ use self::http::{HttpSessions, get_connection_number};
 use self::linger::{Lingering, MAX_LINGERING_COUNT};
 use self::origins::{Origin, Origins};
 use self::session::BackendSession;
+use self::session_control::PathQueries;
 use crate::BackendRange;
 use crate::config::is_allowed;
 use crate::link::READ_BUFFER_SIZE;
@@ -184,6 +187,7 @@ pub struct Connector<B: Backend> {
     lingering: Lingering,
     barriers: Barriers,
     origins: Origins,
+    path_queries: PathQueries,
     is_cordoned: bool,
     drops: DropCounts,
     refused_count: u64,
@@ -214,6 +218,7 @@ impl<B: Backend> Connector<B> {
             lingering: Lingering::default(),
             barriers: Barriers::default(),
             origins: Origins::default(),
+            path_queries: PathQueries::default(),
             is_cordoned: false,
             drops: DropCounts::default(),
             refused_count: 0,
@@ -320,6 +325,7 @@ impl<B: Backend> Connector<B> {
                 let attached = get_attached(&mut self.outputs, &session.fence);
                 return downlink.send_datagram(key, (payload, true), attached, &mut self.drops);
             }
+            Frame::PathReport(report) => return self.path_queries.handle_report(key, report),
             Frame::BarrierReached => return self.end_barrier(key, link),
             Frame::Open(claim, _) | Frame::Attach(claim, _)
                 if !session.fence.attach(claim, link) =>

@@ -15,6 +15,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use socket2::SockRef;
 
+use super::control_socket::ControlSocket;
 use super::descriptors::{DescriptorBudget, get_descriptor_limit};
 use super::handover::Takeover;
 use super::ports::PortQuarantine;
@@ -73,6 +74,7 @@ fn run_process(config: &ConnectorConfig, start: Start) -> Result<()> {
 pub struct RunningConnector {
     shared: Arc<Shared>,
     servers: Vec<TcpServer>,
+    control_socket: Option<ControlSocket>,
     handover_listener: Arc<UnixListener>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -115,12 +117,15 @@ impl RunningConnector {
 
         let budget = Arc::new(DescriptorBudget::new(config.workers));
         budget.check_start()?;
+        let is_takeover = matches!(start, Start::Takeover { .. });
+        let bind_control_socket = |path| ControlSocket::bind(path, is_takeover);
+        let control_socket =
+            (config.control_socket.as_deref().map(bind_control_socket)).transpose()?;
         let (mut takeover, ports) = match start {
             Start::Takeover { inherits_log } => Takeover::request(config, inherits_log)
                 .map(|(takeover, ports)| (Some(takeover), ports))?,
             Start::Fresh => (None, Ports::bind(config)?),
         };
-        let is_takeover = takeover.is_some();
         let mut channels = (takeover.iter_mut()).flat_map(|it| it.channels.drain(..));
         let quarantine = Arc::new(PortQuarantine::open(config, is_takeover));
         let backend_ranges = config.allowed_backends.iter().map(|it| it.get_ports());
@@ -154,6 +159,7 @@ impl RunningConnector {
         let mut connector = Self {
             shared,
             servers: Vec::new(),
+            control_socket,
             handover_listener: Arc::new(handover_listener),
             threads,
         };
@@ -210,7 +216,7 @@ impl RunningConnector {
         Builder::new()
             .name("handover".into())
             .spawn(serve_handovers)?;
-        Ok(())
+        (self.control_socket.iter()).try_for_each(|socket| socket.serve(&self.shared))
     }
 }
 

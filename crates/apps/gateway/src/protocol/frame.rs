@@ -1,7 +1,7 @@
 use bytes::{Buf, BufMut};
 use quic_handoff_application::ConnectionKey;
 
-use super::Attachment;
+use super::{Attachment, ErrorCode};
 
 /// The key in frames that belong to no session.
 pub const NO_SESSION: ConnectionKey = ConnectionKey::from_bits(0);
@@ -82,6 +82,13 @@ pub enum Frame<'a> {
     /// Either side, in a probe's packet: the bytes a second that arrive by UDP, and the percentage of
     /// packets that are lost.
     Congestion(u64, u64),
+    /// Connector: the backend ends the session, with this reason, which is not empty. Release 0.1.1
+    /// reads it as [`Closed`](Self::Closed) with [`ErrorCode::ClosedByBackend`].
+    ClosedByBackend(&'a [u8]),
+    /// Connector: asks for a [`PathReport`](Self::PathReport).
+    QueryPath,
+    /// Node: a [`PathReport`](super::PathReport) in postcard format.
+    PathReport(&'a [u8]),
 }
 
 impl<'a> Frame<'a> {
@@ -128,6 +135,9 @@ impl<'a> Frame<'a> {
             Self::Origin(worker, instance) => put(23, &[worker, instance], &[]),
             Self::NextOwner(worker) => put(24, &[worker], &[]),
             Self::Congestion(rate, loss_percent) => put(25, &[rate, loss_percent], &[]),
+            Self::ClosedByBackend(reason) => put(6, &[ErrorCode::ClosedByBackend.to_u64()], reason),
+            Self::QueryPath => put(30, &[], &[]),
+            Self::PathReport(report) => put(31, &[], report),
         }
     }
 
@@ -151,7 +161,10 @@ impl<'a> Frame<'a> {
             2 => Self::Opened,
             4 => Self::Detach,
             5 => Self::Close,
-            6 => Self::Closed(get()?),
+            6 => match (get()?, bytes) {
+                (code, []) => Self::Closed(code),
+                (_, reason) => Self::ClosedByBackend(reason),
+            },
             7 => Self::OpenChannel(get()?, get()?),
             8 | 9 => Self::Data(
                 get()?,
@@ -178,6 +191,8 @@ impl<'a> Frame<'a> {
             23 => Self::Origin(get()?, get()?),
             24 => Self::NextOwner(get()?),
             25 => Self::Congestion(get()?, get()?),
+            30 => Self::QueryPath,
+            31 => Self::PathReport(bytes),
             _ => return None,
         };
         Some((key, frame))

@@ -14,6 +14,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use quic_handoff_application::{Connection, ConnectionKey};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use datagrams::{DatagramQueue, DropCounts, DropReason};
@@ -68,6 +69,45 @@ pub struct ClientInfo {
     pub server_name: Option<String>,
 }
 
+/// The current path of a client, as its node sees it. The connector's `control_socket` returns it as JSON.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PathReport {
+    /// The client's address, which a NAT or a change of network can replace.
+    pub client_address: SocketAddr,
+    /// The smoothed round-trip time between the client and the node.
+    pub round_trip_time_us: u64,
+    /// The mean deviation of its samples.
+    pub round_trip_variation_us: u64,
+    /// The packets that the client had to acknowledge.
+    pub sent_packets: u64,
+    /// Those of them that were declared lost.
+    pub lost_packets: u64,
+    /// The node.
+    pub server_id: u16,
+}
+
+impl PathReport {
+    pub(crate) fn new(connection: &dyn Connection) -> Self {
+        let statistics = connection.path_statistics();
+        Self {
+            client_address: connection.client_address(),
+            round_trip_time_us: statistics.round_trip_time.as_micros() as u64,
+            round_trip_variation_us: statistics.round_trip_variation.as_micros() as u64,
+            sent_packets: statistics.sent_packet_count,
+            lost_packets: statistics.lost_packet_count,
+            server_id: connection.server_id().0,
+        }
+    }
+}
+
+/// The index of the connector's worker that has the session `key`.
+#[inline]
+pub(crate) fn select_worker(key: ConnectionKey, worker_count: usize) -> u8 {
+    // These bits also select the node's worker, so each worker uses few links, in large batches.
+    let position = key.to_bits() & u64::from(u32::MAX);
+    ((position * worker_count as u64) >> 32) as u8
+}
+
 /// The application error codes with which the gateway ends a stream or a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(u16)]
@@ -86,6 +126,8 @@ pub enum ErrorCode {
     BackendNotAllowed = 0x4706,
     /// Connection: the connector is cordoned, so it opens no new session.
     ConnectorCordoned = 0x4707,
+    /// Connection: the backend has closed it through the connector's `control_socket`.
+    ClosedByBackend = 0x4708,
     /// Stream: the TCP connection to the backend could not be opened.
     BackendUnreachable = 0x4711,
     /// Stream: the TCP connection was reset or failed.
@@ -114,6 +156,7 @@ impl ErrorCode {
                 "the connector does not allow the backend",
             ),
             (ConnectorCordoned, "the connector is cordoned"),
+            (ClosedByBackend, "the backend closed the session"),
             (BackendUnreachable, "the backend is unreachable"),
             (BackendReset, "the backend reset the connection"),
             (BackendClosed, "the backend closed its socket"),

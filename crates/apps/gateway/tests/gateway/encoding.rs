@@ -42,6 +42,12 @@ fn frames_have_the_documented_encoding_and_only_datagrams_are_unreliable() {
         (Frame::Detach, encode_frame(4, &[], b"")),
         (Frame::Close, encode_frame(5, &[], b"")),
         (Frame::Closed(1), encode_frame(6, &[1], b"")),
+        (
+            Frame::ClosedByBackend(b"x"),
+            encode_frame(6, &[0x4708], b"x"),
+        ),
+        (Frame::QueryPath, encode_frame(30, &[], b"")),
+        (Frame::PathReport(b"x"), encode_frame(31, &[], b"x")),
         (Frame::OpenChannel(1, 2), encode_frame(7, &[1, 2], b"")),
         (Frame::Data(1, data), encode_frame(8, &[1, 2, 3], b"x")),
         (

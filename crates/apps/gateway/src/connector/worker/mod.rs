@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::net::{Shutdown, TcpStream, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use crossbeam_channel::{Receiver, Sender};
 use quic_handoff_application::{ConnectionKey, Instant, Metrics};
@@ -25,6 +25,7 @@ use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
 use super::descriptors::DescriptorBudget;
 use super::ports::PortQuarantine;
+use super::session_control::{SessionReply, SessionRequest};
 use super::stream_ports::StreamPorts;
 use super::{Connector, CopyProgress, LinkId, Readiness};
 use crate::ConnectorConfig;
@@ -51,6 +52,7 @@ const MIN_PACKET_OVERHEAD: usize = 512;
 pub(super) enum Message {
     Link(Box<Link>),
     SetCordoned(bool),
+    ControlSession(ConnectionKey, SessionRequest, Weak<Sender<SessionReply>>),
     ReportMetrics(Sender<Metrics>),
     /// Send copies of the backend sockets and of their buffers, and go on serving.
     SendSockets(Arc<UnixStream>),
@@ -204,6 +206,9 @@ impl Worker {
                     Err(error) => tracing::warn!(%error, "cannot register a link"),
                 },
                 Message::SetCordoned(is_cordoned) => self.connector.set_cordoned(is_cordoned),
+                Message::ControlSession(key, request, sender) => {
+                    self.connector.handle_session_request(key, &request, sender);
+                }
                 Message::ReportMetrics(reply) => {
                     let mut metrics = Metrics::default();
                     self.connector.report_metrics(&mut metrics);
