@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_routing::{Endpoint, Incarnation, MemberTable};
-use quic_handoff_types::{Instant, ServerId};
+use quic_handoff_types::{Instant, ReplyMode, ServerId};
 use quic_handoff_worker_messages::Usage;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -85,6 +85,8 @@ pub(crate) struct Links {
     keys: BTreeMap<ServerId, (Incarnation, Instant)>,
     /// The peers whose latest key is that of a process with replication.
     replicating_peers: BTreeSet<ServerId>,
+    /// The reply mode of each peer at its latest dial.
+    reply_modes: BTreeMap<ServerId, ReplyMode>,
     next_sweep: Instant,
     /// When a drained node next replaces keys, and the peers whose key is from after its drain.
     rekey_time: Option<Instant>,
@@ -129,6 +131,7 @@ impl Links {
             .map_err(|reason| format!("the peer link failed: {reason}"))
             .and_then(|hello| {
                 *incarnation = hello.endpoint.incarnation;
+                (self.reply_modes).extend(hello.environment.iter().map(|it| (peer, it.reply_mode)));
                 local.capabilities.check_target(&hello.capabilities)?;
                 Ok(list_mismatches(local, hello))
             });
@@ -169,6 +172,10 @@ impl Links {
     pub(crate) fn forget_dials(&mut self) {
         self.dials
             .retain(|_, (_, state)| *state == DialState::Pending);
+    }
+
+    pub(crate) fn get_reply_mode(&self, peer: ServerId) -> Option<ReplyMode> {
+        self.reply_modes.get(&peer).copied()
     }
 
     pub(crate) fn has_key(&self, peer: ServerId, incarnation: Incarnation) -> bool {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
-use quic_handoff_health::TargetReport;
+use quic_handoff_health::ArrivalStats;
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ServerId, timing};
 use quic_handoff_worker_messages::REGISTRATION_DEPENDENCY;
@@ -25,8 +25,9 @@ const DETECTION_DURATION: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(7
 /// Clients may have timed out after an outage of this part of their idle timeout.
 const FATAL_OUTAGE_FRACTION: f64 = 0.75;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Presence {
+    #[default]
     Live,
     /// It was last seen drained, so it has passed its connections on.
     Drained,
@@ -55,7 +56,7 @@ pub(crate) struct Holders {
 struct Holder {
     server_id: ServerId,
     presence: Presence,
-    report: TargetReport,
+    report: ArrivalStats,
     /// The connections and groups that it has got from other processes, and has passed on.
     inherited_counts: [u64; 2],
     passed_counts: [u64; 2],
@@ -79,7 +80,7 @@ impl Holders {
         (self.processes.entry(node.endpoint.incarnation)).or_insert(Holder {
             server_id: node.server_id,
             presence: Presence::Live,
-            report: TargetReport::default(),
+            report: ArrivalStats::default(),
             inherited_counts: [0; 2],
             passed_counts: [0; 2],
             is_uncertain: false,
@@ -90,16 +91,29 @@ impl Holders {
         })
     }
 
-    pub(crate) fn set_report(&mut self, incarnation: Incarnation, report: TargetReport) {
+    pub(crate) fn set_arrivals(&mut self, incarnation: Incarnation, report: ArrivalStats) {
         if let Some(holder) = self.processes.get_mut(&incarnation) {
             holder.report = report;
         }
     }
 
-    /// Updates each process's presence, and moves the counts of the drained ones.
-    pub(crate) fn update(&mut self, now: Instant, local_id: ServerId, table: &MemberTable) {
+    /// Updates each process's presence, and moves the counts of the drained ones. While this node
+    /// `is_isolated`, no absence counts.
+    pub(crate) fn update(
+        &mut self,
+        now: Instant,
+        local_id: ServerId,
+        table: &MemberTable,
+        is_isolated: bool,
+    ) {
         let mut departures = Vec::new();
         for (&incarnation, holder) in &mut self.processes {
+            if is_isolated && holder.absent_since.is_some() {
+                holder.absent_since = Some(now);
+                if let Presence::AbsentSince(time) = &mut holder.presence {
+                    *time = now;
+                }
+            }
             let was_drained = holder.presence == Presence::Drained;
             holder.update_presence(now, incarnation, table, self.has_dependencies);
             let counts = holder.count_held();
@@ -283,10 +297,10 @@ mod tests {
 
     /// The losses of a drain that has moved `report` to process 1, after the site has gone through
     /// `tables`, and every process has then died.
-    fn count_losses(report: TargetReport, tables: &[&[NodeEntry]]) -> (u64, bool) {
+    fn count_losses(report: ArrivalStats, tables: &[&[NodeEntry]]) -> (u64, bool) {
         let mut holders = Holders::default();
         holders.add_process(&create_node(TARGET, 1, Serving));
-        holders.set_report(Incarnation(1), report);
+        holders.set_arrivals(Incarnation(1), report);
         let mut now = Instant::default();
         for nodes in tables.iter().chain(&[&[][..], &[]]) {
             now += ABSENCE_TIMEOUT;
@@ -294,6 +308,7 @@ mod tests {
                 now,
                 ServerId(1),
                 &MemberTable::new(nodes.to_vec(), Vec::new()),
+                false,
             );
         }
         let losses = holders.count_losses();
@@ -302,9 +317,9 @@ mod tests {
 
     #[test]
     fn connections_follow_an_upgrade_in_place_to_the_new_process() {
-        let report = TargetReport {
+        let report = ArrivalStats {
             confirmed_count: 50,
-            ..TargetReport::default()
+            ..ArrivalStats::default()
         };
         let interim = |state| create_node(TARGET.toggle_interim(), 2, state);
         let tables: [&[_]; 3] = [
@@ -326,15 +341,20 @@ mod tests {
             };
             let node = create_node(TARGET, 1, Serving);
             holders.add_process(&node);
-            let report = TargetReport {
+            let report = ArrivalStats {
                 confirmed_count: 16,
                 min_idle_timeout: Some(Duration::from_secs(60)),
-                ..TargetReport::default()
+                ..ArrivalStats::default()
             };
-            holders.set_report(Incarnation(1), report);
+            holders.set_arrivals(Incarnation(1), report);
             for (time_s, nodes) in [(0, Vec::new()), (absence_s, vec![node])] {
                 let now = Instant::default() + Duration::from_secs(time_s);
-                holders.update(now, ServerId(1), &MemberTable::new(nodes, Vec::new()));
+                holders.update(
+                    now,
+                    ServerId(1),
+                    &MemberTable::new(nodes, Vec::new()),
+                    false,
+                );
             }
             assert_eq!(holders.count_losses().is_uncertain, expected);
         }

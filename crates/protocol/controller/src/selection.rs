@@ -2,6 +2,7 @@
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPlan, TimeoutAction};
 use quic_handoff_handoff::compute_spare_with_reserve;
+use quic_handoff_health::TargetState;
 use quic_handoff_membership::MemberInfo;
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, NodeLoad, ServerId};
@@ -60,7 +61,8 @@ pub(crate) fn select_targets(
             load: (node.measured_load)
                 .filter(|_| !site.is_replacement(server_id))
                 .map(add_reserve),
-            rejection_reason: (health.get_exclusion_reason(node.endpoint.incarnation))
+            rejection_reason: (site.membership.table().get_node(server_id))
+                .and_then(|entry| health.get_exclusion_reason(now, site, entry))
                 .or_else(|| find_rejection_reason(site, now, server_id, node, allows_partial)),
             is_current_target: current_targets.contains(&server_id),
         });
@@ -84,11 +86,12 @@ pub(crate) fn select_targets(
             ..create_plan(true)
         };
     }
-    let unreached: Vec<_> = site.paths.list_failures().collect();
-    for target in unreached {
-        if let Some(node) = site.membership.table().get_node(target.server_id) {
-            site.paths.request_check(now, node, Instant::default());
-        }
+    // A node that has failed is used again once it is repaired.
+    let failed_ids =
+        (site.probes.list_nodes()).filter(|&id| health.find_fault(now, site, id).is_some());
+    let table = site.membership.table();
+    for node in Vec::from_iter(failed_ids.filter_map(|id| table.get_node(id))) {
+        site.probes.request_check(now, node);
     }
     let mut ready_targets = Vec::new();
     for target in &plan.targets {
@@ -96,14 +99,16 @@ pub(crate) fn select_targets(
             continue;
         };
         (site.membership).request_heartbeat(node.endpoint.site_address);
-        site.paths.request_check(now, &node, Instant::default());
+        site.probes.request_stream(now, &node, Instant::default());
         match site
             .links
             .get_dial_state(now, node.server_id, &node.endpoint)
         {
             Some(DialState::Ready | DialState::Unusable { .. })
-                if site.paths.is_reached(node.server_id, Instant::default())
-                    && site.paths.is_loss_acceptable(node.server_id) =>
+                if !matches!(
+                    health.get_state(now, site, &node),
+                    TargetState::Unverified | TargetState::Suspect | TargetState::Failed(_)
+                ) =>
             {
                 ready_targets.push(node.server_id)
             }
@@ -137,6 +142,6 @@ fn find_rejection_reason(
     {
         Some(reason.clone())
     } else {
-        site.paths.describe_failure(server_id)
+        None
     }
 }

@@ -12,15 +12,15 @@ use crate::config::{ControllerConfig, DrainPolicy};
 use crate::demand::{Demand, get_spare};
 use crate::environment::Environment;
 use crate::links::Links;
-use crate::path_checks::PathChecks;
 use crate::pauses::Pauses;
+use crate::probe_streams::ProbeStreams;
 use crate::routing_lag::RoutingLag;
 use crate::workers::Workers;
 
 pub(crate) struct SiteView {
     pub(crate) membership: Membership,
     pub(crate) links: Links,
-    pub(crate) paths: PathChecks,
+    pub(crate) probes: ProbeStreams,
     pub(crate) pauses: Pauses,
     pub(crate) capabilities: Capabilities,
     pub(crate) environment: Option<Environment>,
@@ -55,7 +55,7 @@ impl SiteView {
                 .expect("a controller belongs to a node"),
             membership: Membership::new(membership, now, random),
             links: Links::default(),
-            paths: PathChecks::default(),
+            probes: ProbeStreams::default(),
             pauses: Pauses::default(),
             capabilities,
             environment: None,
@@ -226,17 +226,12 @@ impl SiteView {
     /// Makes the next selection dial its targets and check their paths again.
     pub(crate) fn forget_target_checks(&mut self) {
         self.links.forget_dials();
-        self.paths.forget_results();
+        self.probes.end_streams();
     }
 
-    pub(crate) fn start_path_checks(&mut self, now: Instant, workers: &mut Workers) {
+    pub(crate) fn update_probe_streams(&mut self, workers: &mut Workers) {
         let local = (self.server_id, self.reply_mode);
-        (self.paths).start_checks(now, local, &self.membership, workers);
-    }
-
-    /// See [`PathChecks::poll_loss_check`]. The two nodes of an upgrade share their machine's links.
-    pub(crate) fn poll_loss_check(&mut self, target: ServerId) -> bool {
-        self.is_upgrade_peer(target) || self.paths.poll_loss_check(target)
+        (self.probes).update_worker(local, &self.membership, workers);
     }
 
     /// The two nodes of an upgrade share one limit, so a move between them adds no connection. Only a

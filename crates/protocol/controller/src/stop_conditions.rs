@@ -167,7 +167,7 @@ impl StopConditions {
 
 /// Whether connections have moved, and all are unconfirmed.
 fn are_all_clients_silent(workers: &Workers) -> bool {
-    let list_reports = || (workers.statuses()).flat_map(|it| it.confirmations.targets.values());
+    let list_reports = || (workers.statuses()).flat_map(|it| it.confirmations.processes.values());
     list_reports().all(|report| report.confirmed_count == 0)
         && list_reports().any(|report| report.unconfirmed_count > 0)
 }

@@ -9,6 +9,7 @@ use quic_handoff_worker_messages::ConfirmationCommand;
 
 use crate::selection::select_targets;
 use crate::site_view::SiteView;
+use crate::target_health::TargetHealth;
 use crate::workers::Workers;
 
 /// The time for the workers to move the connections, and to notice that in their next check.
@@ -29,7 +30,6 @@ impl UnconfirmedArrivalMover {
     pub(crate) fn move_connections(
         &mut self,
         now: Instant,
-        is_drain_active: bool,
         site: &mut SiteView,
         workers: &mut Workers,
     ) {
@@ -61,10 +61,9 @@ impl UnconfirmedArrivalMover {
             ..DrainOptions::default()
         };
         // These clients would time out here.
-        if !is_drain_active {
-            site.paths.allow_loss();
-        }
-        let selection = select_targets(site, now, (1, None), &options, &[], &Default::default());
+        let mut health = TargetHealth::default();
+        health.accepts_loss = true;
+        let selection = select_targets(site, now, (1, None), &options, &[], &health);
         if !selection.is_complete() {
             return;
         }

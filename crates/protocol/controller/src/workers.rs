@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_types::{ArrivalIntervals, Instant, NodeLoad, ServerId, timing};
+use quic_handoff_types::{ArrivalIntervals, Instant, NodeLoad, timing};
 use quic_handoff_worker_messages::{
     Command, ConfirmationCommand, ConnectionCommand, DrainCommand, GroupCommand, SiteCommand,
     Status, Usage,
@@ -272,19 +272,14 @@ impl Workers {
     }
 
     /// Lets the workers take back their overdue connections, and sends the queued recalls.
-    pub(crate) fn request_returns(&mut self, reached_targets: Vec<ServerId>) {
+    pub(crate) fn request_returns(&mut self, allows_overdue: bool) {
         let recalls = std::mem::take(&mut self.recalls);
         for index in 0..self.records.len() {
             let record = &self.records[index];
-            let has_overdue = record.status.confirmations.overdue_count > 0
+            let has_overdue = allows_overdue
+                && record.status.confirmations.overdue_count > 0
                 && record.status.command_count >= record.return_command_count;
             let permission = has_overdue.then_some(ConfirmationCommand::AllowReturns);
-            if has_overdue || !recalls.is_empty() {
-                self.send(
-                    index,
-                    ConfirmationCommand::SetReachedTargets(reached_targets.clone()),
-                );
-            }
             for command in recalls.iter().cloned().chain(permission) {
                 self.send(index, command);
                 self.records[index].return_command_count = self.records[index].command_count;
@@ -352,9 +347,7 @@ impl Record {
         } else if is_draining
             || self.status.command_count < self.command_count
             || self.status.confirmations.unsettled_count > 0
-            || (self.status.probes.path_checks.values()).any(|(_, result)| result.is_pending())
-            || (self.status.probes.loss_checks.values())
-                .any(|it| it.1 == quic_handoff_worker_messages::LossResult::Pending)
+            || !self.status.probes.is_empty()
         {
             self.sample_time + DRAIN_STATUS_INTERVAL
         } else {

@@ -233,6 +233,7 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         let load = SourceLoad {
             input_delay: shared.capacity.get_input_delay(now),
             is_close_imminent: shared.capacity.needs_reserve,
+            is_idle: source.drain_status().is_finished,
         };
         let health_context = &mut health::Context {
             now,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use quic_handoff_types::{ConnectionKey, Instant};
 
 use crate::host::{HealthHost, list_client_keys};
+use crate::policy::POLICY;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A connection should move on after this many checks in which its client had sent packets and
@@ -70,8 +71,8 @@ impl Arrivals {
         (self.unconfirmed.front()).map_or(Instant::NEVER, |arrival| arrival.check_at)
     }
 
-    /// Makes the checks that are due.
-    pub fn poll(&mut self, now: Instant, host: &mut impl HealthHost) {
+    /// Makes the checks that are due. They do not count while answers may wait for `input_delay`.
+    pub fn poll(&mut self, now: Instant, input_delay: Duration, host: &mut impl HealthHost) {
         if now >= self.sampled_at + CHECK_INTERVAL {
             (self.reached_families, self.sampled_at) = ([None; 2], now);
         }
@@ -86,20 +87,23 @@ impl Arrivals {
             if response.is_confirmed {
                 continue;
             }
-            if response.elapsed_timeout_count >= MIN_TIMEOUT_COUNT {
+            if response.elapsed_timeout_count >= MIN_TIMEOUT_COUNT
+                && input_delay < POLICY.min_client_timeout
+            {
                 arrival.check_count = arrival.check_count.saturating_add(1);
                 arrival.failed_check_count = arrival
                     .failed_check_count
                     .saturating_add(response.is_sending.into());
             }
             if arrival.failed_check_count >= MIN_FAILED_CHECK_COUNT {
-                // A client that acknowledges no node would otherwise move for ever.
+                // A client that acknowledges no node would otherwise move for ever. Nor would another
+                // node reach one that the routers do not.
                 let failed_before = response.was_only_sending
                     || response.was_silent && arrival.failed_check_count == arrival.check_count;
                 let is_reached = &mut self.reached_families[usize::from(response.is_ipv6)];
                 let is_reached =
                     *is_reached.get_or_insert_with(|| has_confirmed_client(host, response.is_ipv6));
-                if failed_before && is_reached {
+                if is_reached && (failed_before || host.replies_through_routers()) {
                     continue;
                 } else if !is_reached
                     || arrival.has_isolated_wait_ended(host, response.idle_timeout)

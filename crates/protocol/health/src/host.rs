@@ -27,6 +27,11 @@ pub trait HealthHost: PeerOutput {
         true
     }
 
+    /// Whether the worker's replies leave through the routers, as those of the other nodes then do.
+    fn replies_through_routers(&self) -> bool {
+        false
+    }
+
     /// What the client of a running connection has done since its activation. If it has had nothing
     /// to acknowledge yet, the worker sends it a PING.
     fn poll_client_response(&mut self, key: ConnectionKey) -> Option<ClientResponse>;

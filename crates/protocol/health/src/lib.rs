@@ -1,5 +1,7 @@
-//! Follows each moved connection until its client acknowledges a packet of the target, and takes
-//! it back otherwise.
+//! Decides whether a target can serve the connections that move there (`docs/targets.md`).
+//!
+//! [`evaluate_target`] judges it by its [`ProbeStats`] and its [`ArrivalStats`]. A worker's
+//! [`HealthMonitor`] collects the latter:
 //!
 //! ```text
 //! source                                     target
@@ -9,20 +11,29 @@
 //!   | <- an ordinary handoff ----------------- |
 //! ```
 //!
-//! A client that then answers the source is evidence against the target. One that does not is
-//! silent, and moves again without a confirmation. No safety property depends on this crate.
+//! No safety property depends on this crate.
 
 mod arrivals;
+mod compat;
 mod context;
+mod evaluation;
 mod host;
+mod ledger;
 mod message;
 mod monitor;
+mod phase;
+mod policy;
 mod query;
-mod state;
-mod target_stats;
+mod stats;
+mod target_record;
 
-pub use context::{Context, Departure, SourceLoad};
+pub use context::{Context, Departure, SourceLoad, TargetSummary};
+pub use evaluation::{
+    Baseline, Evidence, Fault, LossVerdict, TargetState, count_closes, evaluate_probe_loss,
+    evaluate_target, find_round_trip,
+};
 pub use host::HealthHost;
 pub use message::request_confirmation;
 pub use monitor::{ConfirmationStatus, HealthMonitor};
-pub use target_stats::TargetReport;
+pub use policy::{HealthPolicy, POLICY};
+pub use stats::{ArrivalStats, Delivery, ProbeStats, TrialStats};

@@ -4,13 +4,14 @@
 //! byte of flags and the elapsed probe timeouts (1) for each, in the same order. If a client may have
 //! caused its connection's close, the flags are [`IS_CLOSED_BY_SERVER`] alone,
 //! and the second byte is a hash of the client's address. Likewise [`IS_RUNNING`] alone
-//! is followed by the index of another worker of the target, to which the connection has moved. One further
-//! byte is [`FULL_SIZE_TRAILER`].
+//! is followed by the index of another worker of the target, to which the connection has moved. A mask (8)
+//! follows, with a bit for each client that has lost a packet here and had lost few before.
 
 use bytes::{Buf, BufMut};
 use quic_handoff_peer::{Payload, Peer};
 use quic_handoff_types::{ClientResponse, ConnectionKey};
 
+use crate::compat;
 use crate::context::{Context, Departure};
 use crate::host::HealthHost;
 
@@ -19,9 +20,6 @@ pub(crate) const MAX_QUERY_COUNT: usize = 48;
 
 const QUERY_TYPE: u8 = 10;
 const REPORT_TYPE: u8 = 11;
-
-/// Tells release 0.1.1 that only a full-size packet has counted as a confirmation.
-const FULL_SIZE_TRAILER: u8 = 1;
 
 const IS_PRESENT: u8 = 1;
 const IS_RUNNING: u8 = 2;
@@ -122,8 +120,8 @@ pub(crate) fn answer_confirmation_query<H: HealthHost>(
     query: Exchange<'_>,
     find_departure: impl Fn(ConnectionKey) -> Option<Departure>,
 ) -> Vec<ConnectionKey> {
-    let (mut body, mut recalled_keys) = (Vec::new(), Vec::new());
-    for mut entry in query.body.chunks_exact(9).take(MAX_QUERY_COUNT) {
+    let (mut body, mut recalled_keys, mut loss_mask) = (Vec::new(), Vec::new(), 0);
+    for (index, mut entry) in (0..MAX_QUERY_COUNT).zip(query.body.chunks_exact(9)) {
         let (key, instruction) = (ConnectionKey::from_bits(entry.get_u64()), entry.get_u8());
         if instruction == Instruction::Reconfirm as u8 {
             context.host.restart_confirmation(key);
@@ -157,9 +155,12 @@ pub(crate) fn answer_confirmation_query<H: HealthHost>(
         {
             observation = Observation::from_response(response);
         }
+        if let Observation::Running(response) = observation {
+            loss_mask |= u64::from(response.has_lost_request && !response.was_lossy) << index;
+        }
         body.put_slice(&observation.encode());
     }
-    body.put_u8(FULL_SIZE_TRAILER);
+    compat::encode_suffix(loss_mask, &mut body);
     let report = Message::Report(Exchange {
         body: &body,
         ..query
@@ -186,26 +187,40 @@ pub(crate) fn observe_connection(host: &mut impl HealthHost, key: ConnectionKey)
     }
 }
 
-pub(crate) fn decode_report(body: &[u8]) -> impl Iterator<Item = Observation> + Clone {
-    body.chunks_exact(2).map(|entry| {
-        let has_flag = |flag: u8| entry[0] & flag != 0;
-        match (has_flag(IS_PRESENT), has_flag(IS_RUNNING)) {
-            (false, _) if has_flag(IS_CLOSED_BY_SERVER) => Observation::ClosedAfterInput(entry[1]),
-            (false, true) => Observation::OnWorker(entry[1]),
-            (false, false) => Observation::Absent,
-            (true, false) => Observation::Suspended,
-            (true, true) => Observation::Running(ClientResponse {
-                is_confirmed: has_flag(IS_CONFIRMED),
-                was_silent: has_flag(WAS_SILENT),
-                was_active: has_flag(WAS_ACTIVE),
-                is_sending: has_flag(IS_SENDING),
-                is_closed_by_server: has_flag(IS_CLOSED_BY_SERVER),
-                is_ipv6: has_flag(IS_IPV6),
-                elapsed_timeout_count: entry[1],
-                ..ClientResponse::default()
+/// Returns `None` if `body` has fewer than `entry_count` entries.
+pub(crate) fn decode_report(
+    body: &[u8],
+    entry_count: usize,
+) -> Option<impl Iterator<Item = Observation>> {
+    let (entries, suffix) = body.split_at_checked(2 * entry_count)?;
+    let loss_mask = compat::decode_suffix(suffix);
+    Some(
+        entries
+            .chunks_exact(2)
+            .enumerate()
+            .map(move |(index, entry)| {
+                let has_flag = |flag: u8| entry[0] & flag != 0;
+                match (has_flag(IS_PRESENT), has_flag(IS_RUNNING)) {
+                    (false, _) if has_flag(IS_CLOSED_BY_SERVER) => {
+                        Observation::ClosedAfterInput(entry[1])
+                    }
+                    (false, true) => Observation::OnWorker(entry[1]),
+                    (false, false) => Observation::Absent,
+                    (true, false) => Observation::Suspended,
+                    (true, true) => Observation::Running(ClientResponse {
+                        is_confirmed: has_flag(IS_CONFIRMED),
+                        was_silent: has_flag(WAS_SILENT),
+                        was_active: has_flag(WAS_ACTIVE),
+                        is_sending: has_flag(IS_SENDING),
+                        is_closed_by_server: has_flag(IS_CLOSED_BY_SERVER),
+                        is_ipv6: has_flag(IS_IPV6),
+                        elapsed_timeout_count: entry[1],
+                        has_lost_request: loss_mask >> index & 1 != 0,
+                        ..ClientResponse::default()
+                    }),
+                }
             }),
-        }
-    })
+    )
 }
 
 impl Observation {

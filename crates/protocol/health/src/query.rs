@@ -1,118 +1,113 @@
-//! The moved connections that one QUERY asks about.
+//! When a source asks the workers of its targets about their arrivals.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use quic_handoff_peer::Peer;
-use quic_handoff_types::{ConnectionKey, Instant, ServerId};
-use rustc_hash::FxHashMap;
+use quic_handoff_peer::{Peer, Priority, RetryTimer};
+use quic_handoff_types::{ConnectionKey, Instant};
 
 use crate::context::Context;
 use crate::host::HealthHost;
-use crate::message::{Exchange, Instruction, Message, QueryId, encode_query};
-use crate::state::{Reason, State};
-use crate::target_stats::TargetStats;
+use crate::message::{Exchange, Instruction, MAX_QUERY_COUNT, Message, QueryId, encode_query};
 
-/// Connections on one worker of a target, which share their queries.
-pub(crate) struct ConfirmationQuery {
+/// A query times out only after this many transmissions, so a pause of the source ends no wait.
+const MIN_ATTEMPT_COUNT: u16 = 20;
+
+/// One request to one worker. Its REPORT ends it.
+pub(crate) struct Query {
     pub target: Peer,
-    pub entries: Vec<(ConnectionKey, State)>,
-    pub moved_at: Instant,
-    /// Whether the connections have moved apart from a drain, in order to join a group.
-    pub is_join: bool,
-    /// Whether their batch has belonged to no drain. Unlike `is_join`, it is also set during one.
-    pub is_directed: bool,
-    pub query_at: Instant,
-    /// The time of the latest progress, and the queries sent since.
-    pub progress_at: Instant,
-    pub attempt_count: u16,
-    /// The queries sent since the latest report, which select the routes of the next.
-    pub unanswered_count: u8,
+    pub keys: Vec<ConnectionKey>,
+    pub progress: Progress,
+    send_at: Instant,
+    /// Set once the query has been sent.
+    pub timer: Option<RetryTimer>,
 }
 
-impl ConfirmationQuery {
-    pub fn new(now: Instant, target: Peer, keys: &[ConnectionKey], state: State) -> Self {
+/// Since when the target has not done what it is asked, and how often it has been asked.
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    pub time: Instant,
+    attempt_count: u16,
+}
+
+impl Progress {
+    pub fn new(time: Instant) -> Self {
         Self {
-            target,
-            entries: keys.iter().map(|key| (*key, state)).collect(),
-            moved_at: now,
-            is_join: false,
-            is_directed: false,
-            query_at: now,
-            progress_at: now,
+            time,
             attempt_count: 0,
-            unanswered_count: 0,
         }
     }
 
-    pub fn find_unfinished(&self, key: ConnectionKey) -> Option<usize> {
-        (self.entries.iter()).position(|entry| entry.0 == key && entry.1 != State::Finished)
-    }
-
-    pub fn has_recalled_entry(&self) -> bool {
-        (self.entries.iter()).any(|(_, state)| matches!(state, State::Recalled(_)))
-    }
-
-    pub fn send_query<H: HealthHost>(&mut self, context: &mut Context<'_, H>, id: QueryId) {
-        let body = encode_query(self.entries.iter().map(|&(key, state)| match state {
-            State::Recalled(Reason::Silence) => (key, Instruction::ReturnUnlessConfirmed),
-            State::Recalled(_) => (key, Instruction::Return),
-            State::Reconfirming { has_started: false } => (key, Instruction::Reconfirm),
-            State::Reconfirming { .. } => (key, Instruction::AwaitReconfirmation),
-            _ => (key, Instruction::Keep),
-        }));
-        let attempt = self.unanswered_count;
-        let query = Exchange {
-            id,
-            attempt,
-            body: &body,
-        };
-        context
-            .channel
-            .send_attempt(self.target, attempt, &Message::Query(query), context.host);
-        self.unanswered_count = attempt.wrapping_add(1);
-        self.attempt_count = self.attempt_count.saturating_add(1);
-    }
-
-    /// Counts the connections that have no result as unrecovered, unless they were working.
-    pub fn abandon(
-        self,
-        stats: &mut BTreeMap<ServerId, TargetStats>,
-        recalled: &mut FxHashMap<ConnectionKey, QueryId>,
-    ) {
-        let stats = stats.entry(self.target.worker.server_id).or_default();
-        for (key, mut state) in self.entries {
-            if matches!(state, State::Recalled(_)) {
-                recalled.remove(&key);
-            }
-            match state {
-                State::Finished => {}
-                State::Silent => stats.report.unconfirmed_count += 1,
-                State::Rechecked
-                | State::Reconfirming { .. }
-                | State::Recalled(Reason::Placement) => stats.report.confirmed_count += 1,
-                _ => stats.report.unrecovered_count += 1,
-            }
-            change_state(stats, &mut state, State::Finished);
-        }
+    pub fn has_timed_out(self, now: Instant, timeout: Duration) -> bool {
+        self.attempt_count >= MIN_ATTEMPT_COUNT && now - self.time >= timeout
     }
 }
 
-/// Changes `state`, and the counts that follow it.
-pub(crate) fn change_state(stats: &mut TargetStats, state: &mut State, next: State) {
-    match std::mem::replace(state, next) {
-        State::Pending | State::Rechecked | State::Reconfirming { .. } | State::Resumed(_) => {
-            stats.pending_count -= 1
+#[derive(Default)]
+pub(crate) struct Queries {
+    pub entries: BTreeMap<QueryId, Query>,
+    /// Numbers the queries. A link's key is for two processes, so the numbers need not be random.
+    query_count: u64,
+}
+
+impl Queries {
+    /// Schedules the queries for `keys`, and passes each key to `record_query` with its query.
+    pub fn schedule(
+        &mut self,
+        mut keys: Vec<(Peer, ConnectionKey)>,
+        (send_at, progress): (Instant, Progress),
+        mut record_query: impl FnMut(ConnectionKey, QueryId),
+    ) {
+        keys.sort_by_key(|(target, _)| target.worker);
+        let groups = keys.chunk_by(|left, right| left.0 == right.0);
+        for group in groups.flat_map(|group| group.chunks(MAX_QUERY_COUNT)) {
+            self.query_count += 1;
+            let id = QueryId(self.query_count.into());
+            group.iter().for_each(|(_, key)| record_query(*key, id));
+            let query = Query {
+                target: group[0].0,
+                keys: group.iter().map(|(_, key)| *key).collect(),
+                progress,
+                send_at,
+                timer: None,
+            };
+            self.entries.insert(id, query);
         }
-        State::Silent => stats.report.unconfirmed_count -= 1,
-        State::Overdue | State::Recalled(_) => stats.suspect_count -= 1,
-        State::Finished => {}
     }
-    match next {
-        State::Pending | State::Rechecked | State::Reconfirming { .. } | State::Resumed(_) => {
-            stats.pending_count += 1
+
+    /// Sends every query by `time`.
+    pub fn expedite(&mut self, time: Instant) {
+        (self.entries.values_mut()).for_each(|query| query.send_at = query.send_at.min(time));
+    }
+
+    pub fn next_timeout(&self) -> Instant {
+        let get_time = |query: &Query| query.timer.map_or(query.send_at, |timer| timer.due_at);
+        (self.entries.values().map(get_time).min()).unwrap_or(Instant::NEVER)
+    }
+
+    /// Sends and repeats the queries that are due.
+    pub fn poll<H: HealthHost>(
+        &mut self,
+        Context { now, host, channel }: &mut Context<'_, H>,
+        get_instruction: impl Fn(ConnectionKey, QueryId) -> Instruction,
+    ) {
+        for (&id, query) in &mut self.entries {
+            let server_id = query.target.worker.server_id;
+            let attempt = match &mut query.timer {
+                Some(timer) => timer.poll(*now, *host),
+                None if *now < query.send_at => None,
+                None => {
+                    query.timer = Some(channel.start_request(*now, server_id, Priority::Query));
+                    Some(0)
+                }
+            };
+            if let Some(attempt) = attempt {
+                let keys = query.keys.iter();
+                let body = &encode_query(keys.map(|&key| (key, get_instruction(key, id))));
+                let message = Message::Query(Exchange { id, attempt, body });
+                channel.send_attempt(query.target, attempt, &message, *host);
+                query.progress.attempt_count = query.progress.attempt_count.saturating_add(1);
+            }
         }
-        State::Silent => stats.report.unconfirmed_count += 1,
-        State::Overdue | State::Recalled(_) => stats.suspect_count += 1,
-        State::Finished => {}
     }
 }

@@ -9,6 +9,10 @@ pub struct ClientResponse {
     pub is_previous_owner_confirmed: bool,
     /// It has acknowledged an earlier owner's packet of QUIC's minimum datagram size or more.
     pub is_previous_full_size_confirmed: bool,
+    /// The first full-size packet for its confirmation was lost.
+    pub has_lost_request: bool,
+    /// It had lost many of the earlier owners' packets.
+    pub was_lossy: bool,
     /// It had stopped acknowledging packets before, or its handshake is not complete.
     pub was_silent: bool,
     /// It had gone on sending although it had stopped acknowledging.

@@ -19,8 +19,6 @@ pub enum Command {
     Drain(DrainCommand),
     /// Concerns the clients' confirmations of their targets, and recalls.
     Confirmation(ConfirmationCommand),
-    /// Concerns the probes of other nodes.
-    Probe(ProbeCommand),
     /// Concerns groups.
     Group(GroupCommand),
     /// Replaces certificates and keys. Connections move to IDs of the new active format.
@@ -62,6 +60,8 @@ pub enum SiteCommand {
     SetPartners(quic_handoff_replication::Partners),
     /// Replaces the dead processes that [`TransferStatus::survivor_reports`](crate::TransferStatus::survivor_reports) covers.
     SetQuerySubjects(Vec<(ServerId, Incarnation)>),
+    /// Replaces the probes that [`Status::probes`](crate::Status::probes) reports on.
+    SetProbeStreams(Vec<super::ProbeStream>),
 }
 
 /// A [`Command`] about the worker's connections as a whole.
@@ -111,21 +111,11 @@ pub enum DrainCommand {
 /// A [`Command`] about the clients' confirmations of their targets, and recalls.
 #[derive(Clone)]
 pub enum ConfirmationCommand {
-    /// Reports that a client has confirmed `target`, which widens every worker's window.
-    SetConfirmedFamilies {
-        /// The target.
-        target: ServerId,
-        /// Whether any IPv4 client has confirmed it.
-        ipv4: bool,
-        /// Whether any IPv6 client has confirmed it.
-        ipv6: bool,
-    },
-    /// Lists the targets that have just passed a [`PathCheck`](crate::PathCheck). A connection that any
-    /// other returns gets new IDs at once.
-    SetReachedTargets(Vec<ServerId>),
+    /// Passes on what the controller knows about a target.
+    SetSummary(ServerId, quic_handoff_health::TargetSummary),
     /// Lets the worker ask for the moved connections back whose confirmation is overdue.
     AllowReturns,
-    /// Asks a failed target for each connection back whose client does not acknowledge it.
+    /// Asks a failed target for every connection back.
     RejectTarget(ServerId),
     /// Asks a target for the last connections back that this drain moved there.
     Recall {
@@ -136,19 +126,10 @@ pub enum ConfirmationCommand {
     },
     /// Notes which clients are silent before a drain starts.
     RecordSilentClients,
-    /// Has a sample of the drain's confirmed clients acknowledge their targets again.
-    ReconfirmClients,
+    /// Has a sample of the drain's confirmed clients acknowledge this target again, or each target.
+    RecheckClients(Option<ServerId>),
     /// Moves the connections whose clients this node has not reached since their arrival to a peer.
     MoveUnconfirmedArrivals(ServerId),
-}
-
-/// A [`Command`] about the probes of other nodes.
-#[derive(Clone)]
-pub enum ProbeCommand {
-    /// Starts a check, whose result [`ProbeStatus::path_checks`](crate::ProbeStatus::path_checks) reports.
-    CheckPaths(super::PathCheck),
-    /// Starts a check, whose result [`ProbeStatus::loss_checks`](crate::ProbeStatus::loss_checks) reports.
-    CheckLoss(super::LossCheck),
 }
 
 /// A [`Command`] about groups.
@@ -181,12 +162,6 @@ impl From<DrainCommand> for Command {
 impl From<ConfirmationCommand> for Command {
     fn from(command: ConfirmationCommand) -> Self {
         Self::Confirmation(command)
-    }
-}
-
-impl From<ProbeCommand> for Command {
-    fn from(command: ProbeCommand) -> Self {
-        Self::Probe(command)
     }
 }
 

@@ -9,12 +9,12 @@ mod usage;
 pub use balancing::BalancingMode;
 pub use command::{
     Command, ConfirmationCommand, ConnectionCommand, DrainCommand, GroupCommand, JoinTarget,
-    ProbeCommand, SiteCommand, WorkerLimits,
+    SiteCommand, WorkerLimits,
 };
-pub use probes::{LossCheck, LossResult, PathCheck, PathResult};
+pub use probes::{ProbeRelay, ProbeStream};
 pub use status::{
-    CloseCounts, ConnectionStatus, Counters, GroupStatus, IngressStatus, ProbeStatus,
-    ReplicationStatus, Status, TransferStatus,
+    CloseCounts, ConnectionStatus, Counters, GroupStatus, IngressStatus, ReplicationStatus, Status,
+    TransferStatus,
 };
 pub use usage::Usage;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quic_handoff_handoff::{DrainStatus, Statistics, TableSizes};
-use quic_handoff_health::ConfirmationStatus;
+use quic_handoff_health::{ConfirmationStatus, ProbeStats};
 use quic_handoff_locator::LookupStatistics;
 use quic_handoff_routing::{Incarnation, SurvivorReport};
 use quic_handoff_types::{Instant, NodeLoad, PurposeCounts, ServerId, WorkerId};
@@ -19,8 +19,8 @@ pub struct Status {
     pub groups: GroupStatus,
     /// The client packets that reach the worker.
     pub ingress: IngressStatus,
-    /// The worker's probes of other nodes.
-    pub probes: ProbeStatus,
+    /// For the ID of each [`ProbeStream`](crate::ProbeStream), the statistics of its relays.
+    pub probes: BTreeMap<u32, Vec<ProbeStats>>,
     /// The worker's handoffs, whatever their reason.
     pub transfers: TransferStatus,
     /// The worker as an owner and as a standby.
@@ -106,17 +106,6 @@ pub struct IngressStatus {
     pub unresolved_ids: Vec<(WorkerId, u32)>,
     /// Totals of the lookups since the worker started.
     pub lookups: LookupStatistics,
-}
-
-/// The worker's probes of other nodes.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct ProbeStatus {
-    /// The ID and the state of the latest [`PathCheck`](crate::PathCheck) of each node.
-    pub path_checks: BTreeMap<ServerId, (u32, super::PathResult)>,
-    /// The IDs of those that have lost a probe.
-    pub path_checks_with_loss: BTreeSet<u32>,
-    /// The ID and the state of the latest [`LossCheck`](crate::LossCheck) of each node.
-    pub loss_checks: BTreeMap<ServerId, (u32, super::LossResult)>,
 }
 
 /// The worker's handoffs, whatever their reason.

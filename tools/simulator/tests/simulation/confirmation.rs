@@ -160,7 +160,7 @@ fn target_that_hundreds_have_confirmed_still_fails_when_its_replies_are_dropped(
     let trigger = Trigger::Step {
         node: 2,
         step: Step::Activated,
-        skip_count: 26,
+        skip_count: 40,
     };
     scenario.add_action(trigger, Action::DropReplies(2));
     let progress = run_lossless(&scenario).drains.remove(0).progress;

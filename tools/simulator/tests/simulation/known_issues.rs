@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. Each test asserts the promise, and is expected to fail.
 
 use quic_handoff_load::Outcome::{Completed, Lost};
-use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
+use quic_handoff_simulator::{Direction, LinkConditions, Member};
 
 use super::overload::{
     DRAIN_TIME, count_timeouts_on_target_without_replies, create_site, run_rooms_with_slow_node,
@@ -58,23 +58,6 @@ fn known_issue_drain_of_a_starved_source_exceeds_10_seconds() {
         elapsed_ms <= 10_000.0,
         "the drain to idle peers took {elapsed_ms} ms"
     );
-}
-
-/// The peer's share of a core just fits the clients, and the first arrivals overload it.
-#[test]
-#[should_panic(expected = "connections moved back and forth during SIGTERM")]
-fn known_issue_sigterm_moves_connections_back_from_a_peer_that_they_fit() {
-    for seed in 0..8 {
-        let mut scenario = create_site(seed, 2, 18);
-        scenario
-            .add_action(START, starve_node(2, 30))
-            .add_action(DRAIN_TIME, Action::Terminate(1));
-        let returned_count = run_scenario(&scenario).drains[0].progress.returned;
-        assert!(
-            returned_count == 0,
-            "seed {seed}: {returned_count} connections moved back and forth during SIGTERM"
-        );
-    }
 }
 
 /// The only target is idle, and gets `percent` of its core. The clients need 65% of one.
@@ -217,29 +200,6 @@ fn known_issue_drain_that_fits_a_starved_target_is_refused() {
         assert!(
             !lacks_room,
             "seed {seed}: a drain that fits its starved target was refused: {progress:?}"
-        );
-    }
-}
-
-/// The only router drops everything for 200 ms, from the first freeze on. A target that gets
-/// connections afterwards counts as the control for one whose clients were all in the outage.
-#[test]
-#[should_panic(expected = "an outage of the shared router failed a healthy target")]
-fn known_issue_outage_of_the_only_router_fails_a_healthy_target() {
-    for seed in 0..4 {
-        let mut scenario = create_drain(seed, create_echo_workload(), 10);
-        (scenario.node_count, scenario.ingress) = (4, Ingress::Relay);
-        let outage = Action::Partition {
-            members: vec![Member::Router(0)],
-            direction: Direction::Both,
-            duration: millis(200),
-        };
-        scenario.add_action(at_step(Step::Frozen), outage);
-        let failed_targets = &run_lossless(&scenario).drains[0].progress.failed_targets;
-        assert!(
-            !(failed_targets.iter())
-                .any(|it| it.reason.contains("acknowledged none of its packets")),
-            "seed {seed}: an outage of the shared router failed a healthy target: {failed_targets:?}"
         );
     }
 }

@@ -148,8 +148,7 @@ fn lossy_target_is_found_if_the_source_cannot_reach_another_router() {
 }
 
 #[test]
-#[should_panic(expected = "connections stayed on a node that loses many of its replies")]
-fn known_issue_drain_avoids_a_target_whose_direct_replies_are_lossy() {
+fn drain_avoids_a_target_whose_direct_replies_are_lossy() {
     for seed in 0..4 {
         let mut scenario = create_site(seed, 2, 20);
         scenario.reply_drop_rate = Some(0.4);

@@ -34,6 +34,7 @@ mod scheduling;
 mod seeds;
 mod sources;
 mod stability;
+mod target_health;
 mod targets;
 
 use std::time::Duration;

@@ -64,6 +64,22 @@ fn sigterm_fills_a_peer_that_was_overloaded_earlier_in_the_drain() {
     }
 }
 
+/// The peer's share of a core just fits the clients, and the first arrivals overload it.
+#[test]
+fn sigterm_moves_no_connection_back_from_a_peer_that_they_fit() {
+    for seed in 0..8 {
+        let mut scenario = create_site(seed, 2, 18);
+        scenario
+            .add_action(START, starve_node(2, 30))
+            .add_action(DRAIN_TIME, Action::Terminate(1));
+        let returned_count = run_scenario(&scenario).drains[0].progress.returned;
+        assert!(
+            returned_count == 0,
+            "seed {seed}: {returned_count} connections moved back and forth during SIGTERM"
+        );
+    }
+}
+
 /// The source gets half of the CPU time that its clients need.
 #[test]
 fn sigterm_of_a_starved_source_moves_every_connection_to_idle_peers() {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPhase, DrainPlan, DrainProgress, NodeState};
+use quic_handoff_health::TargetState;
 use quic_handoff_membership::{JoinStatus, KnownMembers, Membership};
 use quic_handoff_routing::{GsoBatch, Incarnation, MemberState, OpenError, SiteKeyring};
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
@@ -32,6 +33,7 @@ use crate::partners::PartnerSelector;
 use crate::pauses::Activity;
 use crate::site_view::SiteView;
 use crate::survivor_reports;
+use crate::target_health::TargetHealth;
 use crate::totals::DrainTotals;
 use crate::unconfirmed_arrivals::UnconfirmedArrivalMover;
 use crate::workers::Workers;
@@ -278,20 +280,14 @@ impl Controller {
             .count_connections()
             .min(options.limit.unwrap_or(u64::MAX));
         let counts = (connection_count, self.workers.find_max_group_size());
-        let selection = select_targets(
-            &mut self.site,
-            now,
-            counts,
-            options,
-            &[],
-            &Default::default(),
-        );
-        let targets = selection.ready_targets.iter();
-        let pending_count = targets
-            .filter(|&&id| !self.site.poll_loss_check(id))
-            .count();
-        self.site.start_path_checks(now, &mut self.workers);
-        (selection.is_complete() && pending_count == 0).then(|| {
+        let health = TargetHealth::default();
+        let selection = select_targets(&mut self.site, now, counts, options, &[], &health);
+        let mut targets = (selection.ready_targets.iter())
+            .filter_map(|&id| self.site.membership.table().get_node(id));
+        let are_verified =
+            targets.all(|node| health.get_state(now, &self.site, node) == TargetState::Verified);
+        self.site.update_probe_streams(&mut self.workers);
+        (selection.is_complete() && are_verified).then(|| {
             let mut plan = selection.plan;
             self.site.apply_policy(options, &mut plan);
             plan
@@ -373,7 +369,7 @@ impl Controller {
             self.site.demand = Demand::measure(self.site.membership.local());
         }
         self.site.membership.handle_timeout(now);
-        (self.site.paths).read_results(now, self.site.membership.table(), &self.workers);
+        (self.site.probes).read_stats(now, self.site.membership.table(), &self.workers);
         if let Some(usage) = self.workers.poll_usage() {
             self.site.links.apply_usage(now, &usage);
         }
@@ -382,13 +378,7 @@ impl Controller {
         }
         self.supervise_handover(now);
         if !self.is_leaving() {
-            let is_drain_active = self.is_drain_active();
-            (self.arrival_mover).move_connections(
-                now,
-                is_drain_active,
-                &mut self.site,
-                &mut self.workers,
-            );
+            (self.arrival_mover).move_connections(now, &mut self.site, &mut self.workers);
         }
         (self.site.routing_lag).update_estimate(now, &self.site.membership);
         // Nodes take a drained node to hold nothing, so they must all know that it no longer is.
@@ -396,7 +386,8 @@ impl Controller {
             && self.workers.has_pending_recalls()
             && self.site.membership.is_state_delivered_to_nodes()
         {
-            (self.workers).request_returns(self.site.paths.list_reached(now));
+            let allows_overdue = (self.drain.as_ref()).is_none_or(|it| it.allows_returns(now));
+            self.workers.request_returns(allows_overdue);
         }
         survivor_reports::report_unresolved_ids(now, &mut self.site.membership, &self.workers);
         survivor_reports::answer_report_requests(now, &mut self.site.membership, &self.workers);
@@ -411,7 +402,7 @@ impl Controller {
             &mut self.site.membership,
             &mut self.workers,
         );
-        self.site.start_path_checks(now, &mut self.workers);
+        self.site.update_probe_streams(&mut self.workers);
         self.link_local_workers();
         if let Some(groups) = &mut self.groups {
             for command in groups.poll(now, &mut self.site, &self.workers, has_new_table) {

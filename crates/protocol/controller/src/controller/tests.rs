@@ -18,7 +18,7 @@ use quic_handoff_handoff::{DrainStatus, Refusal};
 use quic_handoff_membership::{MemberInfo, MembershipConfig};
 use quic_handoff_routing::{Endpoint, Incarnation, Role, SiteKey};
 use quic_handoff_worker_messages::{
-    ConnectionCommand, ConnectionStatus, DrainCommand, ProbeCommand, SiteCommand, TransferStatus,
+    ConnectionCommand, ConnectionStatus, DrainCommand, SiteCommand, TransferStatus,
 };
 use rand::SeedableRng;
 
@@ -285,17 +285,8 @@ impl TestNode {
                     status.statistics.moved_count += count as u64;
                 }
             }
-            Command::Probe(ProbeCommand::CheckPaths(check)) => {
-                (status.probes.path_checks).insert(
-                    check.target,
-                    (check.id, quic_handoff_worker_messages::PathResult::Passed),
-                );
-            }
-            Command::Probe(ProbeCommand::CheckLoss(check)) => {
-                (status.probes.loss_checks).insert(
-                    check.target,
-                    (check.id, quic_handoff_worker_messages::LossResult::Passed),
-                );
+            Command::Site(SiteCommand::SetProbeStreams(streams)) => {
+                status.probes = streams.iter().map(|it| (it.id, Vec::new())).collect()
             }
             Command::Connection(ConnectionCommand::CloseAll) => {
                 status.connections.drain_close_count +=

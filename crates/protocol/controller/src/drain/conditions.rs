@@ -28,20 +28,14 @@ impl Drain {
                 (workers.get_last_commit()).max(self.stop_conditions.get_acknowledgement_time());
         }
         let are_reached = (self.health).poll_paths(now, min_start_time.unwrap_or_default(), site);
-        // The measurement overlaps the tunnel's quiet period.
-        let is_ending = match self.is_full() {
-            true => self.stop_conditions.get_acknowledgement_time().is_some(),
-            false => self.count_unmoved(workers) == 0,
-        };
-        let is_loss_unknown = is_ending && !self.health.poll_loss_checks(site);
-        let are_hash_targets_checked = !self.depends_on_hash_targets(site)
-            || (site.paths).poll_hash_targets(now, site.server_id, site.membership.table());
+        let are_hash_targets_checked =
+            !self.depends_on_hash_targets(site) || self.health.poll_hash_targets(now, site);
         if self.health.has_absent_target() {
             Some("a target has stopped answering")
         } else if !are_hash_targets_checked {
             Some("client packets may not reach every serving node")
         } else {
-            (!are_reached || is_loss_unknown).then_some("client packets may not reach a target")
+            (!are_reached).then_some("client packets may not reach a target")
         }
     }
 
@@ -61,11 +55,8 @@ impl Drain {
         let wait_end = workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT;
         !self.is_closing()
             && self.health.has_unconfirmed_client(workers)
-            && (now < wait_end && !site.paths.list_in_doubt().is_empty()
-                || site
-                    .paths
-                    .find_unreached_hash_target(&site.membership)
-                    .is_some())
+            && (now < wait_end && self.health.has_unverified_node(now, site)
+                || self.health.find_unreached_hash_target(now, site).is_some())
     }
 
     /// Whether silent clients will return with this node's IDs after it has stopped.
@@ -76,9 +67,9 @@ impl Drain {
             && self.health.has_silent_client()
     }
 
-    pub(super) fn has_unreached_hash_target(&self, site: &SiteView) -> bool {
+    pub(super) fn has_unreached_hash_target(&self, now: Instant, site: &SiteView) -> bool {
         self.depends_on_hash_targets(site)
-            && (site.paths.find_unreached_hash_target(&site.membership)).is_some()
+            && self.health.find_unreached_hash_target(now, site).is_some()
     }
 
     /// Whether a balancer still sends this empty node packets that it could send to another machine.

@@ -18,7 +18,6 @@ use quic_handoff_worker_messages::DrainCommand;
 use self::stage::{ClosePolicy, DrainKind, Stage};
 use crate::bypass::Bypass;
 use crate::group_order::GroupOrder;
-use crate::overload_recall::OverloadRecall;
 use crate::site_view::SiteView;
 use crate::stop_conditions::{BalancerCheck, StopConditions};
 use crate::target_health::TargetHealth;
@@ -62,7 +61,6 @@ pub(crate) struct Drain {
     stop_conditions: StopConditions,
     balancer_check: BalancerCheck,
     health: TargetHealth,
-    overload_recall: OverloadRecall,
     group_order: GroupOrder,
     /// Set while a full drain has announced `Draining`.
     bypass: Option<Bypass>,
@@ -112,8 +110,7 @@ impl Drain {
             has_pause_losses: false,
             stop_conditions: StopConditions::new(now, workers),
             balancer_check: BalancerCheck::default(),
-            health: TargetHealth::default(),
-            overload_recall: OverloadRecall::default(),
+            health: TargetHealth::new(workers),
             group_order: GroupOrder::default(),
             bypass: None,
             options,
@@ -156,6 +153,10 @@ impl Drain {
 
     pub(crate) fn has_cut_off_clients(&self) -> bool {
         self.has_cut_off_clients
+    }
+
+    pub(crate) fn allows_returns(&self, now: Instant) -> bool {
+        self.health.allows_returns(now)
     }
 
     pub(crate) fn phase(&self) -> DrainPhase {

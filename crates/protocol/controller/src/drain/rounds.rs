@@ -56,7 +56,7 @@ impl Drain {
     }
 
     pub(super) fn select_targets(
-        &self,
+        &mut self,
         now: Instant,
         site: &mut SiteView,
         workers: &Workers,
@@ -74,10 +74,10 @@ impl Drain {
         if !self.may_give_up()
             && !selection.plan.reasons.is_empty()
             && selection.plan.targets.is_empty()
-            && site.paths.has_lossy_node()
+            && self.health.has_lossy_node(now, site)
         {
             tracing::warn!("the other targets lack room, so the drain uses those with lossy links");
-            site.paths.allow_loss();
+            self.health.accepts_loss = true;
             return self.select_targets(now, site, workers);
         }
         selection
@@ -99,7 +99,7 @@ impl Drain {
         {
             self.options.preferred_targets.clear();
         }
-        if site.paths.allows_partial
+        if self.health.accepts_partial
             && self.is_full()
             && !self.health.uses_reserve
             && (self.count_unmoved(workers) > 0 || workers.find_max_group_size().is_some())
@@ -109,7 +109,6 @@ impl Drain {
             self.health.uses_reserve = true;
             workers.broadcast(DrainCommand::SetNeedsReserve(true));
         }
-        (self.health).set_backoffs(|id| self.overload_recall.is_in_backoff(now, id));
         let selection = self.select_targets(now, site, workers);
         self.capacity_errors = selection.plan.reasons;
         let unmoved_count = selection.plan.connections;
@@ -117,7 +116,7 @@ impl Drain {
             .shortage
             .filter(|it| 4 * unmoved_count > 3 * it.unmoved_count);
         let has_shortage = selection.plan.missing != Cost::default()
-            || !self.capacity_errors.is_empty() && self.overload_recall.has_overloaded_backoff(now);
+            || !self.capacity_errors.is_empty() && self.health.has_overloaded_backoff(now);
         self.shortage = has_shortage.then(|| {
             shortage.unwrap_or(Shortage {
                 start_time: now,

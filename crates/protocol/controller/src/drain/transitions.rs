@@ -48,34 +48,20 @@ impl Drain {
         }
         self.longest_pause = site.pauses.longest_duration;
         self.has_pause_losses = site.pauses.may_have_closed_connections;
-        site.paths.allows_partial =
+        self.health.accepts_partial =
             !self.may_give_up() && now + PARTIAL_PATH_PERIOD >= self.deadline;
-        if site.paths.allows_partial
-            || self.is_upgrade(site)
-            || !self.may_give_up() && site.iter_peers().count() == 1
-        {
-            site.paths.allow_loss();
-        }
+        self.health.accepts_loss |=
+            self.health.accepts_partial || !self.may_give_up() && site.iter_peers().count() == 1;
         if self.has_started_workers {
-            self.health.update(now, &self.targets, site, workers);
             // A connection that came back to a node that closes the rest would end.
-            if !self.is_closing() && self.phase() != DrainPhase::Starting {
-                if !self.health.uses_reserve {
-                    self.overload_recall
-                        .recall_from_overloaded(now, site, workers);
-                }
-                if workers.have_started_drain()
-                    && workers.are_settled()
-                    && self.count_unmoved(workers) == 0
-                {
-                    (self.health).recall_from_unconfirmed_targets(now, &self.targets, workers);
-                }
-            }
+            let may_relieve = !self.is_closing() && self.phase() != DrainPhase::Starting;
+            let conditions = (may_relieve, self.count_unmoved(workers) == 0);
+            (self.health).update(now, &self.targets, conditions, site, workers);
         }
         if matches!(self.stage, Stage::Emptied)
             && (workers.has_pending_recalls()
                 || self.is_needed_as_relay(site)
-                || self.has_unreached_hash_target(site))
+                || self.has_unreached_hash_target(now, site))
         {
             self.enter_stage(Stage::Moving { round_start: now }, site);
         }
@@ -343,20 +329,20 @@ impl Drain {
         }
     }
 
-    /// Gives the failed targets another attempt, because the others lack capacity. A drain that
-    /// may close connections keeps trying until its deadline.
+    /// Refuses the drain, because a target has failed and the others lack capacity. One that would
+    /// close the connections tries that target again until its deadline.
     fn retry_failed_targets(&mut self, now: Instant, site: &mut SiteView, workers: &mut Workers) {
         if !workers.are_settled() {
             return;
         }
-        if self.may_give_up() && !self.health.has_attempts_left() {
+        if self.may_give_up() {
             let state = match self.get_progress(now, workers).moved {
                 0 => self.initial_state,
                 _ => self.select_state_after_failure(site),
             };
             let reasons = self.capacity_errors.clone();
             self.fail(now, DrainPhase::Refused, reasons, state, site, workers);
-        } else if self.health.readmit_targets(now) {
+        } else if self.health.readmit_targets(now, workers) {
             self.next_selection = now;
             self.update_targets(now, site, workers);
             self.start_round(now, site, workers);

@@ -82,7 +82,7 @@ impl BalancerCheck {
                 && workers.oldest_sample_time() >= last_change + MIN_QUIET_DURATION
             {
                 self.start_time = Some(now);
-                workers.broadcast(ConfirmationCommand::ReconfirmClients);
+                workers.broadcast(ConfirmationCommand::RecheckClients(None));
             }
         } else {
             self.has_result |= workers.have_applied_commands() && workers.are_settled();
@@ -219,7 +219,7 @@ impl BalancerCheck {
 
 /// The sampled clients that have answered, and those that have not.
 fn sum_reconfirmations(workers: &Workers) -> (u64, u64) {
-    let counts = (workers.statuses()).map(|it| it.confirmations.reconfirmation_counts);
+    let counts = (workers.statuses()).map(|it| it.confirmations.recheck_counts);
     counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
 }
 

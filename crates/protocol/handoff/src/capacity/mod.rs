@@ -115,6 +115,8 @@ struct Record {
     arrived: Cost,
     /// Whether the worker was behind throughout.
     was_behind: bool,
+    /// How far it was behind at the end.
+    input_delay: Duration,
 }
 
 /// The capacity of one worker.
@@ -144,6 +146,9 @@ pub struct Capacity {
     credit_cpu: u64,
     next_grant_at: Instant,
     pub(crate) input_watermark: Option<Instant>,
+    latest_input_delay: Duration,
+    /// How long it has been behind. A pause counts as one sample.
+    behind_duration: Duration,
     has_caught_up: bool,
     needs_relief: bool,
     /// Whether the load without its uploads is under [`MIN_OVERLOAD_UTILIZATION`] of the whole load.
@@ -175,6 +180,8 @@ impl Capacity {
             credit_cpu: 0,
             next_grant_at: Instant::default(),
             input_watermark: None,
+            latest_input_delay: Duration::ZERO,
+            behind_duration: Duration::ZERO,
             has_caught_up: true,
             needs_relief: false,
             has_room_without_uploads: false,
@@ -184,6 +191,7 @@ impl Capacity {
     /// Notes whether the worker has caught up with its client packets in this iteration.
     #[inline]
     pub fn record_iteration(&mut self, now: Instant) {
+        self.latest_input_delay = self.get_input_delay(now);
         self.has_caught_up |= !self.is_behind(now);
     }
 
@@ -217,11 +225,14 @@ impl Capacity {
     /// Adds the latest measurement.
     pub fn record_sample(&mut self, sample: LoadSample) {
         let was_behind = !std::mem::take(&mut self.has_caught_up) && self.input_watermark.is_some();
+        self.behind_duration =
+            (self.behind_duration + sample.duration.min(2 * SAMPLE_INTERVAL)) * was_behind.into();
         let arrived = std::mem::take(&mut self.arrived);
         self.records.push_back(Record {
             sample,
             arrived,
             was_behind,
+            input_delay: self.latest_input_delay,
         });
         let mut window: Duration = self.records.iter().map(|it| it.sample.duration).sum();
         while let Some(oldest) =
@@ -278,6 +289,10 @@ impl Capacity {
         self.load.is_overloaded = match records.iter().filter(|it| it.was_behind).count() {
             0 => false,
             _ if !self.load.is_overloaded && self.is_catching_up() => false,
+            // A worker that does not get its core may only have lost it for a moment.
+            _ if !self.load.is_overloaded && counted_cores < MAX_UTILIZATION => {
+                self.behind_duration >= timing::MAX_STALL && utilization > MIN_OVERLOAD_UTILIZATION
+            }
             count if count < records.len() => utilization > SATURATED_UTILIZATION,
             _ => utilization > MIN_OVERLOAD_UTILIZATION,
         };
@@ -295,11 +310,17 @@ impl Capacity {
         }
     }
 
-    /// The backlog of an arrival or of a pause keeps a worker behind and busy for a while, but shrinks.
+    /// The backlog of an arrival or of a pause appears within one sample, and then shrinks. It is in the
+    /// connections' queues, or else in the sockets.
     fn is_catching_up(&self) -> bool {
-        let mut counts = (self.records.iter().rev()).map(|it| it.sample.queued_packet_count as f64);
-        (counts.next().zip(counts.next()))
-            .is_some_and(|(latest, previous)| latest < MAX_RECOVERY_RATIO * previous)
+        let mut records = self.records.iter().rev();
+        (records.next().zip(records.next())).is_none_or(|(latest, previous)| {
+            let counts = [latest, previous].map(|it| it.sample.queued_packet_count as f64);
+            !previous.was_behind
+                || counts[0] < MAX_RECOVERY_RATIO * counts[1]
+                || latest.input_delay < previous.input_delay.mul_f64(MAX_RECOVERY_RATIO)
+                    && counts[0] <= counts[1]
+        })
     }
 
     fn update_smoothed_cpu(&mut self, arrived_cpu: u64, elapsed: Duration) {

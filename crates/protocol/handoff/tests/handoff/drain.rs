@@ -424,7 +424,8 @@ fn close_after_a_join_does_not_count_against_a_target() {
         network.run_for(milliseconds(500));
         assert_eq!(network.count_running(1), 3, "is_join = {is_join}");
         let status = network.get_process(0, 0).stack.get_confirmation_status();
-        assert_eq!(status.targets[&ServerId(1)].closed_count, expected_count);
+        let closed_counts = status.processes.values().map(|it| it.closed_count);
+        assert_eq!(closed_counts.sum::<u64>(), expected_count);
     }
 }
 

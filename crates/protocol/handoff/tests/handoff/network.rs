@@ -148,6 +148,7 @@ impl Network {
                     process
                         .stack
                         .add_link(now, ServerId(remote), worker_count, &key);
+                    (process.stack.health).set_process(ServerId(remote), remote.into());
                 }
             }
         }

@@ -72,8 +72,8 @@ fn returned_client_confirms_a_target_only_if_it_has_that_targets_last_packet() {
         network.get_process(0, 0).stack.health.allow_returns(now);
         network.run_for(Duration::from_millis(100));
         let status = network.get_process(0, 0).stack.get_confirmation_status();
-        let report = status.targets[&ServerId(1)];
-        assert_eq!((report.late_count, report.failed_count), expected);
+        let trials = status.processes[&1].trials;
+        assert_eq!((trials.count_reached(), trials.failure_count), expected);
     }
 }
 

@@ -143,7 +143,7 @@ impl HealthHost for Worker {
         let indexes = 0..*self.member_counts.get(&key)?;
         Some(
             indexes
-                .map(|it| (ConnectionKey::from_bits(it), 0))
+                .map(|it| (ConnectionKey::from_bits(key.to_bits() ^ (it + 1) << 40), 0))
                 .collect(),
         )
     }

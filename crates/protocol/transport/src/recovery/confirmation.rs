@@ -13,6 +13,8 @@ use crate::packet::MIN_DATAGRAM_SIZE;
 const SILENT_PTO_COUNT: u8 = 2;
 /// The time since a client's last packet, divided by this, counts towards its expected delay.
 const SILENCE_DIVISOR: u32 = 8;
+/// A client that loses one packet in this many has a lossy path of its own.
+const LOSSY_PATH_DIVISOR: u64 = 8;
 
 /// The latest activation or resumption. It is not part of a snapshot.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,11 +22,12 @@ pub(super) struct Restart {
     time: Instant,
     /// The number of the first 1-RTT packet after it.
     first_number: u64,
-    /// One more than the largest number of a 1-RTT packet that had been received.
-    received_end_number: u64,
+    /// The low bits of one more than the largest number of a 1-RTT packet that had been received.
+    received_end_number: u32,
     was_silent: bool,
     was_only_sending: bool,
     was_active: bool,
+    was_lossy: bool,
     is_previous_packet_acked: bool,
     /// Whether only a packet of at least [`MIN_DATAGRAM_SIZE`] confirms an owner.
     requires_full_size: bool,
@@ -33,12 +36,20 @@ pub(super) struct Restart {
     is_previous_full_size_acked: bool,
     /// Whether the next probe must be such a packet.
     is_padding_due: bool,
+    /// The number of the first such probe minus `first_number`, and whether it is acknowledged.
+    request_offset: Option<u8>,
+    is_request_acked: bool,
 }
 
 impl Restart {
+    fn get_request_number(&self) -> Option<u64> {
+        (self.request_offset).map(|offset| self.first_number + u64::from(offset))
+    }
+
     #[inline]
     pub(super) fn record_acked_packet(&mut self, packet: &SentPacket) {
         if is_full_size(packet) {
+            self.is_request_acked |= Some(packet.number) == self.get_request_number();
             self.is_full_size_acked |= packet.number >= self.first_number;
             self.is_previous_full_size_acked |= packet.number < self.first_number;
         }
@@ -66,9 +77,14 @@ impl Recovery {
         self.restart = Restart {
             time: now,
             first_number: self.application.sent.next_number,
-            received_end_number: self.application.received.end_number(),
+            received_end_number: self.application.received.end_number() as u32,
             was_silent,
             was_only_sending,
+            was_lossy: match self.restart.requires_full_size {
+                // The losses since the previous restart are this owner's.
+                true => self.restart.was_lossy,
+                false => self.counts.lost * LOSSY_PATH_DIVISOR > self.counts.sent,
+            },
             was_active: now - self.application.received.largest_received_at < self.pto()
                 || self.is_awaiting_ack(),
             ..Restart::default()
@@ -137,7 +153,7 @@ impl Recovery {
     }
 
     pub fn has_received_since_restart(&self) -> bool {
-        self.application.received.end_number() > self.restart.received_end_number
+        self.application.received.end_number() as u32 != self.restart.received_end_number
     }
 
     /// Whether a packet that arrives at `now` is the first of a client that has missed the probes since
@@ -158,7 +174,12 @@ impl Recovery {
 
     /// Whether the probe that is being written must be padded to [`MIN_DATAGRAM_SIZE`].
     pub fn take_padding_request(&mut self) -> bool {
-        std::mem::take(&mut self.restart.is_padding_due)
+        let is_due = std::mem::take(&mut self.restart.is_padding_due);
+        if is_due && self.restart.request_offset.is_none() {
+            let offset = self.application.sent.next_number - self.restart.first_number;
+            self.restart.request_offset = offset.try_into().ok();
+        }
+        is_due
     }
 
     /// The fields of [`ClientResponse`] that depend on acknowledgments. A client that has gone
@@ -174,6 +195,10 @@ impl Recovery {
             was_silent: self.restart.was_silent || self.handshake.is_some(),
             was_only_sending: self.restart.was_only_sending,
             was_active: self.restart.was_active,
+            was_lossy: self.restart.was_lossy,
+            has_lost_request: !self.restart.is_request_acked
+                && (self.restart.get_request_number())
+                    .is_some_and(|it| self.application.sent.largest_acked > Some(it)),
             is_sending: self.is_sending_at(received_at),
             elapsed_timeout_count: elapsed_count.try_into().unwrap_or(u8::MAX),
             expected_delay: match is_silent || self.handshake.is_some() {

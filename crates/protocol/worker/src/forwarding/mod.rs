@@ -1,7 +1,6 @@
 //! Passes client datagrams to other workers, and repairs their loss on the way.
 
-mod loss_probes;
-mod path_probes;
+mod probes;
 mod unacknowledged;
 
 use std::time::Duration;
@@ -11,8 +10,7 @@ use quic_handoff_routing::{Channel, ForwardTag, RecordKind};
 use quic_handoff_types::{Instant, WorkerId};
 use quic_handoff_worker_messages::Counters;
 
-use self::loss_probes::LossProber;
-use self::path_probes::{PathProber, ProbeRequest, send_relayed_probe};
+use self::probes::{ProbeRequest, Prober, send_relayed_probe};
 use self::unacknowledged::UnacknowledgedPackets;
 use crate::egress::{Egress, Recovery};
 use crate::packet::{HeldPacket, Packet};
@@ -24,9 +22,7 @@ const MIN_DEPARTURE_PROBE_COUNT: u8 = 8;
 pub(crate) struct Forwarder {
     local: WorkerId,
     unacknowledged: UnacknowledgedPackets,
-    /// The probes of these two use the same records.
-    pub(crate) prober: PathProber,
-    pub(crate) loss_prober: LossProber,
+    pub(crate) prober: Prober,
 }
 
 impl Forwarder {
@@ -34,8 +30,7 @@ impl Forwarder {
         Self {
             local,
             unacknowledged: UnacknowledgedPackets::new(packet_lifetime),
-            prober: PathProber::new(local),
-            loss_prober: LossProber::new(local),
+            prober: Prober::new(local),
         }
     }
 
@@ -66,9 +61,7 @@ impl Forwarder {
 
     #[inline]
     pub(crate) fn next_timeout(&self) -> Instant {
-        (self.unacknowledged.next_timeout())
-            .min(self.prober.next_timeout())
-            .min(self.loss_prober.next_timeout())
+        (self.unacknowledged.next_timeout()).min(self.prober.next_timeout())
     }
 
     /// Sends a client datagram to `worker` until that acknowledges it, by `route` at first.
@@ -89,8 +82,8 @@ impl Forwarder {
     }
 
     /// Acknowledges a forwarded packet or a probe, by the route that it took.
-    pub(crate) fn send_ack(&mut self, tag: ForwardTag, egress: &mut Egress) {
-        if tag.origin == self.local && self.handle_probe_answer(tag.sequence) {
+    pub(crate) fn send_ack(&mut self, now: Instant, tag: ForwardTag, egress: &mut Egress) {
+        if tag.origin == self.local && self.prober.handle_answer(now, tag.sequence) {
             return;
         }
         let route = Route::from_byte(tag.route);
@@ -98,15 +91,10 @@ impl Forwarder {
         egress.send_record(tag.origin, route, ack, &[]);
     }
 
-    /// Returns whether `sequence` is the number of a loss probe or a path probe.
-    #[inline]
-    fn handle_probe_answer(&mut self, sequence: u64) -> bool {
-        self.loss_prober.handle_answer(sequence) || self.prober.handle_answer(sequence)
-    }
-
     /// Sends a path probe for a node that cannot reach a router. Returns `None` if `payload` is malformed.
     pub(crate) fn handle_probe_request(
         &mut self,
+        now: Instant,
         tag: ForwardTag,
         payload: &[u8],
         egress: &mut Egress,
@@ -114,9 +102,13 @@ impl Forwarder {
         let request = ProbeRequest::decode(payload)?;
         let mut routers = egress.members().router_entries().iter();
         match routers.find(|it| it.endpoint.incarnation == request.router && it.is_preferred) {
-            Some(&router) => send_relayed_probe(egress, router.endpoint, true, tag, request.worker),
+            Some(&router) => {
+                for channel in [Channel::Tunnel, Channel::Control] {
+                    send_relayed_probe(egress, router.endpoint, channel, tag, request.worker);
+                }
+            }
             // Neither node hears the router, so it is dead or sends this node nothing.
-            None if request.is_unheard => self.send_ack(tag, egress),
+            None if request.is_unheard => self.send_ack(now, tag, egress),
             None => {}
         }
         Some(())
@@ -131,7 +123,7 @@ impl Forwarder {
         egress: &mut Egress,
         counters: &mut Counters,
     ) {
-        if self.handle_probe_answer(ack.sequence) {
+        if self.prober.handle_answer(now, ack.sequence) {
             return;
         }
         let (worker, route) = (ack.origin, Route::from_byte(ack.route));
@@ -157,7 +149,6 @@ impl Forwarder {
         counters: &mut Counters,
     ) -> Vec<HeldPacket> {
         self.prober.poll(now, egress);
-        self.loss_prober.poll(now, egress);
         self.unacknowledged.retry_timeout = retry_timeout;
         let mut departed_workers = Vec::new();
         counters.forward_timeouts += self.unacknowledged.poll(now, |worker, sequence, attempt| {

@@ -8,7 +8,7 @@ use quic_handoff_locator::LocatorHost;
 use quic_handoff_peer::{Payload, Peer, PeerOutput, Priority, Route};
 use quic_handoff_replication::{BatchId, Note};
 use quic_handoff_transport::Connection;
-use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ServerId, WorkerId};
+use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ReplyMode, ServerId, WorkerId};
 
 use super::WorkerHost;
 use crate::connections::Category;
@@ -127,6 +127,10 @@ impl<A: Application, O: Output> HealthHost for WorkerHost<'_, A, O> {
     fn can_return(&mut self, key: ConnectionKey, source: ServerId) -> bool {
         self.groups
             .can_return_group(self.core, self.now, key, source)
+    }
+
+    fn replies_through_routers(&self) -> bool {
+        self.core.egress.reply_mode == ReplyMode::Relay
     }
 
     fn poll_client_response(&mut self, key: ConnectionKey) -> Option<ClientResponse> {

@@ -8,7 +8,7 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_transport::{ErrorCode, TransportError};
 use quic_handoff_types::Instant;
 use quic_handoff_worker_messages::{
-    Command, ConfirmationCommand, ConnectionCommand, DrainCommand, ProbeCommand, SiteCommand,
+    Command, ConfirmationCommand, ConnectionCommand, DrainCommand, SiteCommand,
 };
 
 use super::Worker;
@@ -36,7 +36,6 @@ impl<A: Application> Worker<A> {
             Command::Connection(command) => self.handle_connection_command(now, command),
             Command::Drain(command) => self.handle_drain_command(now, command),
             Command::Confirmation(command) => self.handle_confirmation_command(now, command),
-            Command::Probe(command) => self.handle_probe_command(now, command),
             Command::Group(command) => self.groups.handle_command(now, command),
             Command::Reload {
                 limits,
@@ -108,6 +107,9 @@ impl<A: Application> Worker<A> {
                 self.protocols.add_link(now, peer, worker_count, &key);
                 (self.protocols.channel).set_protocol_version(peer, protocol_version);
                 self.protocols.health.set_process(peer, incarnation.0);
+            }
+            SiteCommand::SetProbeStreams(streams) => {
+                self.core.forwarder.prober.set_streams(now, streams)
             }
             SiteCommand::RemoveLink(peer) => {
                 self.transfers.remove_link(peer);
@@ -216,12 +218,8 @@ impl<A: Application> Worker<A> {
 
     fn handle_confirmation_command(&mut self, now: Instant, command: ConfirmationCommand) {
         match command {
-            ConfirmationCommand::SetConfirmedFamilies { target, ipv4, ipv6 } => self
-                .protocols
-                .health
-                .set_confirmed_families(target, [ipv4, ipv6]),
-            ConfirmationCommand::SetReachedTargets(targets) => {
-                self.protocols.health.set_reached_targets(targets)
+            ConfirmationCommand::SetSummary(target, summary) => {
+                self.protocols.health.set_summary(target, summary)
             }
             ConfirmationCommand::AllowReturns => self.protocols.health.allow_returns(now),
             ConfirmationCommand::RejectTarget(target) => {
@@ -233,18 +231,11 @@ impl<A: Application> Worker<A> {
             ConfirmationCommand::RecordSilentClients => {
                 self.protocols.health.record_silent_clients()
             }
-            ConfirmationCommand::ReconfirmClients => self.protocols.health.reconfirm_clients(now),
+            ConfirmationCommand::RecheckClients(target) => {
+                self.protocols.health.recheck_clients(now, target)
+            }
             ConfirmationCommand::MoveUnconfirmedArrivals(target) => {
                 self.protocols.move_unreached_arrivals(target)
-            }
-        }
-    }
-
-    fn handle_probe_command(&mut self, now: Instant, command: ProbeCommand) {
-        match command {
-            ProbeCommand::CheckPaths(check) => self.core.forwarder.prober.start_check(now, check),
-            ProbeCommand::CheckLoss(check) => {
-                self.core.forwarder.loss_prober.start_check(now, check)
             }
         }
     }

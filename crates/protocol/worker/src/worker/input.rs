@@ -163,7 +163,7 @@ impl<A: Application> Worker<A> {
                 ingress,
             } => {
                 if let Some(tag) = tag {
-                    core.forwarder.send_ack(tag, &mut core.egress);
+                    core.forwarder.send_ack(now, tag, &mut core.egress);
                 }
                 self.last_tunnel_packet = Some(now);
                 let arrival = Arrival {
@@ -175,9 +175,10 @@ impl<A: Application> Worker<A> {
                 };
                 self.handle_client_packet(now, Packet { arrival, bytes }, id, output);
             }
-            RecordKind::ForwardProbe(tag) => core.forwarder.send_ack(tag, &mut core.egress),
+            RecordKind::ForwardProbe(tag) => core.forwarder.send_ack(now, tag, &mut core.egress),
             RecordKind::ProbeRequest(tag) => {
-                let result = (core.forwarder).handle_probe_request(tag, bytes, &mut core.egress);
+                let result =
+                    (core.forwarder).handle_probe_request(now, tag, bytes, &mut core.egress);
                 core.counters.rejected_site_datagrams += u64::from(result.is_none());
             }
             RecordKind::ForwardAck(ack) => {

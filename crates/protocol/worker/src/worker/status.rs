@@ -6,8 +6,8 @@ use quic_handoff_snapshot::Snapshot;
 use quic_handoff_transport::Connection;
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 use quic_handoff_worker_messages::{
-    ConnectionStatus, IngressStatus, ProbeStatus, REGISTRATION_DEPENDENCY, REGISTRATION_ERROR,
-    Status, TransferStatus,
+    ConnectionStatus, IngressStatus, REGISTRATION_DEPENDENCY, REGISTRATION_ERROR, Status,
+    TransferStatus,
 };
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
@@ -67,11 +67,7 @@ impl<A: Application> Worker<A> {
                 unresolved_ids: self.protocols.locator.list_unresolved_ids(),
                 lookups: self.protocols.locator.statistics(),
             },
-            probes: ProbeStatus {
-                path_checks: self.core.forwarder.prober.list_results(),
-                path_checks_with_loss: self.core.forwarder.prober.list_checks_with_loss(),
-                loss_checks: self.core.forwarder.loss_prober.list_results(),
-            },
+            probes: self.core.forwarder.prober.collect_stats(),
             transfers: TransferStatus {
                 is_idle: self.protocols.is_idle()
                     && self.core.requests.message_queue.is_idle()

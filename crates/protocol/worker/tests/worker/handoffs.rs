@@ -360,5 +360,6 @@ fn close_on_arrival_is_reported_to_a_query_after_the_closing_period() {
     source.network.now = target.network.now;
     exchange_messages(&mut source, &mut target, 200);
     let confirmations = source.worker.get_status().confirmations;
-    assert_eq!(confirmations.targets[&ServerId(TARGET)].closed_count, 1);
+    let closed_counts = confirmations.processes.values().map(|it| it.closed_count);
+    assert_eq!(Vec::from_iter(closed_counts), [1]);
 }

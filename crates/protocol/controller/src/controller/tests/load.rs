@@ -1,6 +1,6 @@
 //! Drains in a site whose nodes report their load.
 
-use quic_handoff_health::TargetReport;
+use quic_handoff_health::ArrivalStats;
 use quic_handoff_types::{Cost, NodeLoad};
 use quic_handoff_worker_messages::{ConfirmationCommand, DrainCommand};
 
@@ -42,11 +42,11 @@ fn plan_drain(site: &mut Site) -> DrainPlan {
 fn start_confirmed_drain(site: &mut Site) {
     site.start_drain(0, DrainOptions::default());
     site.run_for(Duration::from_millis(50));
-    let report = TargetReport {
+    let report = ArrivalStats {
         confirmed_count: 100,
-        ..TargetReport::default()
+        ..ArrivalStats::default()
     };
-    (site.nodes[0].status.confirmations.targets).insert(ServerId(2), report);
+    (site.nodes[0].status.confirmations.processes).insert(2, report);
 }
 
 #[test]
@@ -173,11 +173,11 @@ fn other_nodes_replace_a_preferred_target_that_is_in_its_backoff() {
         status.statistics.moved_count,
         status.connections.established_count,
     ) = (99, 1);
-    let report = TargetReport {
+    let report = ArrivalStats {
         confirmed_count: 99,
-        ..TargetReport::default()
+        ..ArrivalStats::default()
     };
-    (status.confirmations.targets).insert(ServerId(2), report);
+    (status.confirmations.processes).insert(2, report);
     for is_overloaded in [true, false, true, false] {
         site.nodes[1].status.node_load = Some(NodeLoad {
             is_overloaded,
