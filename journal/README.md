@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Ownership protocol](ownership-protocol.md)
 - [Two parties or an arbiter](arbiter-comparison.md)
 - [Peer link](peer-link.md)
+- [One channel between workers](peer-channel.md)
 - [Confirming a handoff](confirmation.md)
 - [Moving open handshakes](moving-handshakes.md)
 - [A freeze that does not depend on the connection's size](large-snapshots.md)
@@ -16,6 +17,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A backed-up transmit queue](transmit-queue.md)
 - [Secrets in a drained node's memory](secrets-in-memory.md)
 - [The cost of new connection IDs after a handoff](id-rotation-cost.md)
+- [Moving idle connections without a packet](idle-handoffs.md)
 - [Finishing an application's calls before a freeze](prepare-freeze.md)
 
 ## The drain

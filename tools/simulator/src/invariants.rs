@@ -81,7 +81,10 @@ impl NodeProcess {
     /// Adds the counters of a process that ends to the totals. No connection's code has panicked.
     pub(crate) fn record_exit(&self, simulation: &mut SimulationState) {
         for Status {
-            counters, ingress, ..
+            counters,
+            ingress,
+            statistics,
+            ..
         } in self.list_statuses()
         {
             let totals = &mut simulation.recorder.totals;
@@ -89,6 +92,7 @@ impl NodeProcess {
                 counters.dropped_packets + ingress.lookups.dropped_packet_count;
             totals.invalid_packet_count += counters.invalid_packets;
             totals.forwarded_packet_count += counters.forwarded_packets;
+            totals.deferred_count += statistics.deferred_count;
             totals.lookup_count += ingress.lookups.lookup_count;
             if counters.closes.panic > 0 {
                 let description =

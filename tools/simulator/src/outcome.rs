@@ -53,6 +53,8 @@ pub struct Totals {
     pub forwarded_packet_count: u64,
     /// Lookups of a connection's owner.
     pub lookup_count: u64,
+    /// Idle connections that arrived without a packet to their clients.
+    pub deferred_count: u64,
     /// Connections that standbys took over.
     pub takeover_count: u64,
     /// The most times that nodes forwarded one packet.

@@ -29,6 +29,8 @@ pub struct Scenario {
     pub routing_lag: Duration,
     /// The nodes' `handoff.drain_duration`.
     pub drain_duration: Duration,
+    /// Whether even a small drain sends no packet to its idle clients.
+    pub defers_arrivals: bool,
     /// The MTU of the links between members.
     pub site_mtu: usize,
     /// The connection limit of every node but node 1, which has room for all clients.
@@ -95,6 +97,7 @@ impl Scenario {
             id_format: IdFormat::Encrypted,
             routing_lag: Duration::ZERO,
             drain_duration: Duration::ZERO,
+            defers_arrivals: false,
             site_mtu: 1500,
             peer_capacity: 100_000,
             source_capacity: None,

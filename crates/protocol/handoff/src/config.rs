@@ -41,6 +41,9 @@ pub struct Config {
     /// A source waits for DONE or RELEASE for the longest idle timeout in the batch, but at most
     /// this long. It then reports the batch as lost.
     pub max_in_doubt_timeout: Duration,
+    /// A worker that drains at least this many connections sends no packet to the idle ones. Their next
+    /// packets take a detour instead, so a smaller drain does not gain enough.
+    pub min_deferring_drain_size: usize,
     /// How long a drain retries a delayed connection, or waits for an unresponsive target.
     pub refusal_timeout: Duration,
     /// How long a drain waits when every target is full or draining.
@@ -76,6 +79,7 @@ impl Default for Config {
             stall_budget: Duration::from_millis(210),
             commit_timeout: Duration::from_millis(150),
             max_in_doubt_timeout: timing::MAX_IN_DOUBT_TIMEOUT,
+            min_deferring_drain_size: 20_000,
             refusal_timeout: Duration::from_secs(5),
             capacity_timeout: Duration::from_secs(1),
         }

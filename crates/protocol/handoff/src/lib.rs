@@ -20,6 +20,7 @@
 mod capacity;
 mod config;
 mod context;
+mod deferral;
 mod endpoint;
 mod host;
 pub mod machine;
@@ -40,6 +41,7 @@ pub use capacity::{
     compute_placement_weight, compute_spare_with_reserve,
 };
 pub use config::{Config, GroupPriority, compute_cooldown};
+pub use deferral::MIN_IDLE_TIME;
 pub use endpoint::HandoffEndpoint;
 pub use host::{
     Candidate, CopyHost, HandoffHost, Outcome, Snapshot, SourceHost, TargetHost, Transition,

@@ -80,6 +80,8 @@ pub(crate) struct Decision {
     pub attempt: u8,
     /// Whether that copy of COMMIT was relayed.
     pub is_relayed: bool,
+    /// In COMMIT, the connections that the source does not ask about. It is left out if it is empty.
+    pub deferred: u128,
 }
 
 /// A message of the handoff protocol.
@@ -252,6 +254,9 @@ fn put_decision(buffer: &mut Vec<u8>, message_type: u8, decision: Decision) {
     put_preparation(buffer, message_type, decision.preparation, decision.attempt);
     put_duration(buffer, decision.frozen_for);
     buffer.put_u8(decision.is_relayed.into());
+    if decision.deferred != 0 {
+        buffer.put_u128(decision.deferred);
+    }
 }
 
 fn decode_decision(preparation: Preparation, attempt: u8, mut bytes: &[u8]) -> Option<Decision> {
@@ -260,6 +265,7 @@ fn decode_decision(preparation: Preparation, attempt: u8, mut bytes: &[u8]) -> O
         attempt,
         frozen_for: decode_duration(&mut bytes)?,
         is_relayed: bytes.try_get_u8().ok()? != 0,
+        deferred: bytes.try_get_u128().unwrap_or(0),
     })
 }
 

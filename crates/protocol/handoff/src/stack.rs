@@ -10,6 +10,7 @@ use quic_handoff_types::{ConnectionKey, Instant, Random, SecretBytes, ServerId, 
 
 use crate::config::Config;
 use crate::context::Context;
+use crate::deferral;
 use crate::endpoint::{self, HandoffEndpoint};
 use crate::host::{SourceHost, TargetHost};
 use crate::machine::Preparation;
@@ -154,6 +155,17 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         self.handoff.needs_poll = true;
         let (context, _, target) = &mut self.borrow_handoff(now, host);
         target.disown_batches(context);
+    }
+
+    /// Reports the first packet, in either direction, after [`TargetHost::defer_arrival`].
+    pub fn complete_arrival(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        host: &mut impl Host<P, F, R>,
+    ) {
+        deferral::complete_arrival(&mut self.borrow_handoff(now, host).0, key);
+        self.next_timeout = self.next_timeout.min(self.health.next_timeout());
     }
 
     /// Handles a peer message. `origin` must be authenticated as a member of the site. Returns the

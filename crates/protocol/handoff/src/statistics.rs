@@ -89,6 +89,8 @@ pub struct Statistics {
     pub returned_count: u64,
     /// Connections that this worker activated as a target.
     pub activated_count: u64,
+    /// Those of them that were idle, and kept their connection IDs until their next packet.
+    pub deferred_count: u64,
     /// When it last activated one from another node.
     pub remote_activation_time: Option<Instant>,
     /// Connections that this worker prepared and then discarded.

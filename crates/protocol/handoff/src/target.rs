@@ -14,6 +14,7 @@ use rand::RngExt;
 
 use crate::config::RESERVATION_LIFETIME;
 use crate::context::Context;
+use crate::deferral::DeferredSet;
 use crate::host::{SourceHost, TargetHost};
 use crate::machine::{CommitAction, HandoffId, Nonce, Preparation, TargetMachine, TimeoutAction};
 use crate::message::{Credit, Decision, Fragment, Message, Request, SpareReport, encode_result};
@@ -369,13 +370,16 @@ impl<R> Target<R> {
                     preparation.handoff_id,
                     batch,
                     commit.frozen_for,
+                    commit.deferred,
                 ),
+                deferred: 0,
                 ..commit
             }),
             CommitAction::RetransmitDone => Message::Done(Decision {
                 frozen_for: (self.outcomes.iter())
                     .rfind(|outcome| outcome.1 == preparation.handoff_id)
                     .map_or(Duration::MAX, |outcome| outcome.2),
+                deferred: 0,
                 ..commit
             }),
             CommitAction::RetransmitRelease => Message::Release {
@@ -396,20 +400,17 @@ impl<R> Target<R> {
         handoff_id: HandoffId,
         batch: PreparedBatch<R>,
         frozen_until_ready: Duration,
+        deferred: DeferredSet,
     ) -> Duration {
         self.answers.remove(&handoff_id);
         let frozen_for = frozen_until_ready + (context.refresh_clock() - batch.ready_sent_at);
         if batch.source.worker.server_id != context.shared.local.server_id {
             context.shared.statistics.remote_activation_time = Some(context.now);
         }
-        for (entry, prepared) in batch.connections {
+        (context.shared.capacity).record_deferrals(deferred.count_ones(), batch.connections.len());
+        for (index, (entry, prepared)) in batch.connections.into_iter().enumerate() {
             context.shared.statistics.activated_count += entry.count_connections();
-            for (key, epoch) in entry.list_connections() {
-                context.owners.remove_redirect(key);
-                context
-                    .health
-                    .record_activation(context.now, key, epoch.saturating_add(1));
-            }
+            (entry.list_connections()).for_each(|(key, _)| context.owners.remove_redirect(key));
             let source_id = batch.source.worker.server_id;
             let mut needs_new_ids = false;
             if batch.is_return {
@@ -425,6 +426,13 @@ impl<R> Target<R> {
             context
                 .host
                 .activate(entry.key, prepared, epoch, frozen_for);
+            if deferred >> index & 1 != 0 && context.host.defer_arrival(entry.key) {
+                context.shared.statistics.deferred_count += 1;
+                continue;
+            }
+            for (key, epoch) in entry.list_connections() {
+                (context.health).record_activation(context.now, key, epoch.saturating_add(1));
+            }
             if source_id == context.shared.local.server_id {
                 continue;
             }
@@ -602,7 +610,7 @@ impl<R> Target<R> {
             match self.machine.handle_source_timeout(handoff_id) {
                 Some(TimeoutAction::Release(_, batch)) => self.discard(context, handoff_id, batch),
                 Some(TimeoutAction::Activate(batch)) => {
-                    _ = self.activate(context, handoff_id, batch, Duration::ZERO)
+                    _ = self.activate(context, handoff_id, batch, Duration::ZERO, 0)
                 }
                 None => _ = self.answers.remove(&handoff_id),
             }

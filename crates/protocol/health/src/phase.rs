@@ -15,6 +15,8 @@ pub(crate) enum Phase {
     Confirmed,
     /// The drain does not wait for its client.
     Unconfirmed,
+    /// It was idle, so its client is not asked. The target checks it from its next packet on.
+    Deferred,
     /// It waits for the controller's permission to return.
     Overdue,
     Recalled(RecallReason),

@@ -75,6 +75,8 @@ pub struct ArrivalStats {
     pub confirmed_count: u64,
     /// Connections that were left there without a confirmation.
     pub unconfirmed_count: u64,
+    /// Those of them that were idle, and whose clients were not asked.
+    pub deferred_count: u64,
     /// Unconfirmed connections that the target neither reported on nor returned.
     pub unrecovered_count: u64,
     /// Groups that moved there and stayed, with or without members.
@@ -128,6 +130,7 @@ impl AddAssign<&Self> for ArrivalStats {
         self.pending_count += other.pending_count;
         self.confirmed_count += other.confirmed_count;
         self.unconfirmed_count += other.unconfirmed_count;
+        self.deferred_count += other.deferred_count;
         self.unrecovered_count += other.unrecovered_count;
         self.group_count += other.group_count;
         self.closed_count += other.closed_count;

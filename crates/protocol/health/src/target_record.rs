@@ -53,6 +53,10 @@ impl TargetRecord {
             Phase::Pending(_) => &mut stats.pending_count,
             Phase::Confirmed => &mut stats.confirmed_count,
             Phase::Unconfirmed => &mut stats.unconfirmed_count,
+            Phase::Deferred => {
+                stats.deferred_count = stats.deferred_count.saturating_add_signed(difference);
+                &mut stats.unconfirmed_count
+            }
             Phase::Unrecovered => &mut stats.unrecovered_count,
             Phase::Overdue => &mut self.overdue_count,
             Phase::Recalled(_) => &mut self.recalled_count,

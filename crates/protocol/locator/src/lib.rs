@@ -11,6 +11,7 @@ mod locator;
 mod lookup;
 mod placement;
 mod redirect;
+mod registry;
 mod worker_index;
 
 pub use cache::OwnerCache;

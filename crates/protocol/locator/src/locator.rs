@@ -1,8 +1,10 @@
 //! The entry point of the crate.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use quic_handoff_peer::Kind;
+use quic_handoff_routing::{DecodedId, MemberState, MemberTable};
 use quic_handoff_types::{ConnectionKey, Instant, Random, WorkerId};
 
 use crate::cache::OwnerCache;
@@ -11,12 +13,14 @@ use crate::context::{Context, LookupStatistics, Shared};
 use crate::host::LocatorHost;
 use crate::lookup::{Lookups, Member, Search, answer_query};
 use crate::redirect::{Redirect, Redirects};
+use crate::registry::Registrations;
 use crate::worker_index::{IndexEntries, WorkerIndex};
 
-/// One worker's redirects and lookups. `P` is a client packet that waits for a lookup.
+/// One worker's redirects, registrations and lookups. `P` is a client packet that waits for a lookup.
 pub struct OwnerLocator<P> {
     shared: Shared,
     lookups: Lookups<P>,
+    registrations: Registrations,
 }
 
 impl<P> OwnerLocator<P> {
@@ -41,12 +45,36 @@ impl<P> OwnerLocator<P> {
                 statistics,
             },
             lookups: Lookups::new(),
+            registrations: Registrations::default(),
         }
     }
 
     /// Makes a new locator use the same `index` as the other workers of its node.
     pub fn share_index(&mut self, index: WorkerIndex) {
         self.shared.cache.index.index = index;
+    }
+
+    /// Follows the site's `table`.
+    pub fn set_table(&mut self, now: Instant, table: Arc<MemberTable>) {
+        // A drained node can be stopped at any moment, so no redirect may name it.
+        let nodes = (table.nodes().iter()).filter(|node| node.state != MemberState::Drained);
+        let members = nodes.map(|node| Member {
+            server_id: node.server_id,
+            worker_count: node.endpoint.worker_count,
+        });
+        self.set_members(&members.collect::<Vec<_>>());
+        self.registrations.set_members(now, table);
+    }
+
+    /// Registers the connection `key`, which has been activated here at `epoch`, for as long as
+    /// [`LocatorHost::may_use_old_id`].
+    pub fn register_connection(&mut self, now: Instant, key: ConnectionKey, epoch: u64) {
+        (self.registrations).schedule(now, key, epoch, Duration::ZERO);
+    }
+
+    /// Whom to ask for the owner of a packet with `id`, which `may_have_returned` to this worker.
+    pub fn plan_search(&self, id: &DecodedId, may_have_returned: bool) -> Search {
+        (self.registrations).plan_search(self.shared.local, id, may_have_returned)
     }
 
     /// Sets the live nodes that lookups ask, including this one.
@@ -157,6 +185,18 @@ impl<P> OwnerLocator<P> {
         index.poll(now, |key| {
             host.find_local_epoch(key).is_some() || redirects.get(now, key).is_some()
         });
+    }
+
+    /// Sends the registrations that are due. They are apart from [`Self::poll`], which precedes client packets.
+    pub fn poll_registrations(&mut self, now: Instant, host: &mut impl LocatorHost) {
+        let shared = &mut self.shared;
+        self.registrations.poll(&mut Context { now, host, shared });
+    }
+
+    /// When [`Self::poll_registrations`] has work.
+    #[inline]
+    pub fn next_registration_time(&self) -> Instant {
+        self.registrations.next_timeout()
     }
 
     /// When [`Self::poll`] has work. It can be in the past.

@@ -8,7 +8,7 @@
 //! | `worker` | owns the others, dispatches records and commands, and polls in order |
 //! | `ingress` | delivers a client datagram, or forwards, holds or resets it |
 //! | `transfer` | freezes, restores and activates connections and groups |
-//! | `groups`, `admission`, `registrations` | groups and joins; handshakes; the registry of moved connections |
+//! | `groups`, `admission` | groups and joins; handshakes |
 //! | `connections` | the connection table, timers, the run queue, and calls of the application |
 //! | `forwarding`, `load` | packets and probes for other workers; the meter of CPU time |
 //! | `replication` | which units the log protects, and the output that waits for the standby |
@@ -25,7 +25,6 @@ mod ingress;
 mod load;
 mod output;
 mod packet;
-mod registrations;
 mod replication;
 mod transfer;
 mod worker;

@@ -496,6 +496,11 @@ fn collect_connection_counters(controller: &Controller, drains: &DrainTotals) ->
             sum(|status| status.statistics.copied_bytes),
         ),
         Metric::new(
+            "deferred_arrivals",
+            "Idle connections that arrived without a packet to their clients",
+            sum(|status| status.statistics.deferred_count),
+        ),
+        Metric::new(
             "retransmitted_fragments",
             "OFFER fragments sent again",
             sum(|status| status.statistics.retransmitted_fragment_count),

@@ -120,6 +120,11 @@ impl NodeProcess {
                 handoff: quic_handoff_handoff::Config {
                     worker_count: scenario.worker_count,
                     drain_duration: scenario.drain_duration,
+                    min_deferring_drain_size: if scenario.defers_arrivals {
+                        0
+                    } else {
+                        quic_handoff_handoff::Config::default().min_deferring_drain_size
+                    },
                     ..Default::default()
                 },
                 transport: create_transport_config(machine.clock_offset),

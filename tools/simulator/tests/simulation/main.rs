@@ -12,6 +12,7 @@ mod fleet;
 mod gateway;
 mod handshake_storms;
 mod handshakes;
+mod idle_clients;
 mod join_storms;
 mod known_issues;
 mod lagging_packets;

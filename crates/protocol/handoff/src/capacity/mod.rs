@@ -140,6 +140,10 @@ pub struct Capacity {
     /// A decaying sum of the seconds spent on handoffs, and of their number.
     handoff_totals: (f64, f64),
     pub(crate) max_source_interval: Duration,
+    /// The connections of the latest drain.
+    pub(crate) drain_size: usize,
+    /// The part of the recent handoffs whose arrival was deferred, and which so had no further work.
+    deferred_fraction: f64,
     /// Whether the worker's own drain is about to close connections, and so asks for its targets' reserve.
     pub needs_reserve: bool,
     /// The CPU time of the credit that is not used yet.
@@ -176,6 +180,8 @@ impl Capacity {
             bulk_factors: (1.0, 1.0),
             handoff_totals: (0.0, 0.0),
             max_source_interval: MAX_SOURCE_INTERVALS.0,
+            drain_size: 0,
+            deferred_fraction: 0.0,
             needs_reserve: false,
             credit_cpu: 0,
             next_grant_at: Instant::default(),
@@ -428,9 +434,16 @@ impl Capacity {
 
     /// Sets the number of connections with which the worker's drain begins.
     pub(crate) fn set_drain_size(&mut self, connection_count: usize) {
+        self.drain_size = connection_count;
         let (shortest, longest) = MAX_SOURCE_INTERVALS;
         let interval = MAX_PACED_DURATION / connection_count.max(1) as u32;
         self.max_source_interval = interval.clamp(shortest, longest);
+    }
+
+    /// Notes that `deferred_count` of a batch's `connection_count` arrivals are deferred.
+    pub(crate) fn record_deferrals(&mut self, deferred_count: u32, connection_count: usize) {
+        let fraction = f64::from(deferred_count) / connection_count.max(1) as f64;
+        self.deferred_fraction += (fraction - self.deferred_fraction) / 8.0;
     }
 
     /// The time between two handoffs of the worker's drain.
@@ -448,7 +461,8 @@ impl Capacity {
             (self.handoff_totals, INITIAL_HANDOFF_TIME);
         let handoff_time = (seconds + initial_time * initial_count) / (count + initial_count);
         let idle_fraction = self.compute_idle_fraction().max(0.01);
-        let interval = handoff_time * FOLLOW_UP_FACTOR / (HANDOFF_SHARE * idle_fraction);
+        let factor = FOLLOW_UP_FACTOR - (FOLLOW_UP_FACTOR - 1.0) * self.deferred_fraction;
+        let interval = handoff_time * factor / (HANDOFF_SHARE * idle_fraction);
         Duration::from_secs_f64(interval).min(max_interval)
     }
 

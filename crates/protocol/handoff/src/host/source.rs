@@ -91,6 +91,14 @@ pub trait SourceHost: HandoffHost + CopyHost {
     /// connection's idle timeout, within which a RELEASE can still save it.
     fn commit(&mut self, key: ConnectionKey, frozen: Self::Frozen, target: WorkerId) -> Duration;
 
+    /// Whether `frozen` is one connection that had been idle for [`MIN_IDLE_TIME`](crate::MIN_IDLE_TIME).
+    fn was_idle(&self, _frozen: &Self::Frozen) -> bool {
+        false
+    }
+
+    /// Starts to load the connections `keys` into the CPU cache.
+    fn prefetch_connections(&self, _keys: &[ConnectionKey]) {}
+
     /// The shortest idle timeout of the connections in `frozen`, if it has any.
     fn find_min_idle_timeout(&self, _frozen: &Self::Frozen) -> Option<Duration> {
         None

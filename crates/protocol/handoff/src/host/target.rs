@@ -46,6 +46,15 @@ pub trait TargetHost: HandoffHost + CopyHost {
         frozen_for: Duration,
     );
 
+    /// Makes the connection `key`, which has just been activated, keep its IDs if it is still idle. Returns
+    /// whether it does. Its next packet must then lead to [`complete_arrival`](crate::ProtocolStack::complete_arrival).
+    fn defer_arrival(&mut self, _key: ConnectionKey) -> bool {
+        false
+    }
+
+    /// Starts to replace the IDs of the connection `key`.
+    fn rotate_ids(&mut self, _key: ConnectionKey) {}
+
     /// Drops a prepared connection, and forwards its held packets to `source`. Returns its idle
     /// timeout.
     fn discard(

@@ -13,6 +13,7 @@ use super::precopy::ChunkSender;
 use super::queue::MoveQueue;
 use crate::config::compute_cooldown;
 use crate::context::Context;
+use crate::deferral::{DeferredSet, select_deferred};
 use crate::host::{Outcome, SourceHost, Transition};
 use crate::machine::{HandoffId, Preparation, SourceState};
 use crate::message::{Decision, Message};
@@ -40,6 +41,8 @@ pub(super) struct Batch {
     pub chunks: Option<ChunkSender>,
     /// It covers the last packets of the connections.
     pub output_mark: u64,
+    /// Which of `entries` COMMIT has deferred.
+    pub deferred: DeferredSet,
     pub frozen_at: Instant,
     /// The time from the freeze until the first READY.
     pub frozen_until_ready: Duration,
@@ -133,6 +136,9 @@ impl Batch {
         let now = context.refresh_clock();
         let target = self.target.worker.server_id;
         self.retransmission = context.channel.start_request(now, target, Priority::Urgent);
+        self.deferred =
+            select_deferred(context, (target, self.reason), &self.entries, &connections);
+        (context.shared.capacity).record_deferrals(self.deferred.count_ones(), self.entries.len());
         self.send_commit(context, preparation, 0);
         // Dropping a thousand members or megabytes takes milliseconds. Within one process, however,
         // the application must see `remove` before `activate`.
@@ -166,6 +172,7 @@ impl Batch {
                 preparation,
                 frozen_for: self.frozen_until_ready,
                 attempt,
+                deferred: self.deferred,
                 is_relayed: route != Route::Direct,
             };
             let message = Message::Commit(commit);
@@ -282,8 +289,14 @@ impl Batch {
         }
         if self.needs_confirmation(context) {
             // Each member of a group has its own path, and can leave the group at any time.
-            let connections = self.entries.iter().flat_map(OfferEntry::list_connections);
-            let keys: Vec<_> = connections.map(|(key, _)| key).collect();
+            let [mut keys, mut deferred_keys] = [Vec::new(), Vec::new()];
+            for (index, entry) in self.entries.iter().enumerate() {
+                match self.deferred >> index & 1 {
+                    0 => keys.extend(entry.list_connections().map(|(key, _)| key)),
+                    _ => deferred_keys.push(entry.key),
+                }
+            }
+            (context.health).record_deferred_moves(context.now, self.target, &deferred_keys);
             let groups = self.entries.iter().filter(|entry| entry.members.is_some());
             context.health.record_moves(
                 context.now,

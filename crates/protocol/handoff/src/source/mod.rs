@@ -556,6 +556,7 @@ impl<F> Source<F> {
             transfer: OutgoingTransfer::new(payload, fragment_size, target),
             chunks,
             output_mark,
+            deferred: 0,
             frozen_at,
             frozen_until_ready: Duration::ZERO,
             last_ready_at: None,

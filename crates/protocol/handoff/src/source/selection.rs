@@ -120,6 +120,10 @@ impl Selection {
         };
         let worker_index = select_worker(first_key, worker_count);
         *position = get_first_position(worker_index + 1, worker_count) as u32;
+        let next_keys = queue.list_ready(start..=end).take(max_count).map(|it| it.1);
+        context
+            .host
+            .prefetch_connections(&next_keys.collect::<Vec<_>>());
         let (mut connection_count, max_size) = (0, context.shared.config.max_batch_bytes);
         while connection_count + selection.started_preparations.len() < max_count
             && selection.byte_count < max_bytes

@@ -105,7 +105,12 @@ impl HealthMonitor {
     pub fn end_drain(&mut self) {
         self.is_drain_active = false;
         let moves = &mut self.ledger.moves;
-        moves.retain(|_, it| !matches!(it.phase, Phase::Confirmed | Phase::Unconfirmed));
+        moves.retain(|_, it| {
+            !matches!(
+                it.phase,
+                Phase::Confirmed | Phase::Unconfirmed | Phase::Deferred
+            )
+        });
         moves.shrink_to_fit();
         (self.ledger.targets.values_mut()).for_each(|it| it.summary = TargetSummary::default());
         self.initially_silent_keys = FxHashSet::default();
@@ -187,7 +192,8 @@ impl HealthMonitor {
                 (target.stats.pending_count + target.count_suspects()) as usize;
             status.overdue_count += target.overdue_count as usize;
             status.recalled_count += target.recalled_count as usize;
-            status.newly_silent_count += target.stats.unconfirmed_count;
+            status.newly_silent_count +=
+                target.stats.unconfirmed_count - target.stats.deferred_count;
             if let Some(id) = target
                 .process_id
                 .filter(|_| target.stats != Default::default())
@@ -245,6 +251,29 @@ impl HealthMonitor {
         }
         let send_at = self.compute_query_time(now, &entry);
         (self.ledger).schedule_queries(keys, send_at, Progress::new(now));
+    }
+
+    /// Whether so many clients have confirmed `target` during the drain that idle ones need not.
+    pub fn is_widely_confirmed(&self, target: ServerId) -> bool {
+        self.is_drain_active
+            && (self.ledger.targets.get(&target)).is_some_and(|it| {
+                it.is_widely_confirmed() && it.stats.trials.reproduced_failure_count == 0
+            })
+    }
+
+    /// Records the idle connections `keys`, which `target` has activated without a packet to their clients.
+    /// They come back if it fails.
+    pub fn record_deferred_moves(&mut self, now: Instant, target: Peer, keys: &[ConnectionKey]) {
+        let entry = Move {
+            target,
+            phase: Phase::Deferred,
+            start_time: now,
+            is_directed: false,
+            query_id: QueryId(0),
+        };
+        for &key in keys.iter().filter(|_| self.is_drain_active) {
+            self.ledger.insert_move(key, entry);
+        }
     }
 
     /// Most clients confirm within one long interval. Only a small window, a recall or the end of the

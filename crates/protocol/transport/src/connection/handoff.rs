@@ -55,6 +55,19 @@ impl Connection {
             || self.closing.as_deref().is_some_and(Closing::can_freeze)
     }
 
+    /// Whether the client has sent nothing since `since`, and has nothing to acknowledge or to receive.
+    pub fn is_idle_since(&self, since: Instant) -> bool {
+        self.is_established()
+            && self.recovery.is_idle_since(since)
+            && !self.streams.has_pending_frames()
+            && !self.datagrams.has_pending_frames()
+    }
+
+    /// Keeps the IDs of a connection that has just been activated until [`Self::rotate_connection_ids`].
+    pub fn defer_id_rotation(&mut self) {
+        self.control.local_ids.defer_rotation();
+    }
+
     /// The approximate size in bytes of the encoded snapshot.
     pub fn estimate_snapshot_size(&self) -> usize {
         BASE_SNAPSHOT_SIZE
@@ -190,6 +203,11 @@ impl Frozen {
     /// The client's current address.
     pub fn client_address(&self) -> std::net::SocketAddr {
         self.connection.client_address()
+    }
+
+    /// Whether the connection had been idle for `duration` at its freeze.
+    pub fn was_idle_for(&self, duration: Duration) -> bool {
+        self.connection.is_idle_since(self.frozen_at - duration)
     }
 
     /// The time of the freeze.

@@ -36,6 +36,8 @@ pub(super) struct LocalIds {
     next_sequence: u64,
     retire_prior_to: u64,
     is_rotation_requested: bool,
+    /// Whether that request waits for another one.
+    is_rotation_deferred: bool,
 }
 
 struct LocalId {
@@ -67,6 +69,7 @@ impl LocalIds {
             next_sequence: 1,
             retire_prior_to: 0,
             is_rotation_requested: false,
+            is_rotation_deferred: false,
         }
     }
 
@@ -81,7 +84,11 @@ impl LocalIds {
     }
 
     pub(super) fn request_rotation(&mut self) {
-        self.is_rotation_requested = true;
+        (self.is_rotation_requested, self.is_rotation_deferred) = (true, false);
+    }
+
+    pub(super) fn defer_rotation(&mut self) {
+        self.is_rotation_deferred = true;
     }
 
     /// Starts a requested rotation although the last one is incomplete. The IDs that the client has
@@ -114,7 +121,8 @@ impl LocalIds {
     ) {
         let is_settled =
             |id: &LocalId| id.delivery == Delivery::Acked && id.sequence >= self.retire_prior_to;
-        if self.is_rotation_requested && !is_migrating && self.ids.iter().all(is_settled) {
+        let may_rotate = !self.is_rotation_deferred && !is_migrating;
+        if self.is_rotation_requested && may_rotate && self.ids.iter().all(is_settled) {
             self.is_rotation_requested = false;
             self.retire_prior_to = self.next_sequence;
         }
@@ -205,6 +213,7 @@ impl LocalIds {
             next_sequence,
             retire_prior_to,
             is_rotation_requested,
+            is_rotation_deferred: _,
         } = self;
         let encode_id = |entry: &LocalId| {
             let LocalId {
@@ -256,6 +265,7 @@ impl LocalIds {
             next_sequence,
             retire_prior_to,
             is_rotation_requested,
+            is_rotation_deferred: false,
         };
         for &snapshot::LocalId {
             sequence,

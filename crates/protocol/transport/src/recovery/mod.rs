@@ -333,6 +333,11 @@ impl Recovery {
         self.bytes_in_flight > 0 && self.handshake.is_none()
     }
 
+    /// Whether no packet is in flight, and none has arrived after `since`.
+    pub fn is_idle_since(&self, since: Instant) -> bool {
+        self.bytes_in_flight == 0 && self.application.received.largest_received_at <= since
+    }
+
     /// The log for the frames of the packet that is being built.
     #[inline]
     pub fn frames(&mut self, space: Space) -> &mut FrameLog {

@@ -29,6 +29,8 @@ pub(crate) struct Metadata {
     pub(crate) is_preparing_freeze: bool,
     /// The application has closed the connection, and so gives up its unread input.
     pub(crate) is_input_discarded: bool,
+    /// It has arrived while idle, and gets new IDs and a confirmation with its next packet.
+    pub(crate) is_arrival_deferred: bool,
     pub(super) close_state: Option<Box<CloseState>>,
     pub(crate) account: Account,
     /// Allocated when the connection first waits in the fair queue.
@@ -84,6 +86,7 @@ impl Metadata {
             is_scheduled: false,
             is_preparing_freeze: false,
             is_input_discarded: false,
+            is_arrival_deferred: false,
             close_state: None,
             account: Account::default(),
             flow: None,

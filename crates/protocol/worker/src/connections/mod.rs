@@ -83,6 +83,8 @@ pub(crate) struct Core<A: Application> {
     pub(crate) event_count: u64,
     /// The connections and groups that prepare a freeze, and may have had a callback.
     pub(crate) changed_preparations: Vec<ConnectionKey>,
+    /// The connections with a deferred arrival that have had their first packet.
+    pub(crate) resumed_arrivals: Vec<ConnectionKey>,
     pub(crate) counters: Counters,
     pub(crate) query_panics: QueryPanics,
     /// See [`ConnectionStatus::last_input_progress`](quic_handoff_worker_messages::ConnectionStatus::last_input_progress).
@@ -131,6 +133,7 @@ impl<A: Application> Core<A> {
             scratch: vec![0; MAX_DATAGRAM_SIZE].into(),
             event_count: 0,
             changed_preparations: Vec::new(),
+            resumed_arrivals: Vec::new(),
             counters: Counters::default(),
             last_input_progress: None,
             query_panics: Default::default(),

@@ -82,6 +82,10 @@ impl<A: Application> Core<A> {
                     deliver,
                 );
                 core.counters.discarded_packets += u64::from(!is_processed);
+                if metadata.is_arrival_deferred && is_processed {
+                    metadata.is_arrival_deferred = false;
+                    core.resumed_arrivals.push(metadata.key);
+                }
                 (core.egress).record_client_packet(now, ingress.filter(|_| is_processed));
             }
             core.dispatch_events(now, slot);

@@ -106,6 +106,10 @@ impl<A: Application> Core<A> {
                 connection,
             );
         }
+        if metadata.is_arrival_deferred && datagram_count > 0 {
+            metadata.is_arrival_deferred = false;
+            self.resumed_arrivals.push(metadata.key);
+        }
         metadata.account.is_bulk = connection.has_send_backlog();
         if (1..max_datagram_count).contains(&datagram_count) && !metadata.account.is_bulk {
             metadata.sent_at = now;

@@ -98,10 +98,6 @@ impl Egress {
         self.sender.set_keyring(keyring);
     }
 
-    pub(crate) fn max_peer_message_length(&self) -> usize {
-        self.sender.max_peer_message_length()
-    }
-
     /// Whether a source may ask for its connections later than their arrival suggests.
     pub(crate) fn is_any_node_draining(&self) -> bool {
         let nodes = self.members.nodes();

@@ -21,14 +21,12 @@ use crate::connections::Core;
 use crate::forwarding::route_packet;
 use crate::output::Output;
 use crate::packet::{HeldPacket, Packet};
-use crate::registrations::Registrations;
 
 /// The parts of a worker that a client datagram can reach, for the length of one call.
 pub(crate) struct Ingress<'a, A: Application> {
     pub(crate) core: &'a mut Core<A>,
     pub(crate) admission: &'a mut Admission,
     pub(crate) locator: &'a mut OwnerLocator<HeldPacket>,
-    pub(crate) registrations: &'a Registrations,
 }
 
 impl<A: Application> Ingress<'_, A> {
@@ -154,8 +152,8 @@ impl<A: Application> Ingress<'_, A> {
     }
 
     fn plan_search(&self, id: Option<DecodedId>, packet: &Packet<'_>) -> Search {
-        let (origin, egress) = (packet.arrival.origin, &self.core.egress);
-        let search = id.map(|id| self.registrations.plan_search(&id, origin, egress));
+        let may_have_returned = packet.arrival.origin.may_have_returned();
+        let search = id.map(|id| self.locator.plan_search(&id, may_have_returned));
         search.unwrap_or_default()
     }
 

@@ -242,7 +242,7 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         self.transfers.old_key_activation_count +=
             u64::from(restored.transport.get_id_config() != Some(active_config_id));
         let age = restored.age.saturating_add(frozen_for);
-        self.registrations.add_connection(now, key, epoch);
+        self.transfers.activations.push((key, epoch));
         let mut metadata = Metadata::new(key, epoch, now, age);
         metadata.reply_route = ReplyRoute::new(restored.ingress);
         metadata.set_application_timer(now, restored.timer_age);

@@ -23,7 +23,7 @@ use quic_handoff_application::{Application, Descriptor};
 use quic_handoff_handoff::ProtocolStack;
 use quic_handoff_replication::HandoffGate;
 use quic_handoff_routing::{Incarnation, NodeEntry};
-use quic_handoff_types::{Instant, ServerId};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 use rustc_hash::FxHashMap;
 
 use self::copies::Copies;
@@ -37,7 +37,6 @@ use crate::admission::Admission;
 use crate::connections::Core;
 use crate::groups::Groups;
 use crate::packet::HeldPacket;
-use crate::registrations::Registrations;
 
 pub(crate) struct Transfers<A: Application> {
     pub(crate) descriptor: Descriptor,
@@ -49,6 +48,8 @@ pub(crate) struct Transfers<A: Application> {
     pub(crate) owner_history: OwnerHistory,
     pub(crate) handoff_gate: HandoffGate,
     pub(crate) last_commit: Option<Instant>,
+    /// The key and epoch of each connection that the locator has yet to learn of.
+    pub(crate) activations: Vec<(ConnectionKey, u64)>,
     /// The connections that have arrived while they may have had an ID of a key that is not active.
     pub(crate) old_key_activation_count: u64,
     /// The snapshot features of each node that has a peer link.
@@ -66,6 +67,7 @@ impl<A: Application> Transfers<A> {
             owner_history,
             handoff_gate: HandoffGate::default(),
             last_commit: None,
+            activations: Vec::new(),
             old_key_activation_count: 0,
             peer_features: FxHashMap::default(),
         }
@@ -112,7 +114,6 @@ pub(crate) struct WorkerHost<'a, A: Application, O> {
     pub(crate) core: &'a mut Core<A>,
     pub(crate) groups: &'a mut Groups<A>,
     pub(crate) transfers: &'a mut Transfers<A>,
-    pub(crate) registrations: &'a mut Registrations,
     pub(crate) admission: &'a Admission,
     pub(crate) output: &'a mut O,
 }

@@ -11,7 +11,7 @@ use quic_handoff_transport::Connection;
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ReplyMode, ServerId, WorkerId};
 
 use super::WorkerHost;
-use crate::connections::Category;
+use crate::connections::{Category, Phase};
 use crate::output::Output;
 use crate::packet::HeldPacket;
 
@@ -169,6 +169,17 @@ impl<A: Application, O: Output> LocatorHost for WorkerHost<'_, A, O> {
                 .core
                 .forward_packet(self.now, owner, Route::Direct, packet),
         }
+    }
+
+    fn may_use_old_id(&mut self, key: ConnectionKey, epoch: u64) -> bool {
+        let entry = self.core.table.get_by_key(key);
+        (entry.filter(|entry| entry.metadata.epoch == epoch)).is_some_and(|entry| {
+            match &entry.phase {
+                _ if entry.metadata.is_arrival_deferred => true,
+                Phase::Running(connection, _) => connection.is_rotating_connection_ids(),
+                Phase::Suspended(_) => true,
+            }
+        })
     }
 
     fn find_local_epoch(&mut self, key: ConnectionKey) -> Option<u64> {

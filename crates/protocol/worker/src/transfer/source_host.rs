@@ -2,7 +2,7 @@
 
 use quic_handoff_application::{Application, Removal};
 use quic_handoff_handoff::{
-    Candidate, Outcome, Refusal, Snapshot, SourceHost, Usage, compute_cooldown,
+    Candidate, MIN_IDLE_TIME, Outcome, Refusal, Snapshot, SourceHost, Usage, compute_cooldown,
 };
 use quic_handoff_peer::Route;
 use quic_handoff_types::mutation::Mutation;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::WorkerHost;
 use super::unit::{FrozenConnection, FrozenUnit, Unit};
-use crate::connections::Owner;
+use crate::connections::{Owner, PREFETCH_GROUP_SIZE};
 use crate::egress::Recovery;
 use crate::output::Output;
 
@@ -150,6 +150,15 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
             id_config,
         );
         idle_timeout
+    }
+
+    fn prefetch_connections(&self, keys: &[ConnectionKey]) {
+        (keys.chunks(PREFETCH_GROUP_SIZE))
+            .for_each(|keys| self.core.table.prefetch_for_writing(keys));
+    }
+
+    fn was_idle(&self, frozen: &Self::Frozen) -> bool {
+        matches!(frozen, Unit::Connection(it) if it.transport.was_idle_for(MIN_IDLE_TIME))
     }
 
     fn find_min_idle_timeout(&self, frozen: &Self::Frozen) -> Option<Duration> {

@@ -1,9 +1,10 @@
 //! Carries out the target's steps of a handoff.
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{Refusal, TargetHost};
+use quic_handoff_handoff::{MIN_IDLE_TIME, Refusal, TargetHost};
 use quic_handoff_peer::Route;
 use quic_handoff_snapshot::Bundle;
+use quic_handoff_transport::Connection;
 use quic_handoff_types::{ConnectionKey, ServerId, WorkerId};
 use std::time::Duration;
 
@@ -57,6 +58,28 @@ impl<A: Application, O: Output> TargetHost for WorkerHost<'_, A, O> {
         self.groups.wake_join(key);
         tracing::debug!(connection = %key, epoch, ?frozen_for, "connection activated");
         self.activate_restored(key, epoch, restored, frozen_for);
+    }
+
+    fn defer_arrival(&mut self, key: ConnectionKey) -> bool {
+        let id_config = self.core.transport.issuer.0.keyring().active_config_id();
+        let table = &mut self.core.table;
+        let Some((metadata, connection, _)) =
+            table.find_by_key(key).and_then(|it| table.get_running(it))
+        else {
+            return false;
+        };
+        // A held packet or the application may have ended the idle period. An old key must go out of use.
+        if connection.is_idle_since(self.now - MIN_IDLE_TIME)
+            && connection.get_id_config() == Some(id_config)
+        {
+            connection.defer_id_rotation();
+            metadata.is_arrival_deferred = true;
+        }
+        metadata.is_arrival_deferred
+    }
+
+    fn rotate_ids(&mut self, key: ConnectionKey) {
+        self.update_transport(key, Connection::rotate_connection_ids);
     }
 
     fn discard(

@@ -3,7 +3,6 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use quic_handoff_application::Application;
-use quic_handoff_locator::Member;
 use quic_handoff_routing::MemberState;
 use quic_handoff_transport::{ErrorCode, TransportError};
 use quic_handoff_types::Instant;
@@ -73,15 +72,7 @@ impl<A: Application> Worker<A> {
                 if (table.nodes().iter()).any(|node| self.core.egress.has_restarted(node)) {
                     self.protocols.locator.restart_lookups();
                 }
-                // A drained node can be stopped at any moment, so no redirect may name it.
-                let members: Vec<_> = (table.nodes().iter())
-                    .filter(|node| node.state != MemberState::Drained)
-                    .map(|node| Member {
-                        server_id: node.server_id,
-                        worker_count: node.endpoint.worker_count,
-                    })
-                    .collect();
-                self.protocols.locator.set_members(&members);
+                self.protocols.locator.set_table(now, table.clone());
                 self.protocols.handoff.retransmit_commits();
                 self.protocols.health.abandon_targets(|peer| {
                     let process = self.transfers.owner_history.get_linked_process(peer);
@@ -89,7 +80,6 @@ impl<A: Application> Worker<A> {
                 });
                 self.groups
                     .set_group_members(&mut self.core, now, table.clone());
-                self.registrations.set_members(&table);
                 let stored = self.core.transport.issuer.0.predecessor();
                 (self.predecessor).set_predecessor(now, table.deaths().predecessor().or(stored));
                 self.core.egress.set_members(table);

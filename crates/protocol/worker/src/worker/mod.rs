@@ -34,7 +34,6 @@ use crate::groups::Groups;
 use crate::ingress::{Ingress, PredecessorReceiver, UndeliveredPackets};
 use crate::load::Deferrable;
 use crate::output::Output;
-use crate::registrations::Registrations;
 use crate::replication::Effect;
 use crate::transfer::{OwnerHistory, Protocols, Transfers, WorkerHost};
 
@@ -47,7 +46,6 @@ pub struct Worker<A: Application> {
     admission: Admission,
     groups: Groups<A>,
     transfers: Transfers<A>,
-    registrations: Registrations,
     protocols: Protocols<A::State>,
     pairs: Pairs,
     handoff_wait: HandoffWait,
@@ -100,7 +98,6 @@ impl<A: Application> Worker<A> {
             predecessor: PredecessorReceiver::new(config.site_keyring.clone(), id.index),
             receiver: SiteReceiver::new(config.site_keyring, config.incarnation, id.index),
             admission: Admission::new(worker_count),
-            registrations: Registrations::new(id),
             transfers: Transfers::new(
                 application.describe(),
                 OwnerHistory::new(id.server_id, config.incarnation, worker_count),
@@ -222,17 +219,18 @@ impl<A: Application> Worker<A> {
         self.protocols.channel.remove_expired(now);
         self.balance_workers(now, output);
         self.relieve_worker(now, output);
+        self.complete_resumed_arrivals(now, output);
         self.poll_handoffs(now, output);
         let (capacity, locator) = (self.protocols.handoff.capacity(), &self.protocols.locator);
         self.admission
             .serve_initials(&mut self.core, now, capacity, locator, output);
         let retry_timeout = self.protocols.channel.get_site_retry_timeout();
         self.borrow_ingress().poll_forwarder(now, retry_timeout);
+        self.register_connections(now, output);
         self.undelivered
             .poll(&mut self.core, now, &mut self.protocols);
         let core = &mut self.core;
         self.transfers.owner_history.remove_stale(&core.table);
-        self.registrations.poll(now, &core.table, &mut core.egress);
         core.handle_timeouts(now, output);
         core.schedule_admitted_probes();
         let max_turn_count = match core.fair_queue.is_active() {
@@ -258,6 +256,8 @@ impl<A: Application> Worker<A> {
         // An event that came after the application's poll may have given it more work.
         if core.event_count != event_count
             || !core.fair_queue.is_empty()
+            || !core.resumed_arrivals.is_empty()
+            || !self.transfers.activations.is_empty()
             || !core.log.gate.released_effects.is_empty()
         {
             return now;
@@ -276,7 +276,7 @@ impl<A: Application> Worker<A> {
             .min(application_deadline)
             .min(self.groups.next_group_timeout(core))
             .min(core.forwarder.next_timeout())
-            .min(self.registrations.next_timeout())
+            .min(self.protocols.locator.next_registration_time())
             .min(self.pairs.replicator.next_timeout())
             .min(self.transfers.preparations.next_timeout())
             .min(self.protocols.next_timeout())
@@ -295,6 +295,26 @@ impl<A: Application> Worker<A> {
                 None => {}
             }
             core.event_count += 1;
+        }
+    }
+
+    #[inline]
+    fn register_connections(&mut self, now: Instant, output: &mut impl Output) {
+        let (protocols, host) = &mut self.borrow_protocols(now, output);
+        for (key, epoch) in host.transfers.activations.drain(..) {
+            protocols.locator.register_connection(now, key, epoch);
+        }
+        if protocols.locator.next_registration_time() <= now {
+            protocols.locator.poll_registrations(now, host);
+        }
+    }
+
+    /// Catches up on what the activation of these idle connections has deferred.
+    #[inline]
+    fn complete_resumed_arrivals(&mut self, now: Instant, output: &mut impl Output) {
+        while let Some(key) = self.core.resumed_arrivals.pop() {
+            let (protocols, host) = &mut self.borrow_protocols(now, output);
+            protocols.complete_arrival(now, key, host);
         }
     }
 
@@ -333,7 +353,6 @@ impl<A: Application> Worker<A> {
             core: &mut self.core,
             admission: &mut self.admission,
             locator: &mut self.protocols.locator,
-            registrations: &self.registrations,
         }
     }
 
@@ -348,7 +367,6 @@ impl<A: Application> Worker<A> {
             core: &mut self.core,
             groups: &mut self.groups,
             transfers: &mut self.transfers,
-            registrations: &mut self.registrations,
             admission: &self.admission,
             output,
         };

@@ -404,7 +404,6 @@ impl<A: Application> Worker<A> {
             core: &mut self.core,
             groups: &mut self.groups,
             transfers: &mut self.transfers,
-            registrations: &mut self.registrations,
             admission: &self.admission,
             output,
         };

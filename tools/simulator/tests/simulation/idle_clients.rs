@@ -1,0 +1,79 @@
+//! Large drains, which send no packet to most of their idle clients.
+
+use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
+
+use super::*;
+
+const CLIENT_COUNT: usize = 2_400;
+const DRAIN_TIME: Duration = millis(2_500);
+
+/// Drains node 1, and kills it once it is safe to stop. Each client sends a request in 5 s.
+fn create_idle_drain(seed: u64, node_count: u16) -> Scenario {
+    let text = r#"
+        [connection]
+        idle_timeout = "30s"
+        keep_alive_interval = "10s"
+
+        [[class]]
+        name = "idle"
+        rtt_ms = [2, 20]
+        echo = { rate_hz = 0.2, poisson = true, request_bytes = [50, 200], response_bytes = [200, 2000] }
+    "#;
+    let mut scenario = Scenario::new(seed, Workload::parse(text).unwrap(), CLIENT_COUNT);
+    (scenario.node_count, scenario.defers_arrivals) = (node_count, true);
+    scenario.min_duration = millis(12_000);
+    scenario
+        .add_action(Trigger::Time(DRAIN_TIME), Action::drain(1))
+        .add_action(Trigger::SafeToStop(1), Action::kill(1));
+    scenario
+}
+
+#[track_caller]
+fn assert_clients_survive(scenario: &Scenario) -> Outcome {
+    let outcome = run_lossless(scenario);
+    assert!(outcome.totals.deferred_count >= 200, "{:?}", outcome.totals);
+    outcome
+}
+
+#[test]
+fn idle_clients_reach_their_target_with_the_ids_of_a_stopped_source() {
+    for ingress in [Ingress::Relay, Ingress::Direct, Ingress::Ecmp] {
+        let mut scenario = create_idle_drain(0, 3);
+        scenario.ingress = ingress;
+        scenario.router_count = u8::from(ingress != Ingress::Ecmp);
+        assert_stall_is_bounded(&scenario, &assert_clients_survive(&scenario));
+    }
+}
+
+#[test]
+fn idle_clients_survive_a_second_drain_and_lossy_links_before_their_next_packet() {
+    let mut scenario = create_idle_drain(1, 3);
+    let loss = Action::ImpairLink {
+        members: [Member::Node(2), Member::Node(3)],
+        direction: Direction::Both,
+        conditions: LinkConditions {
+            loss_rate: 0.05,
+            ..LinkConditions::default()
+        },
+        duration: millis(10_000),
+    };
+    scenario
+        .add_action(START, loss)
+        .add_action(Trigger::SafeToStop(1), Action::drain(2))
+        .add_action(Trigger::SafeToStop(2), Action::kill(2));
+    assert_clients_survive(&scenario);
+}
+
+#[test]
+fn idle_clients_return_from_a_target_whose_replies_stop_during_the_drain() {
+    let mut scenario = create_idle_drain(2, 3);
+    scenario.ingress = Ingress::Direct;
+    let trigger = Trigger::Step {
+        node: 2,
+        step: Step::Activated,
+        skip_count: 45,
+    };
+    scenario.add_action(trigger, Action::DropReplies(2));
+    let progress = &assert_clients_survive(&scenario).drains[0].progress;
+    assert!(progress.returned > 500, "{progress:?}");
+}
