@@ -20,6 +20,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [Moving idle connections without a packet](idle-handoffs.md)
 - [Finishing an application's calls before a freeze](prepare-freeze.md)
 
+## Replication
+
+- [Pairs, witnesses and fences](replication-pairs.md)
+
 ## The drain
 
 - [Where a drain's time goes](where-the-time-goes.md)

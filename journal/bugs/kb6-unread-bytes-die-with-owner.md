@@ -1,4 +1,4 @@
-# KB6: acknowledged, unread bytes are lost if the owner dies (no fix is possible)
+# KB6: acknowledged, unread bytes are lost if the owner dies (fixed only with replication)
 
 **Found by** the design, as a documented limit.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Those bytes exist only in the owner's memory.
 
-**No fix is possible within the design.** Either the ACK waits until the bytes are read, or it waits until another machine has them.
+**No fix is possible without replication.** Either the ACK waits until the bytes are read, or it waits until another machine has them.
 
 - QUIC acknowledges packets, within `max_ack_delay` (RFC 9000 §13.2.1). A withheld ACK is a loss to the client. It would collapse the
   congestion window of all streams, and a packet that also has an unread stream's bytes would block the others. A byte behind a gap cannot
@@ -20,3 +20,5 @@ The client never sees a clean end of the connection, so it knows that the outcom
 The checker excuses these bytes only after a fault of their holder.
 
 **Cost.** None.
+
+**With replication** the ACK waits until a standby has the bytes and the application's state. See [the pairs](../replication-pairs.md).

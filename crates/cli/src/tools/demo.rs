@@ -55,7 +55,7 @@ pub fn run_demo(arguments: &Arguments) -> Result<()> {
     if arguments.application == "gateway" {
         anyhow::ensure!(
             !arguments.crash,
-            "--crash needs --application probe or rooms, because the gateway's sessions are not replicated"
+            "--crash needs --application probe or rooms, not gateway"
         );
         return run_gateway_demo(
             directory.path(),

@@ -27,6 +27,7 @@ use crate::direct_mode::{
     SITE_SIZE, connect_both_families, get_ipv4_address, route_service_addresses,
     run_in_new_namespace, start_site_with,
 };
+use crate::replication::wait_until_protected;
 use crate::support::*;
 
 const CLIENT_COUNT: u64 = 100;
@@ -50,6 +51,16 @@ fn check_upgrade_and_rollback(edit_options: impl FnOnce(&mut ClusterOptions)) {
 #[test]
 fn only_node_behind_a_router_is_replaced_twice() {
     check_upgrade_and_rollback(|options| options.workers = 3);
+}
+
+#[test]
+fn replicated_node_is_protected_after_its_replacement() {
+    let mut site = UpgradableSite::start(2, |options| options.has_replication = true);
+    let clients = site.site.connect_clients(CLIENT_COUNT as usize);
+    wait_until_protected(&site.site, &[0, 1], CLIENT_COUNT);
+    site.upgrade_first_node().expect_success();
+    wait_until_protected(&site.site, &[0, 1], CLIENT_COUNT);
+    verify_clients(clients);
 }
 
 #[test]

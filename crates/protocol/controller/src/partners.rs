@@ -97,7 +97,10 @@ impl PartnerSelector {
             let is_linked = was_linked || candidate.get_link_state(now, site) == Some(true);
             if position < STANDBY_COUNT && candidate.rank == ranked[0].rank {
                 self.standbys[index].push(candidate.endpoint);
-                linked.extend(is_linked.then_some(*candidate));
+                // A worker keeps the first standby that it gets, so a faster dial must not decide.
+                if is_linked && (linked.len() == position || was_linked) {
+                    linked.push(*candidate);
+                }
                 if let Role::Node(peer) = candidate.role
                     && (site.links.get_dial_state(now, peer, &candidate.endpoint)).is_none()
                     && !was_linked

@@ -72,7 +72,9 @@ pub struct ReplicationStatus {
     pub protected_count: usize,
     /// Other workers' connections and groups that this one would take over.
     pub replica_count: usize,
-    /// The connections and groups that it has taken over since it started.
+    /// Whether the node is draining, and an owner of those is still copying them to another standby.
+    pub is_standby_needed: bool,
+    /// The connections that it has taken over since it started.
     pub takeover_count: u64,
     /// Other totals since then.
     pub statistics: quic_handoff_replication::Statistics,

@@ -28,6 +28,7 @@ mod overload;
 mod precopy;
 mod protocol_stall;
 mod regressions;
+mod replication;
 mod room_recalls;
 mod rooms;
 mod routers;

@@ -229,6 +229,13 @@ impl Drain {
             {
                 return site.membership.set_bypassed(false);
             }
+            if !self.is_closing()
+                && workers
+                    .statuses()
+                    .any(|it| it.replication.is_standby_needed)
+            {
+                return;
+            }
             fix_drained_id_limit(&mut site.membership, workers);
             self.enter_stage(Stage::Emptied, site);
             site.keeps_registration = site.capabilities.uses_groups && !self.is_closing();

@@ -105,7 +105,7 @@ impl<A: Application> Worker<A> {
                 self.transfers.remove_link(peer);
                 self.protocols.remove_link(now, peer);
             }
-            SiteCommand::SetPartners(partners) => self.set_partners(now, partners),
+            SiteCommand::SetPartners(partners) => self.pairs.replicator.set_partners(now, partners),
             SiteCommand::SetQuerySubjects(subjects) => {
                 self.transfers.owner_history.set_query_subjects(&subjects)
             }

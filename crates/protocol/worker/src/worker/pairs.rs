@@ -9,7 +9,7 @@ use quic_handoff_locator::{OwnerCache, Redirect};
 use quic_handoff_peer::{Peer, PeerChannel, PeerOutput, Priority, Route};
 use quic_handoff_replication::machine::WorkerProcess;
 use quic_handoff_replication::{
-    BatchId, ControlOutput, HandoffEvent, HandoffGate, Host, Partners, Replicator,
+    BatchId, ControlOutput, HandoffEvent, HandoffGate, Host, Replicator,
 };
 use quic_handoff_routing::{DecodedId, Destination, Incarnation, MemberTable, SessionTerm};
 use quic_handoff_snapshot::ReplicaStore;
@@ -223,12 +223,6 @@ impl<A: Application> Worker<A> {
         self.pairs.takeover_count
     }
 
-    pub(super) fn set_partners(&mut self, now: Instant, partners: Partners) {
-        if self.core.application.supports_replication() {
-            self.pairs.replicator.set_partners(now, partners);
-        }
-    }
-
     /// Handles a sealed message of an owner or a standby.
     pub(super) fn handle_log_message(
         &mut self,
@@ -385,6 +379,7 @@ impl<A: Application> Worker<A> {
             standby,
             protected_count: standby.map_or(0, |_| protected_count),
             replica_count: (replicator.list_replicas().map(|it| it.1.store().len())).sum(),
+            is_standby_needed: replicator.awaits_replacement(self.core.egress.members()),
             takeover_count: self.pairs.takeover_count,
             statistics: replicator.statistics(),
         }

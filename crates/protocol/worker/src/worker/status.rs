@@ -73,7 +73,7 @@ impl<A: Application> Worker<A> {
                     && self.core.requests.message_queue.is_idle()
                     && !self.groups.is_departure_pending()
                     && self.admission.is_idle()
-                    && !replicator.awaits_replacement(members)
+                    && !replicator.is_taking_over()
                     && self.undelivered.is_idle()
                     && self.core.forwarder.is_idle(),
                 last_commit: self.transfers.last_commit,

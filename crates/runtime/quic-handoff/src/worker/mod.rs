@@ -113,7 +113,7 @@ impl WorkerThreads {
             let (descriptor_sender, descriptor_receiver) = mpsc::channel();
             let (config_sender, config_receiver) = mpsc::channel();
             let (create_application, control) = (create_application.clone(), control.clone());
-            let packing = packing.clone();
+            let (packing, needs_replication) = (packing.clone(), config.replication.enabled);
             let thread = thread::Builder::new()
                 .name(format!("worker-{index}"))
                 .spawn(move || {
@@ -128,6 +128,10 @@ impl WorkerThreads {
                         Ok(application) => application,
                         Err(error) => return drop(descriptor_sender.send(Err(error))),
                     };
+                    if needs_replication && !application.supports_replication() {
+                        let error = "replication.enabled is true, but a standby could not continue its connections";
+                        return drop(descriptor_sender.send(Err(error.into())));
+                    }
                     warm_up_random_generator();
                     let _ = descriptor_sender.send(Ok((
                         application.describe(),

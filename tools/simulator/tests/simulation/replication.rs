@@ -1,0 +1,277 @@
+//! Connections with standbys survive the loss of any one member.
+
+use quic_handoff_handoff::Step;
+use quic_handoff_load::Workload;
+use quic_handoff_simulator::{
+    Action, Direction, Ingress, LinkConditions, Member, Outcome, Scenario, Trigger,
+    generate_scenario,
+};
+use quic_handoff_types::Purpose;
+
+use crate::{
+    START, at_step, compute_max_stall, create_drain, create_echo_workload, describe_run,
+    list_successful_steps, millis, run_lossless, run_passing,
+};
+
+const CLIENT_COUNT: usize = 12;
+
+fn at_time(time_ms: u64) -> Trigger {
+    Trigger::Time(millis(time_ms))
+}
+
+/// All clients are on node 1, and routers learn of a death only after every stall has ended.
+fn create_site(node_count: u16) -> Scenario {
+    let text = r#"
+        [[class]]
+        name = "echo"
+        rtt_ms = [10, 100]
+        echo = { rate_hz = 50, request_bytes = [40, 90], response_bytes = [150, 500] }
+    "#;
+    let mut scenario = Scenario::new(1, Workload::parse(text).unwrap(), CLIENT_COUNT);
+    scenario.node_count = node_count;
+    scenario.worker_count = 2;
+    scenario.routing_lag = millis(700);
+    scenario.enable_replication();
+    scenario
+}
+
+fn pause(member: Member, duration_ms: u64) -> Action {
+    let duration = millis(duration_ms);
+    Action::Pause { member, duration }
+}
+
+fn isolate(node: u16, direction: Direction, duration_ms: u64) -> Action {
+    Action::Partition {
+        members: vec![Member::Node(node)],
+        direction,
+        duration: millis(duration_ms),
+    }
+}
+
+fn restart(member: Member, delay_ms: u64) -> Action {
+    Action::Kill {
+        member,
+        restart_after: Some(millis(delay_ms)),
+    }
+}
+
+#[track_caller]
+fn run_with_max_stall(scenario: &Scenario, max_stall_ms: u64) -> Outcome {
+    let outcome = run_lossless(scenario);
+    let stall = compute_max_stall(&outcome);
+    assert!(
+        stall <= millis(max_stall_ms),
+        "stall of {stall:?} in {}",
+        describe_run(scenario, &outcome)
+    );
+    outcome
+}
+
+#[test]
+fn clients_survive_each_kind_of_loss_of_their_owner_within_250_ms() {
+    for fault in [
+        Action::kill(1),
+        restart(Member::Node(1), 20),
+        pause(Member::Node(1), 3_000),
+        isolate(1, Direction::Both, 3_000),
+        isolate(1, Direction::Outbound, 3_000),
+    ] {
+        for node_count in [2, 4] {
+            let mut scenario = create_site(node_count);
+            scenario.router_count = 2;
+            scenario.add_action(at_time(100), fault.clone());
+            let outcome = run_with_max_stall(&scenario, 250);
+            assert_eq!(outcome.totals.takeover_count, CLIENT_COUNT as u64);
+        }
+    }
+}
+
+#[test]
+fn owner_that_wakes_during_a_key_update_repeats_no_packet_number() {
+    for delay_ms in [0, 2, 20, 70, 90] {
+        let mut scenario = create_site(3);
+        scenario
+            .add_action(at_time(100), Action::UpdateServerKeys(1))
+            .add_action(at_time(100), Action::UpdateClientKeys(0..CLIENT_COUNT))
+            .add_action(at_time(100 + delay_ms), pause(Member::Node(1), 150));
+        let outcome = run_lossless(&scenario);
+        assert_eq!(outcome.totals.takeover_count, CLIENT_COUNT as u64);
+    }
+}
+
+#[test]
+fn loss_of_a_standby_stalls_for_40_ms_at_most() {
+    for fault in [
+        Action::kill(2),
+        pause(Member::Node(2), 2_000),
+        isolate(2, Direction::Both, 2_000),
+    ] {
+        let mut scenario = create_site(3);
+        scenario.add_action(at_time(100), fault);
+        assert_eq!(run_with_max_stall(&scenario, 40).totals.takeover_count, 0);
+    }
+}
+
+#[test]
+fn cut_link_between_owner_and_standby_causes_no_takeover() {
+    for direction in Direction::ALL {
+        let mut scenario = create_site(2);
+        let cut = Action::ImpairLink {
+            members: [Member::Node(1), Member::Node(2)],
+            direction,
+            conditions: LinkConditions::CUT,
+            duration: millis(2_000),
+        };
+        scenario.add_action(at_time(100), cut);
+        assert_eq!(run_with_max_stall(&scenario, 40).totals.takeover_count, 0);
+    }
+}
+
+#[test]
+fn protection_returns_within_a_second_of_any_loss() {
+    for first in [Member::Node(1), Member::Node(2), Member::Router(0)] {
+        for second in (1..=4).filter(|node| Member::Node(*node) != first) {
+            let mut scenario = create_site(4);
+            scenario.router_count = 2;
+            let kill = Action::Kill {
+                member: first,
+                restart_after: None,
+            };
+            scenario
+                .add_action(at_time(100), kill)
+                .add_action(at_time(1_100), Action::kill(second));
+            run_lossless(&scenario);
+        }
+    }
+}
+
+#[test]
+fn no_kill_at_any_step_of_a_drain_loses_a_connection() {
+    for step in list_successful_steps() {
+        for node in 1..=3 {
+            let mut scenario = create_drain(1, create_echo_workload(), 4);
+            scenario.node_count = 3;
+            scenario.actions[0].1 = Action::Drain {
+                node: 1,
+                targets: vec![2],
+            };
+            scenario.add_action(at_step(step), Action::kill(node));
+            scenario.enable_replication();
+            let outcome = run_passing(&scenario);
+            assert!(
+                outcome.count_lost_connections() == 0
+                    && outcome.drains.iter().all(|it| it.progress.lost == 0),
+                "{}",
+                describe_run(&scenario, &outcome)
+            );
+        }
+    }
+}
+
+#[test]
+fn owner_stays_protected_while_its_standby_drains() {
+    for standby in [2, 3] {
+        for delay_us in (0..12_000).step_by(750) {
+            let mut scenario = create_site(3);
+            let delay = std::time::Duration::from_micros(delay_us);
+            scenario
+                .add_action(at_time(100), Action::drain(standby))
+                .add_action(at_time(100), Action::kill(1).delay_by(delay));
+            let outcome = run_passing(&scenario);
+            let lost_count = outcome.count_lost_connections();
+            assert_eq!(lost_count, 0, "{}", describe_run(&scenario, &outcome));
+        }
+    }
+}
+
+#[test]
+fn without_a_fence_only_a_proof_of_death_causes_a_takeover() {
+    for (ingress, router_count) in [(Ingress::Direct, 1), (Ingress::Ecmp, 0)] {
+        let mut scenario = create_site(3);
+        (scenario.ingress, scenario.router_count) = (ingress, router_count);
+        let mut paused = scenario.clone();
+        paused.add_action(START, pause(Member::Node(1), 1_500));
+        assert_eq!(run_lossless(&paused).totals.takeover_count, 0);
+        scenario.add_action(START, restart(Member::Node(1), 20));
+        let takeover_count = run_lossless(&scenario).totals.takeover_count;
+        assert_eq!(takeover_count, CLIENT_COUNT as u64);
+    }
+}
+
+#[test]
+fn noisy_site_starts_no_storm_of_takeovers() {
+    let mut scenario = create_site(4);
+    scenario.is_concentrated = false;
+    for round in 0..40 {
+        let node = Member::Node(round % 4 + 1);
+        let duration_ms = 40 + 3 * u64::from(round);
+        scenario.add_action(at_time(250 * u64::from(round)), pause(node, duration_ms));
+    }
+    assert_eq!(run_lossless(&scenario).totals.takeover_count, 0);
+}
+
+#[test]
+fn pause_of_the_whole_site_and_packet_loss_cause_no_takeover() {
+    let mut scenario = create_site(3);
+    for member in scenario.list_members() {
+        scenario.add_action(at_time(100), pause(member, 500));
+    }
+    let loss = Action::ImpairNetwork {
+        conditions: LinkConditions {
+            loss_rate: 0.2,
+            jitter: millis(5),
+            ..LinkConditions::default()
+        },
+        duration: millis(5_000),
+    };
+    scenario.add_action(at_time(1_000), loss);
+    assert_eq!(run_lossless(&scenario).totals.takeover_count, 0);
+}
+
+#[test]
+fn worker_serves_new_clients_after_the_loss_of_both_partners() {
+    let mut scenario = create_site(2);
+    (scenario.routing_lag, scenario.client_count) = (millis(0), 0);
+    scenario
+        .add_action(at_time(100), Action::kill(2))
+        .add_action(at_time(100), restart(Member::Router(0), 300))
+        .add_action(at_time(2_000), Action::Connect(4));
+    run_lossless(&scenario);
+}
+
+#[test]
+fn messages_of_an_idle_node_do_not_grow_with_the_site() {
+    let [small, large] = [3, 24].map(|node_count| {
+        let mut scenario = create_site(node_count);
+        (scenario.client_count, scenario.min_duration) = (1, millis(2_000));
+        scenario.workload.classes[0].echo = None;
+        let samples = run_lossless(&scenario).traffic.0;
+        let counts = samples.iter().map(|it| it.purposes[Purpose::Replication]);
+        counts.sum::<u64>() / u64::from(node_count)
+    });
+    assert!(small > 0 && large <= small * 5 / 4, "{small} and {large}");
+}
+
+#[test]
+fn first_seeds_keep_every_promise() {
+    for seed in 0..100 {
+        let mut scenario = generate_scenario(seed);
+        scenario.enable_replication();
+        run_passing(&scenario);
+    }
+}
+
+#[test]
+fn connection_returns_to_its_source_if_the_target_dies_after_ready() {
+    let mut scenario = create_drain(1, create_echo_workload(), 4);
+    scenario.node_count = 3;
+    scenario.add_action(at_step(Step::CommitReceived), Action::kill(2));
+    scenario.enable_replication();
+    let outcome = run_with_max_stall(&scenario, 250);
+    assert!(
+        outcome
+            .clients
+            .iter()
+            .all(|it| it.owners.last() == Some(&3))
+    );
+}
