@@ -28,6 +28,9 @@ pub struct DeclareArguments {
     /// The server ID of the node whose machine is known to be off
     #[arg(long, value_name = "ID", value_parser = parse_server_id)]
     node: ServerId,
+    /// Also if the remaining nodes hear no router and are no majority, as after a partition
+    #[arg(long)]
+    force: bool,
 }
 
 pub fn run_report_exit(arguments: &ReportArguments) -> Result<()> {
@@ -75,8 +78,11 @@ pub fn run_declare_dead(arguments: &DeclareArguments) -> Result<()> {
         if !live_processes.iter().all(is_listed) {
             continue;
         }
-        let result = (site.connect_to_address(*address))
-            .and_then(|mut client| Ok(client.declare_dead(server_id)?));
+        let result =
+            (site.connect_to_address(*address)).and_then(|mut client| match arguments.force {
+                true => Ok(client.force_declaration(server_id)?),
+                false => Ok(client.declare_dead(server_id)?),
+            });
         match result {
             // A node that has started since the death may never have heard of the dead process, or
             // know only its server ID. Members do not pass such a declaration on.

@@ -20,6 +20,7 @@ mod node_set;
 mod output;
 mod program;
 mod rebalance;
+mod registry;
 mod rollout;
 mod serve;
 mod site;
@@ -80,6 +81,8 @@ enum Command {
     ReportExit(death::ReportArguments),
     /// Tell the site that a node's machine is off, so that its clients are reset
     DeclareDead(death::DeclareArguments),
+    /// Replace a site's registry after most of its voters, or their disks, are gone for good
+    RecoverRegistry(registry::Arguments),
     /// Show the state and counters of a node or a connector, or the members of its site
     Status(status::Arguments),
     /// Ask /ready or /live at the metrics_address of a configuration file, for a supervisor
@@ -131,6 +134,7 @@ fn run_command(command: Command, program: Program<'_>) -> Result<ExitCode> {
         Command::Undrain(selection) => node_control::run_undrain(&selection)?,
         Command::Cordon(selection) => node_control::run_cordon(&selection)?,
         Command::ReportExit(arguments) => death::run_report_exit(&arguments)?,
+        Command::RecoverRegistry(arguments) => registry::run_recover_registry(&arguments)?,
         Command::DeclareDead(arguments) => death::run_declare_dead(&arguments)?,
         Command::Status(arguments) => status::run_status(&arguments)?,
         Command::Health(arguments) => health::run_health(&arguments)?,

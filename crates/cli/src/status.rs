@@ -12,6 +12,7 @@ use crate::connector::{
 };
 use crate::missing_nodes::{MissingEntry, list_missing_nodes};
 use crate::output::{print_json, print_result, print_table};
+use crate::registry::{describe_registry, select_latest_view};
 use crate::site::{NodeAddress, NodeSelection, Site};
 
 #[derive(clap::Args)]
@@ -34,6 +35,7 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
         let statuses = collect_node_statuses(&site, &members);
         let connectors = summarize_connectors(&statuses);
         let missing_nodes = list_missing_nodes(&members, &absent_nodes, &statuses);
+        let registry = select_latest_view(&statuses);
         if arguments.json {
             print_json(&json!({
                 "site": site.name,
@@ -41,9 +43,13 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
                 "absent_nodes": absent_nodes,
                 "missing_nodes": missing_nodes,
                 "connectors": connectors,
+                "registry": registry,
             }))
         } else {
-            print_members(&site.name, &members, &missing_nodes, &connectors)
+            print_members(&site.name, &members, &missing_nodes, &connectors)?;
+            registry.map_or(Ok(()), |it| {
+                print_result(format_args!("registry: {}", describe_registry(it)))
+            })
         }
     } else if let Some(status) =
         call_selected_connector(&arguments.selection, ConnectorRequest::GetStatus)?
@@ -64,7 +70,7 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
 }
 
 /// The status of each node of `members` that answers.
-fn collect_node_statuses(site: &Site, members: &[MemberStatus]) -> Vec<NodeStatus> {
+pub fn collect_node_statuses(site: &Site, members: &[MemberStatus]) -> Vec<NodeStatus> {
     let get_status = |member: &MemberStatus| {
         let (server_id, address) = (member.server_id?, member.address);
         Some(site.connect(NodeAddress { server_id, address }).ok()?.1)
@@ -115,6 +121,12 @@ fn print_node(status: &NodeStatus) -> Result<()> {
     let rows = fields
         .into_iter()
         .chain(version)
+        .chain(
+            status
+                .registry
+                .iter()
+                .map(|it| ("registry", describe_registry(it))),
+        )
         .chain(drain)
         .chain(counters);
     let application_rows = (status.application_metrics.iter()).map(|(name, value)| {

@@ -337,6 +337,9 @@ fn describe_group_site(local: NodeEntry, nodes: &[NodeEntry]) -> quic_handoff_di
         silent_nodes: Vec::new(),
         absent_nodes: Vec::new(),
         absent_seeds: Vec::new(),
+        has_legacy_node: false,
+        registered: Vec::new(),
+        informed: Vec::new(),
     }
 }
 

@@ -52,6 +52,8 @@ impl Simulation<'_> {
                     process.send_to_control(simulation, ControlInput::DeclareDead(node));
                 }
             }
+            Action::DamageDisk(Member::Node(node), _) if self.nodes.contains_key(&node) => {}
+            Action::DamageDisk(member, fault) => simulation.disks.apply_fault(member, fault),
             Action::Pause { member, duration } => self.pause_member(member, duration),
             Action::Starve {
                 node,

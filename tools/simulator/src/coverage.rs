@@ -100,6 +100,7 @@ fn classify_action(action: &Action) -> String {
         Action::LimitCapacity { .. } => ("site", "capacity limit"),
         Action::Drain { .. } | Action::Terminate(_) => ("operator", "second drain"),
         Action::DeclareDead(_) => ("operator", "declaration of a death"),
+        Action::DamageDisk(..) => ("operator", "disk fault"),
         Action::Undrain(_) | Action::Cordon(_) => ("operator", "cancellation"),
         Action::ActivateNewIdConfig(_) | Action::RemoveOldIdConfig => ("operator", "ID rotation"),
         Action::UpdateServerKeys(_) => ("server", "key update"),

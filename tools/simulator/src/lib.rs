@@ -12,6 +12,7 @@ mod clients;
 mod command;
 mod coverage;
 mod credentials;
+mod disks;
 mod events;
 mod gateway;
 mod generator;
@@ -32,6 +33,7 @@ mod traffic;
 
 pub use command::{Arguments, run_simulate};
 pub use coverage::Coverage;
+pub use disks::DiskFault;
 pub use generator::{create_mixed_workload, generate_scenario};
 pub use matches::MatchSettings;
 pub use outcome::{DrainOutcome, Outcome, Totals};

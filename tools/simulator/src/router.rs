@@ -49,7 +49,7 @@ impl RouterProcess {
         config.local.service_addresses = vec![SERVICE_ADDRESS];
         let mut timer = Timer::new(Thread::Router(index));
         timer.wake_by(simulation.now, &mut simulation.queue);
-        Self {
+        let mut process = Self {
             member,
             ingress: IngressId::new(config.local.endpoint.site_address, SERVICE_ADDRESS),
             forwarder: Forwarder::new(
@@ -69,7 +69,9 @@ impl RouterProcess {
             disconnection_time: Instant::NEVER,
             timer,
             resume_time: simulation.now,
-        }
+        };
+        (process.membership).configure_registry(simulation.create_registry_config(member));
+        process
     }
 
     pub(crate) fn reload_keyrings(&mut self, simulation: &SimulationState) {
@@ -168,6 +170,7 @@ impl RouterProcess {
             simulation.send_batch(member, gso_batch)
         });
         self.idle_time = self.idle_time.max(now) + datagram_cost * datagram_count;
+        (simulation.disks).finish_write(now, member, self.membership.registry_mut());
         self.membership.handle_timeout(now);
         if let Some(table) = self.membership.poll_table(now) {
             self.forwarder.set_table(table);
@@ -175,7 +178,10 @@ impl RouterProcess {
         }
         self.membership
             .flush(now, |gso_batch| simulation.send_batch(member, gso_batch));
-        let deadline = (self.membership.next_timeout()).min(self.forwarder.next_timeout());
+        let write_end = (simulation.disks).start_write(now, member, self.membership.registry_mut());
+        let deadline = (self.membership.next_timeout())
+            .min(self.forwarder.next_timeout())
+            .min(write_end);
         self.timer.wake_by(deadline, &mut simulation.queue);
         if !self.tunnel_queue.is_empty() || !self.client_queue.is_empty() {
             (self.timer).wake_by(self.idle_time.max(now), &mut simulation.queue);

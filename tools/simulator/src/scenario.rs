@@ -59,6 +59,8 @@ pub struct Scenario {
     /// Whether a node's [`GenerationStore`](quic_handoff_routing::GenerationStore) outlives its
     /// process, as in a crash and unlike in a power loss.
     pub keeps_generations: bool,
+    /// `site.eviction_timeout`.
+    pub eviction_timeout: Option<Duration>,
     /// What the clients do.
     pub workload: Workload,
     /// If set, its classes replace those of `workload` for the clients of [`Action::Connect`].
@@ -111,6 +113,7 @@ impl Scenario {
             has_replication: false,
             matches: Default::default(),
             keeps_generations: false,
+            eviction_timeout: None,
             workload,
             later_workload: None,
             client_count,
@@ -299,6 +302,8 @@ pub enum Action {
     },
     /// The operator tells every node that this one is dead, if it is.
     DeclareDead(u16),
+    /// Changes the disk of a member, if it is stopped.
+    DamageDisk(Member, crate::DiskFault),
     /// SIGSTOP, and SIGCONT after `duration`.
     Pause { member: Member, duration: Duration },
     /// The node's threads run only for `percent` of each scheduler period. It permits no stall.

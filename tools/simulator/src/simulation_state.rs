@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_membership::{MemberInfo, MembershipConfig};
+use quic_handoff_membership::{EvictionConfig, MemberInfo, MembershipConfig, RegistryConfig};
 use quic_handoff_routing::{Endpoint, GsoBatch, Incarnation, Role};
 use quic_handoff_types::{Instant, Random, ServerId};
 use rand::SeedableRng;
@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::capacity::Capacity;
 use crate::credentials::CREDENTIALS;
+use crate::disks::Disks;
 use crate::events::{Datagram, Event, EventQueue};
 use crate::id_rotation::IdRotation;
 use crate::network::{Network, get_site_address};
@@ -48,6 +49,7 @@ pub(crate) struct SimulationState<'a> {
     /// With [`Scenario::has_router_nat`], the router of each client address.
     pub nat_routers: FxHashMap<SocketAddr, Member>,
     pub id_rotation: IdRotation,
+    pub disks: Disks,
     pub generation_stores: BTreeMap<u16, Arc<MemoryStore>>,
     /// When the last scheduled action runs, or the last fault ends.
     pub activity_end_time: Instant,
@@ -73,6 +75,7 @@ impl<'a> SimulationState<'a> {
             unused_nodes: Vec::new(),
             nat_routers: FxHashMap::default(),
             id_rotation: IdRotation::default(),
+            disks: Disks::default(),
             generation_stores: BTreeMap::new(),
             activity_end_time: Instant::default(),
         }
@@ -131,6 +134,19 @@ impl<'a> SimulationState<'a> {
     pub(crate) fn send_batch(&mut self, sender: Member, gso_batch: GsoBatch<'_>) {
         for datagram in gso_batch.datagrams() {
             self.send_datagram(sender, gso_batch.address, datagram.to_vec());
+        }
+    }
+
+    /// The registry's settings of a new process.
+    pub(crate) fn create_registry_config(&mut self, member: Member) -> RegistryConfig {
+        RegistryConfig {
+            storage: self.disks.open_storage(member),
+            is_interim: false,
+            uses_groups: matches!(member, Member::Node(_)) && self.scenario.has_rooms(),
+            eviction: EvictionConfig {
+                timeout: self.scenario.eviction_timeout,
+                ..EvictionConfig::default()
+            },
         }
     }
 

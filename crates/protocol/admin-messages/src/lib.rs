@@ -14,5 +14,5 @@ pub use handshake::HandshakeSettings;
 pub use request::{Request, Response};
 pub use status::{
     IdRotationStatus, MemberRole, MemberStatus, MissingNode, MissingState, NodeState, NodeStatus,
-    ProcessStatus,
+    ProcessStatus, RegistryStatus,
 };

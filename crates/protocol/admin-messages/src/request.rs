@@ -33,7 +33,12 @@ pub enum Request {
     Cordon,
     DeclareDead {
         server_id: ServerId,
+        /// Whether to accept it although the node that is asked may be cut off.
+        #[serde(default)]
+        is_forced: bool,
     },
+    /// Replaces a registry without a quorum, and returns the status once the new one has a leader.
+    RecoverRegistry,
     ListConnections {
         limit: usize,
     },

@@ -100,6 +100,22 @@ pub struct NodeStatus {
     /// The `labels` of its configuration file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
+    /// Its view of the site's registry. Release 0.1.1 has none.
+    #[serde(default)]
+    pub registry: Option<RegistryStatus>,
+}
+
+/// A node's view of the site's registry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryStatus {
+    /// The leader's site address, if the node reaches a quorum.
+    pub leader: Option<SocketAddr>,
+    /// The voters' site addresses.
+    pub voters: Vec<SocketAddr>,
+    /// The registry's ID, and the version of the node's copy. A later copy has a higher pair.
+    pub version: (u64, u64),
+    /// The silence after which the site evicts the node. There is none beside a node of release 0.1.1.
+    pub eviction_timeout_ms: Option<u64>,
 }
 
 /// A node process that is no longer heard.

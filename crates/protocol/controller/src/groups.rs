@@ -1,12 +1,12 @@
 //! What a node needs for groups besides its workers: a peer link to every node, on which a
 //! connection can move to its group at once, and a view of the nodes that use groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use quic_handoff_directory::{Process, Site, SiteNode};
-use quic_handoff_membership::JoinStatus;
+use quic_handoff_membership::{JoinStatus, Lease};
 use quic_handoff_routing::{Incarnation, MemberState};
 use quic_handoff_types::{Instant, ReplyMode, ServerId, timing};
 use quic_handoff_worker_messages::{Command, GroupCommand, JoinTarget};
@@ -66,6 +66,7 @@ pub(crate) struct GroupSite {
     check_at: Instant,
     registry_check_at: Instant,
     published: Option<Site>,
+    published_lease: Option<Lease>,
     /// [`SiteView::keeps_registration`] at the latest check.
     keeps_registration: bool,
 }
@@ -83,6 +84,7 @@ impl GroupSite {
             check_at: Instant::default(),
             registry_check_at: Instant::default(),
             published: None,
+            published_lease: None,
             keeps_registration: false,
         })
     }
@@ -176,8 +178,10 @@ impl GroupSite {
         workers: &Workers,
         has_new_table: bool,
     ) -> Vec<Command> {
+        let lease = view.membership.registry().get_lease();
         if now < self.check_at
             && !has_new_table
+            && self.published_lease == Some(lease)
             && self.keeps_registration == view.keeps_registration
             || view.membership.join_status() != JoinStatus::Joined
         {
@@ -191,7 +195,7 @@ impl GroupSite {
             view.membership.request_silent_nodes();
         }
         let mut commands = Vec::new();
-        let mut site = self.describe_site(view);
+        let mut site = self.describe_site(now, view);
         let is_registered = workers
             .statuses()
             .any(|status| status.groups.can_hold_groups);
@@ -201,6 +205,10 @@ impl GroupSite {
             commands.push(Command::Group(GroupCommand::SetSite(
                 self.published.insert(site).clone(),
             )));
+        }
+        if self.published_lease.replace(lease) != Some(lease) {
+            let Lease { end, copy_end } = lease;
+            commands.push(Command::Group(GroupCommand::SetLease { end, copy_end }));
         }
         commands
     }
@@ -234,13 +242,15 @@ impl GroupSite {
         self.unlinked_times = unlinked_times;
     }
 
-    fn describe_site(&self, view: &SiteView) -> Site {
+    fn describe_site(&self, now: Instant, view: &SiteView) -> Site {
         let local = view.membership.local();
         let members = || view.membership.members().chain([local]);
         // A router has no registry of the directory, so as a seed it only passes on its memory.
         let (mut nodes, mut has_all_nodes) = (Vec::new(), view.membership.are_known_nodes_live());
         // Without a router no client arrives in `relay` mode, so waiting for its memory costs nothing.
         has_all_nodes &= view.reply_mode == ReplyMode::Direct || view.has_router();
+        let registry = view.membership.registry();
+        has_all_nodes &= registry.has_synchronized();
         let mut seed_aliases = self.seed_aliases.clone();
         for member in members() {
             let Some(server_id) = member.role.server_id() else {
@@ -252,9 +262,12 @@ impl GroupSite {
                 .get(&server_id)
                 .filter(|peer| peer.incarnation == incarnation);
             let is_local = incarnation == local.endpoint.incarnation;
-            has_all_nodes &= is_local || peer.is_some();
+            // Release 0.1.1 says only in its hello whether it uses groups.
+            let uses_groups =
+                (member.registry.map(|it| it.uses_groups)).or(peer.map(|it| it.uses_groups));
+            has_all_nodes &= uses_groups.is_some();
             seed_aliases.extend(peer.iter().flat_map(|peer| &peer.seed_aliases));
-            if is_local || peer.is_some_and(|peer| peer.uses_groups) {
+            if is_local || uses_groups == Some(true) {
                 nodes.push(SiteNode {
                     process: Process {
                         server_id,
@@ -272,7 +285,28 @@ impl GroupSite {
         let is_live = |seed: &SocketAddr| {
             seed_aliases.contains(seed) || members().any(|it| it.endpoint.site_address == *seed)
         };
+        let registered: Vec<_> = (view.membership.iter_registered_peers())
+            .filter(|record| record.uses_groups)
+            .map(|record| {
+                let (server_id, incarnation) = (record.server_id, record.endpoint.incarnation.0);
+                (
+                    Process {
+                        server_id,
+                        incarnation,
+                    },
+                    record.endpoint.worker_count,
+                )
+            })
+            .collect();
+        let live: BTreeSet<_> = members().map(|it| it.endpoint.incarnation).collect();
+        let is_informed = |process: &Process| {
+            let incarnation = Incarnation(process.incarnation);
+            !live.contains(&incarnation) && registry.is_local_process_known_to(now, incarnation)
+        };
         Site {
+            has_legacy_node: view.membership.has_legacy_node(),
+            informed: (registered.iter().map(|it| it.0).filter(is_informed)).collect(),
+            registered,
             local_address: local.endpoint.site_address,
             nodes,
             has_all_nodes,

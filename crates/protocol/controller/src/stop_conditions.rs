@@ -133,6 +133,8 @@ impl StopConditions {
             Some("moved connections still wait for their clients' confirmation")
         } else if !workers.are_empty() {
             Some("the node still holds packets")
+        } else if site.membership.is_handing_over_vote(now) {
+            Some("another member has yet to take over this node's vote in the registry")
         } else {
             None
         }

@@ -64,7 +64,7 @@ impl Workers {
     pub(crate) fn send(&mut self, worker_index: usize, command: impl Into<Command>) {
         let command = command.into();
         let record = &mut self.records[worker_index];
-        record.command_count += 1;
+        record.command_count += u64::from(command.is_counted());
         match command {
             Command::Drain(DrainCommand::Start { .. }) => {
                 record.drain_command_count = record.command_count

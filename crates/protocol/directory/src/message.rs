@@ -29,4 +29,37 @@ pub(crate) enum Message {
     AbsenceQuery(NameHash, u64),
     /// The leader of this ballot had no such group when it got the query with this number.
     Absence(NameHash, u64, Ballot),
+    /// A message of a lane other than the first, whose messages are variants of their own as in release 0.1.1.
+    Lane(u8, LaneMessage),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum LaneMessage {
+    GroupRegistry(RegistryMessage),
+    AbsenceQuery(NameHash, u64),
+    Absence(NameHash, u64, Ballot),
+}
+
+impl Message {
+    pub fn from_lane(index: usize, message: LaneMessage) -> Self {
+        match (index, message) {
+            (0, LaneMessage::GroupRegistry(message)) => Self::GroupRegistry(message),
+            (0, LaneMessage::AbsenceQuery(name, number)) => Self::AbsenceQuery(name, number),
+            (0, LaneMessage::Absence(name, number, ballot)) => Self::Absence(name, number, ballot),
+            (_, message) => Self::Lane(index as u8, message),
+        }
+    }
+
+    /// Returns the message itself if it belongs to no lane.
+    pub fn into_lane(self) -> Result<(usize, LaneMessage), Self> {
+        match self {
+            Self::GroupRegistry(message) => Ok((0, LaneMessage::GroupRegistry(message))),
+            Self::AbsenceQuery(name, number) => Ok((0, LaneMessage::AbsenceQuery(name, number))),
+            Self::Absence(name, number, ballot) => {
+                Ok((0, LaneMessage::Absence(name, number, ballot)))
+            }
+            Self::Lane(index, message) => Ok((index.into(), message)),
+            message => Err(message),
+        }
+    }
 }

@@ -7,9 +7,9 @@ use quic_handoff_peer::Backoff;
 use quic_handoff_types::{Instant, Random, timing};
 use rand::seq::IndexedRandom;
 
-use crate::directory::{MAX_BURST_LENGTH, select_burst, start_backoff};
 use crate::machine::ProcessRegistry;
 use crate::message::Message;
+use crate::repetition::{MAX_BURST_LENGTH, select_burst, start_backoff};
 use crate::{Holder, Process, Site};
 
 /// How long a process waits before it bootstraps a site. Nodes contact a silent seed every 300 ms, so a
@@ -67,6 +67,19 @@ impl Registration {
                 || !has_witness())
     }
 
+    /// The processes of the site's registry that have not announced themselves. One may have registered
+    /// while the local process was silent.
+    pub fn iter_unannounced(&self) -> impl Iterator<Item = (Process, u8)> {
+        let registered = self.site.registered.iter().copied();
+        registered.filter(|it| !self.process_registry.has_record(it.0))
+    }
+
+    /// Whether the local registry is complete enough to confirm another.
+    pub fn may_confirm(&self) -> bool {
+        self.iter_unannounced().next().is_none()
+            && (self.process_registry.is_registered() || self.site.absent_nodes.is_empty())
+    }
+
     /// Makes the decisions and sends the messages that are due. Returns the time of the next call.
     pub fn poll(
         &mut self,
@@ -112,6 +125,9 @@ impl Registration {
             self.bootstrap_at = now + FOUNDING_DELAY;
             self.warn_at = now + WARNING_DELAY;
         }
+        if is_member && !self.process_registry.is_registered() {
+            (site.informed.iter()).for_each(|&it| self.process_registry.waive_acknowledgment(it));
+        }
         if now >= self.bootstrap_at
             && !self.process_registry.is_registered()
             && site.has_all_nodes
@@ -139,7 +155,7 @@ impl Registration {
                 ?silent_nodes,
                 absent_seeds = ?site.absent_seeds,
                 waiting_nodes = ?self.list_waiting_nodes(),
-                "this node takes no groups until each silent node answers or is proven dead; a new site also needs all of site.seeds, and the silent nodes that the log of each waiting node names"
+                "this node takes no groups until each silent node answers or is evicted, or the registry has a quorum; a new site also needs all of site.seeds and a registry, and the silent nodes that the log of each waiting node names"
             );
         }
     }
@@ -229,6 +245,9 @@ mod tests {
             silent_nodes: Vec::new(),
             absent_nodes: Vec::new(),
             absent_seeds: Vec::new(),
+            has_legacy_node: false,
+            registered: Vec::new(),
+            informed: Vec::new(),
         };
         let mut seed = Registration::new(Instant::default(), nodes[0].process, 1, site);
         seed.update_state(Instant::default());

@@ -189,7 +189,7 @@ impl Membership {
         );
         peer.record_announcement(info, state_version);
         peer.reads_brief = heartbeat.reads_brief;
-        peer.registry_digest = heartbeat.registry_digest;
+        peer.process_digest = heartbeat.process_digest;
         (peer.link_check).record_acknowledgment(heartbeat.acknowledged_mtu);
         peer.follower =
             (heartbeat.feed_cursor).map(|cursor| Follower::new(cursor, peer.follower.as_ref()));
@@ -472,7 +472,7 @@ impl Membership {
             sender: Some(Announcement::new(&self.local, self.state_version)),
             reads_brief: true,
             member_digest: self.member_digest,
-            registry_digest: Some(self.registry_digest),
+            process_digest: Some(self.process_digest),
             ..Heartbeat::default()
         }
     }

@@ -34,6 +34,7 @@ pub struct KnownMembers {
 
 #[derive(Default)]
 pub(super) struct Join {
+    pub is_seed: bool,
     may_start_alone: bool,
     /// The latest tick at which the member could only wait for an answer.
     waiting_tick: u64,
@@ -48,6 +49,7 @@ pub(super) struct Join {
 impl Join {
     pub(super) fn new(role: Role, is_seed: bool) -> Self {
         Self {
+            is_seed,
             // A router without nodes is not ready.
             may_start_alone: is_seed || role == Role::Router,
             ..Self::default()
@@ -58,7 +60,7 @@ impl Join {
 impl Membership {
     /// Lets the local node start a site, because a seed names it by another address than it announces.
     pub fn set_is_seed(&mut self) {
-        self.join.may_start_alone = true;
+        (self.join.is_seed, self.join.may_start_alone) = (true, true);
     }
 
     /// Sets the last result of [`poll_known_members`](Self::poll_known_members) in the node's earlier process.

@@ -28,6 +28,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use quic_handoff_registry::{
+    EvictionConfig, Lease, ProcessRecord, Registry, RegistryConfig, Storage, StorageWrite,
+};
 use quic_handoff_routing::{
     GsoBatch, Incarnation, MemberState, MemberTable, Role, SiteKeyring, SiteReceiver, SiteSender,
 };
@@ -119,8 +122,8 @@ pub struct Membership {
     tick_count: u64,
     next_member_request_tick: u64,
     member_digest: u64,
-    /// The digest of the registry at the latest tick.
-    registry_digest: u64,
+    /// The digest of the process table at the latest tick.
+    process_digest: u64,
     /// The suspects at the latest tick or table change. A flush must not visit every peer.
     suspects: Vec<SocketAddr>,
     /// The monitored peers that became suspect at the latest tick.
@@ -146,6 +149,7 @@ pub struct Membership {
     table: Arc<MemberTable>,
     counters: HeartbeatCounters,
     deaths: Deaths,
+    registry: Registry,
     change_log: ChangeLog,
     subscription: Option<Subscription>,
     site_mtu: usize,
@@ -159,7 +163,7 @@ impl Membership {
     /// Starts to join the site. The first timeout is due at once.
     pub fn new(config: MembershipConfig, now: Instant, random: &mut Random) -> Self {
         let MembershipConfig {
-            local,
+            mut local,
             mut seeds,
             keyring,
             site_mtu,
@@ -167,7 +171,10 @@ impl Membership {
         } = config;
         let is_seed = seeds.is_empty() || seeds.contains(&local.endpoint.site_address);
         seeds.retain(|&seed| seed != local.endpoint.site_address);
+        let registry = Registry::new(now, local.endpoint, local.role, RegistryConfig::default());
+        local.registry = Some(registry.advertisement());
         Self {
+            registry,
             state_version: 0,
             state_change_version: 0,
             bypass_version: 0,
@@ -190,7 +197,7 @@ impl Membership {
             tick_count: 0,
             next_member_request_tick: 0,
             member_digest: 0,
-            registry_digest: 0,
+            process_digest: 0,
             suspects: Vec::new(),
             new_suspects: Vec::new(),
             routers: Vec::new(),
@@ -402,7 +409,7 @@ impl Membership {
             return;
         }
         self.tick_count += 1;
-        self.registry_digest = self.compute_registry_digest();
+        self.process_digest = self.compute_process_digest();
         self.advance_peers();
         self.validate_join(now);
         self.update_subscription();

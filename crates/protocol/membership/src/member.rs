@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use quic_handoff_registry::Advertisement;
 use quic_handoff_routing::{Endpoint, MemberState, NodeEntry, Role};
 use quic_handoff_types::{KeyringFingerprints, NodeLoad};
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,9 @@ pub struct MemberInfo {
     /// then see it as cordoned. `Membership` sets it.
     #[serde(skip)]
     pub is_traffic_disabled: bool,
+    /// Its part in the registry, unless it runs release 0.1.1. `Membership` sets it.
+    #[serde(skip)]
+    pub registry: Option<Advertisement>,
 }
 
 impl MemberInfo {
@@ -89,6 +93,7 @@ impl MemberInfo {
             uses_feed: role == Role::Router,
             drained_id_limit: 0,
             is_traffic_disabled: false,
+            registry: None,
         }
     }
 

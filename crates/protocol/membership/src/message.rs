@@ -1,5 +1,6 @@
 //! Membership messages. They are Protocol Buffers, so a later release can add fields.
 
+use quic_handoff_registry::Advertisement;
 use quic_handoff_routing::{
     Endpoint, Incarnation, MemberState, Role, decode_address, encode_address,
 };
@@ -50,9 +51,9 @@ pub(super) struct Heartbeat {
     /// If set, the message is only this page.
     #[prost(message, optional, tag = "33")]
     pub feed_page: Option<FeedPage>,
-    /// A digest of the nodes in the sender's registry that are neither drained nor dead.
+    /// A digest of the nodes in the sender's process table that are neither drained nor dead.
     #[prost(fixed64, optional, tag = "70")]
-    pub registry_digest: Option<u64>,
+    pub process_digest: Option<u64>,
     /// Asks for those of them that the receiver does not hear.
     #[prost(bool, tag = "71")]
     pub requests_silent_nodes: bool,
@@ -159,6 +160,8 @@ pub(super) struct Announcement {
     is_traffic_disabled: bool,
     #[prost(fixed32, repeated, tag = "61")]
     connection_id_key_fingerprints: Vec<u32>,
+    #[prost(message, optional, tag = "62")]
+    registry: Option<Advertisement>,
 }
 
 impl Announcement {
@@ -173,7 +176,7 @@ impl Announcement {
         }
     }
 
-    /// An entry of a member list. That of a node which may hold a connection also has what a registry needs.
+    /// An entry of a member list. That of a node which may hold a connection also has what a process table needs.
     pub(super) fn new_listed(info: &MemberInfo, state_version: u32) -> Self {
         let mut entry = Self::from_contact(info);
         if info.role != Role::Router && info.state != MemberState::Drained {
@@ -220,6 +223,7 @@ impl Announcement {
             uses_feed: info.uses_feed,
             publishes_as_node: true,
             is_traffic_disabled: info.is_traffic_disabled,
+            registry: info.registry,
             connection_id_key_fingerprints: (info
                 .keyring_fingerprints
                 .each_connection_id_key
@@ -288,6 +292,7 @@ impl Announcement {
             forwarder_macs: self.has_fast_path.then_some(self.forwarder_macs),
             uses_feed: self.uses_feed,
             is_traffic_disabled: self.is_traffic_disabled,
+            registry: self.registry,
             drained_id_limit: self.drained_id_limit,
             service_addresses: (self.service_addresses.iter())
                 .filter_map(|bytes| decode_address(bytes))

@@ -45,16 +45,16 @@ pub(super) struct Peer {
     pub previous_incarnation: Option<Incarnation>,
     /// The peer's state version in the local applied table.
     pub applied_version: u32,
-    /// The peer's state version in the process registry.
-    pub registry_version: u32,
+    /// The peer's state version in the process table.
+    pub recorded_version: u32,
     /// When a member list named the peer as a node that may hold a connection, and its uptime and
     /// state version then.
     pub listing: Option<(Instant, Duration, u32)>,
     /// Whether the peer started after the local member, or a member list has come from the peer or from
-    /// a member that has it in its registry.
+    /// a member that has it in its process table.
     pub is_introduced: bool,
-    /// The digest of the peer's own registry, from its latest heartbeat.
-    pub registry_digest: Option<u64>,
+    /// The digest of the peer's own process table, from its latest heartbeat.
+    pub process_digest: Option<u64>,
     /// The local state version in the peer's applied table.
     pub acknowledged_version: u32,
     /// Whether heartbeats to the peer are sent at every tick.
@@ -91,7 +91,7 @@ pub(super) struct Peer {
     grace_ticks_left: u32,
 }
 
-/// The part of a peer's state that the member table and the registry depend on.
+/// The part of a peer's state that the member table and the process table depend on.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct PeerSummary {
     incarnation: Incarnation,
@@ -115,10 +115,10 @@ impl Peer {
             state_version: 0,
             previous_incarnation: None,
             applied_version: 0,
-            registry_version: 0,
+            recorded_version: 0,
             listing: None,
             is_introduced: false,
-            registry_digest: None,
+            process_digest: None,
             acknowledged_version: 0,
             is_monitored: false,
             ticks_until_heartbeat: 0,
@@ -409,12 +409,12 @@ impl Peer {
         (EXPIRY_TICKS - self.overdue_ticks).max(0) as u32
     }
 
-    /// Whether the peer stays out of the registry until a member list arrives. It may have moved connections
+    /// Whether the peer stays out of the process table until a member list arrives. It may have moved connections
     /// to nodes that the local member has never heard, and a survivor query of its crash would miss those.
     pub(super) fn awaits_listing(&self) -> bool {
         !self.is_introduced
-            && self.registry_version == 0
-            && self.registry_digest.is_some()
+            && self.recorded_version == 0
+            && self.process_digest.is_some()
             && self.has_joined()
             && self.info.role != Role::Router
             && self.info.state != MemberState::Drained

@@ -70,6 +70,14 @@ pub enum Mutation {
     IgnoreNewMembers,
     /// A member records an older node before any member list has named that node's peers.
     RecordUnlistedPeer,
+    /// The registry evicts a node although over a third of the site is silent.
+    EvictDuringOutage,
+    /// A worker creates a group as soon as one lane of the directory has granted its name.
+    CreateWithOneGrant,
+    /// A shard's recovery finishes although the leader's copy of the site's registry is outdated.
+    RecoverWithOutdatedCopy,
+    /// A worker runs its groups after the end of its node's lease.
+    RunGroupsWithoutLease,
     /// A survivor query accepts a report from an earlier round.
     AcceptStaleReport,
     /// A snapshot names only the connection's latest owner.

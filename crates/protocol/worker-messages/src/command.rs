@@ -137,8 +137,23 @@ pub enum ConfirmationCommand {
 pub enum GroupCommand {
     /// Replaces the view of the nodes that use groups.
     SetSite(quic_handoff_directory::Site),
+    /// Renews the node's lease, after any [`Self::SetSite`] with the same copy of the registry.
+    SetLease {
+        /// From this time on the node may be evicted, and must run no group.
+        end: Instant,
+        /// Until this time the site's registered nodes are complete.
+        copy_end: Instant,
+    },
     /// Sets whether connections may move to a node in order to join its groups.
     SetJoinTarget(ServerId, super::JoinTarget),
+}
+
+impl Command {
+    /// Whether [`Status::command_count`](crate::Status::command_count) includes it. Nothing waits for the
+    /// renewal of a lease, which would otherwise make a node look busy twice a second.
+    pub fn is_counted(&self) -> bool {
+        !matches!(self, Self::Group(GroupCommand::SetLease { .. }))
+    }
 }
 
 impl From<SiteCommand> for Command {

@@ -159,7 +159,33 @@ impl Client {
     /// Tells the site that the machine of node `server_id` is off, so that its clients are reset.
     /// Returns the incarnations of it that this node has heard of. Fails if the node is live.
     pub fn declare_dead(&mut self, server_id: ServerId) -> Result<Vec<u64>, Error> {
-        call!(self, Request::DeclareDead { server_id }, Dead)
+        let is_forced = false;
+        call!(
+            self,
+            Request::DeclareDead {
+                server_id,
+                is_forced
+            },
+            Dead
+        )
+    }
+
+    /// Like [`Self::declare_dead`], although the node that is asked may be the one that is cut off.
+    pub fn force_declaration(&mut self, server_id: ServerId) -> Result<Vec<u64>, Error> {
+        let is_forced = true;
+        call!(
+            self,
+            Request::DeclareDead {
+                server_id,
+                is_forced
+            },
+            Dead
+        )
+    }
+
+    /// Replaces a registry that has lost its quorum with one whose first voter is this node.
+    pub fn recover_registry(&mut self) -> Result<NodeStatus, Error> {
+        call!(self, Request::RecoverRegistry, Status).map(|status| *status)
     }
 
     /// The keys of up to `limit` (at most 100,000) of the node's connections.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{ConfigError, Validation, require_range};
+use crate::error::{ConfigError, Validation, require, require_range};
 use crate::file::{ConfigFile, load_config, save_config};
 use crate::site::get_default_worker_count;
 use crate::{FastPathConfig, ServiceConfig, SiteConfig};
@@ -107,6 +107,15 @@ impl ConfigFile for RouterConfig {
             Duration::ZERO,
             Duration::from_secs(600),
         )?;
+        if let Some(command) = &self.site.fence_command {
+            let reason = "only nodes run it, so set it in their files";
+            require(
+                false,
+                "site.fence_command",
+                format_args!("{command:?}"),
+                reason,
+            )?;
+        }
         self.drain.validate()?;
         self.site.validate(self.workers)?;
         self.service.validate()

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use quic_handoff_types::ReplyMode;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,15 @@ pub struct SiteConfig {
     /// The MTU of the links between members in bytes, IP and UDP headers included.
     #[serde(default = "get_default_mtu")]
     pub mtu: usize,
+    /// The silence after which the site evicts the node. A router's applies to the nodes without one.
+    #[serde(
+        default,
+        with = "crate::duration",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub eviction_timeout: Option<Duration>,
+    /// A shell command that exits with 0 if a silent node's machine is off.
+    pub fence_command: Option<String>,
 }
 
 const fn get_default_mtu() -> usize {
@@ -52,6 +62,8 @@ impl SiteConfig {
             upgrade_port: None,
             seeds: Vec::new(),
             mtu: get_default_mtu(),
+            eviction_timeout: None,
+            fence_command: None,
         }
     }
 
@@ -192,6 +204,18 @@ impl SiteConfig {
                 "must have a port, and the address family of site.address",
             )?;
         }
+        require_range(
+            "site.eviction_timeout",
+            self.eviction_timeout,
+            Duration::from_secs(1),
+            Duration::from_secs(86_400 * 365),
+        )?;
+        require(
+            (self.fence_command.as_ref()).is_none_or(|it| !it.trim().is_empty()),
+            "site.fence_command",
+            "\"\"",
+            "an empty command would report every silent node as off; remove the key instead",
+        )?;
         require_range("site.mtu", self.mtu, 1280, 65535)
     }
 }

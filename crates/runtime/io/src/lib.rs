@@ -14,6 +14,7 @@ mod monitoring;
 mod poller;
 mod process;
 mod receive;
+mod registry_file;
 mod reporter;
 mod routes;
 mod send;
@@ -37,6 +38,7 @@ pub use process::{
     notify_supervisor, read_program_id,
 };
 pub use receive::{Datagram, ReceiveBatch};
+pub use registry_file::RegistryFile;
 pub use reporter::{Reporter, send_heartbeats};
 pub use routes::RouteTable;
 pub use send::{SendCounters, SendQueue};

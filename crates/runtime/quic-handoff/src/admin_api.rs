@@ -174,6 +174,7 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                         | Request::Undrain
                         | Request::Cordon
                         | Request::DeclareDead { .. }
+                        | Request::RecoverRegistry
                         | Request::ReloadConfig
                 ) {
                     tracing::info!(?request, "received an admin request");

@@ -67,8 +67,10 @@ pub enum Error {
         "the node has stopped after drain.balancer_timeout = {0:?}, and cut off the clients that the balancer still sends to it; check that the balancer follows /ready"
     )]
     BalancerTimeout(std::time::Duration),
-    /// An operator has told the site that this process is dead, so its clients have been reset.
-    #[error("this process was declared dead by `declare-dead`; start the node again")]
+    /// The site has evicted this process, so its clients have been reset.
+    #[error(
+        "this process was declared dead, by `declare-dead`, site.fence_command or site.eviction_timeout; start the node again"
+    )]
     DeclaredDead,
     /// The node and most other nodes cannot decode each other's connection IDs.
     #[error(

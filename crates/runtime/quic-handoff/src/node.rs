@@ -10,6 +10,7 @@ use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_config::NodeConfig;
 use quic_handoff_controller::Controller;
 use quic_handoff_io::{Poller, is_supervised, read_clock, start_monitoring_server};
+use quic_handoff_membership::RegistryConfig;
 use quic_handoff_routing::Incarnation;
 use quic_handoff_types::Random;
 
@@ -123,9 +124,24 @@ impl Node {
             controller.set_is_seed();
         }
         // The successor of an upgrade takes over the files of the old node.
-        let open_files =
-            || StateFiles::open(config_path, &settings.config, uses_groups, &mut controller);
-        let state_files = (role != Role::Interim).then(open_files).transpose()?;
+        let open_files = || {
+            StateFiles::open(
+                config_path,
+                &settings.config,
+                &mut controller,
+                poller.waker(),
+            )
+        };
+        let (state_files, storage) = (role != Role::Interim)
+            .then(open_files)
+            .transpose()?
+            .unzip();
+        controller.configure_registry(RegistryConfig {
+            storage: storage.unwrap_or_default(),
+            is_interim: role == Role::Interim,
+            uses_groups,
+            eviction: settings.get_eviction_config(),
+        });
         let shared = Arc::new(Shared {
             config_path: std::path::absolute(config_path)?,
             application,
@@ -158,6 +174,7 @@ impl Node {
             shared.clone(),
             workers.node.clone(),
             controller,
+            state_files,
             poller,
             events,
             supervision,
@@ -170,7 +187,7 @@ impl Node {
             .name("control".into())
             .spawn(move || {
                 let _resources = (workers, listener, monitoring_server);
-                control_thread.run(state_files.as_ref())
+                control_thread.run()
             })?;
         Ok(Self {
             handle: NodeHandle(shared),

@@ -10,7 +10,7 @@ use quic_handoff_config::{
 };
 use quic_handoff_controller::{Capabilities, ControllerConfig, DrainPolicy, Environment};
 use quic_handoff_io::read_clock;
-use quic_handoff_membership::{MemberInfo, MembershipConfig};
+use quic_handoff_membership::{EvictionConfig, MemberInfo, MembershipConfig};
 use quic_handoff_routing::{Endpoint, IdKeyring, Incarnation, Role, SiteKeyring};
 use quic_handoff_transport::{
     ClientAuthentication, CongestionController, Identity, ServerConfig, TlsSettings,
@@ -99,8 +99,10 @@ impl Settings {
     /// Checks that `reloaded` differs only in values that a running node can apply.
     pub(crate) fn check_reloadable(&self, reloaded: &Self) -> Result<(), Error> {
         let (old, new) = (&self.config, &reloaded.config);
-        let site_without_seeds = |config: &NodeConfig| config::SiteConfig {
+        let get_fixed_site = |config: &NodeConfig| config::SiteConfig {
             seeds: Vec::new(),
+            eviction_timeout: None,
+            fence_command: None,
             ..config.site.clone()
         };
         let comparisons = [
@@ -114,7 +116,7 @@ impl Settings {
                 "metrics_address",
                 old.metrics_address == new.metrics_address,
             ),
-            ("site", site_without_seeds(old) == site_without_seeds(new)),
+            ("site", get_fixed_site(old) == get_fixed_site(new)),
             ("service", old.service == new.service),
             ("fast_path", old.fast_path == new.fast_path),
             ("xdp", old.xdp == new.xdp),
@@ -128,6 +130,14 @@ impl Settings {
         {
             Some((key, _)) => Err(Error::NeedsRestart(key)),
             None => Ok((self.keyrings).check_replacement(&reloaded.keyrings, &new.keyring)?),
+        }
+    }
+
+    pub(crate) fn get_eviction_config(&self) -> EvictionConfig {
+        EvictionConfig {
+            timeout: self.config.site.eviction_timeout,
+            idle_timeout: self.transport.idle_timeout,
+            can_fence: self.config.site.fence_command.is_some(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Keeps on disk what a node's next process must know about the site, one item on each line.
+//! Keeps on disk what a node's next process must know about the site.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -8,7 +8,8 @@ use std::thread::{self, JoinHandle};
 
 use quic_handoff_config::{NodeConfig, find_state_directory, write_public_file};
 use quic_handoff_controller::Controller;
-use quic_handoff_membership::KnownMembers;
+use quic_handoff_io::{RegistryFile, Waker};
+use quic_handoff_membership::{KnownMembers, Storage};
 use quic_handoff_types::ServerId;
 
 /// The line that stands for [`KnownMembers::is_last_node`].
@@ -17,56 +18,49 @@ const LAST_NODE_LINE: &str = "last-node";
 pub(crate) struct StateFiles {
     /// The site addresses of the other members.
     members: StateFile,
-    /// The server IDs of the nodes that may hold groups, if the application has groups.
-    nodes: Option<StateFile>,
+    pub(crate) registry: RegistryFile,
 }
 
 impl StateFiles {
-    /// Passes what the node's earlier process has left to `controller`.
+    /// Passes what the node's earlier process has left to `controller`, and returns its part of the registry.
     pub(crate) fn open(
         config_path: &Path,
         config: &NodeConfig,
-        uses_groups: bool,
         controller: &mut Controller,
-    ) -> io::Result<Self> {
+        waker: Waker,
+    ) -> io::Result<(Self, Storage)> {
         let (site, server_id) = (&config.site, config.server_id);
         let directory = find_state_directory(config_path)?;
-        let get_path = |extension| {
-            directory.join(format!(
-                "{}-{server_id}-{}.{extension}",
-                site.name, site.address
-            ))
-        };
-        let (members_path, nodes_path) = (get_path("members"), get_path("nodes"));
+        let format_name =
+            |extension| format!("{}-{server_id}-{}.{extension}", site.name, site.address);
+        let [members_path, nodes_path, registry_path] =
+            ["members", "nodes", "registry"].map(|it| directory.join(format_name(it)));
         // The addresses are only hints, so a damaged file stops no node.
         let text = std::fs::read_to_string(&members_path).unwrap_or_default();
         controller.restore_known_members(KnownMembers {
             addresses: text.lines().filter_map(|line| line.parse().ok()).collect(),
             is_last_node: text.lines().any(|line| line == LAST_NODE_LINE),
         });
-        let open_nodes = || {
+        let marker_path = std::path::absolute(config_path)?.with_file_name(format_name("started"));
+        let (registry, storage) = RegistryFile::open(registry_path, Some(marker_path), waker)?;
+        if matches!(storage, Storage::Empty | Storage::Unavailable) {
             controller.restore_known_nodes(read_nodes(&nodes_path).map_err(|cause| {
                 let reason = format!("cannot read {}: {cause}", nodes_path.display());
                 io::Error::new(cause.kind(), reason)
             })?);
-            let risk = "a restart beside a silent node can create a second group of one name";
-            StateFile::start(nodes_path, risk)
-        };
-        Ok(Self {
-            nodes: uses_groups.then(open_nodes).transpose()?,
-            members: StateFile::start(members_path, "only site.seeds leads this node to its site")?,
-        })
+        }
+        let members = StateFile::start(members_path)?;
+        Ok((Self { members, registry }, storage))
     }
 
-    pub(crate) fn save_changes(&self, controller: &mut Controller) {
+    /// With `is_last`, the process is about to exit.
+    pub(crate) fn save_changes(&self, controller: &mut Controller, is_last: bool) {
         if let Some(members) = controller.poll_known_members() {
             let addresses = members.addresses.iter().map(ToString::to_string);
             (self.members)
                 .save(addresses.chain(members.is_last_node.then(|| LAST_NODE_LINE.into())));
         }
-        if let Some((file, nodes)) = self.nodes.as_ref().zip(controller.poll_known_nodes()) {
-            file.save(nodes.iter().map(ToString::to_string));
-        }
+        (self.registry).start_write(controller.registry_mut(), is_last);
     }
 }
 
@@ -74,11 +68,10 @@ impl StateFiles {
 struct StateFile(Option<(Sender<String>, JoinHandle<()>)>);
 
 impl StateFile {
-    /// `risk` is what the log gives as the effect of a failed write.
-    fn start(path: PathBuf, risk: &'static str) -> io::Result<Self> {
+    fn start(path: PathBuf) -> io::Result<Self> {
         let (sender, receiver) = channel();
         let thread = (thread::Builder::new().name("state-file".into()))
-            .spawn(move || write_texts(&path, &receiver, risk))?;
+            .spawn(move || write_texts(&path, &receiver))?;
         Ok(Self(Some((sender, thread))))
     }
 
@@ -99,6 +92,7 @@ impl Drop for StateFile {
     }
 }
 
+/// Reads the server IDs of the nodes with groups, which release 0.1.1 has written.
 fn read_nodes(path: &Path) -> io::Result<BTreeSet<ServerId>> {
     let text = match std::fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
@@ -111,13 +105,13 @@ fn read_nodes(path: &Path) -> io::Result<BTreeSet<ServerId>> {
     text.split_whitespace().map(parse_id).collect()
 }
 
-fn write_texts(path: &Path, texts: &Receiver<String>, risk: &str) {
+fn write_texts(path: &Path, texts: &Receiver<String>) {
     let mut has_failed = false;
     while let Ok(text) = texts.recv() {
         let text = texts.try_iter().last().unwrap_or(text);
         let result = write_public_file(path, text.as_bytes());
         if let (Err(error), false) = (&result, has_failed) {
-            tracing::warn!(%error, "set STATE_DIRECTORY to a writable directory, or {risk}");
+            tracing::warn!(%error, "set STATE_DIRECTORY to a writable directory, or only site.seeds leads this node to its site");
         }
         has_failed = result.is_err();
     }

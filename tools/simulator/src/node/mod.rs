@@ -148,6 +148,7 @@ impl NodeProcess {
         let mut timer = Timer::new(Thread::Control(server_id));
         timer.wake_by(simulation.now, &mut simulation.queue);
         let mut controller = Controller::new(config, now, &mut simulation.random);
+        controller.configure_registry(simulation.create_registry_config(Member::Node(server_id)));
         controller.set_environment(create_environment(simulation, server_id, reply_mode));
         Self {
             server_id,
@@ -239,7 +240,11 @@ impl NodeProcess {
         for input in std::mem::take(&mut self.inbox) {
             self.handle_input(simulation, input);
         }
+        let member = Member::Node(self.server_id);
+        (simulation.disks).finish_write(simulation.now, member, self.controller.registry_mut());
         self.controller.handle_timeout(now);
+        let write_end =
+            (simulation.disks).start_write(simulation.now, member, self.controller.registry_mut());
         while let Some(action) = self.controller.poll_action() {
             match action {
                 quic_handoff_controller::Action::SendCommand {
@@ -288,7 +293,8 @@ impl NodeProcess {
         self.observe_drain(simulation);
         let deadline = self
             .machine
-            .to_simulation_time(self.controller.next_timeout());
+            .to_simulation_time(self.controller.next_timeout())
+            .min(write_end);
         self.timer.wake_by(
             deadline.max(simulation.now + Duration::from_micros(1)),
             &mut simulation.queue,
@@ -363,7 +369,7 @@ impl NodeProcess {
                 self.record_drain_start(simulation, Vec::new());
             }
             ControlInput::DeclareDead(node) => {
-                drop(self.controller.declare_dead(now, ServerId(node)))
+                drop(self.controller.declare_dead(now, ServerId(node), true))
             }
             ControlInput::Cordon => {
                 drop(self.controller.cordon(now));

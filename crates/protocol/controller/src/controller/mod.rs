@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPhase, DrainPlan, DrainProgress, NodeState};
 use quic_handoff_health::TargetState;
-use quic_handoff_membership::{JoinStatus, KnownMembers, Membership};
+use quic_handoff_membership::{JoinStatus, KnownMembers, Membership, Registry, RegistryConfig};
 use quic_handoff_routing::{GsoBatch, Incarnation, MemberState, OpenError, SiteKeyring};
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, ReplyMode, ServerId};
@@ -79,7 +79,7 @@ impl Controller {
     pub fn new(config: ControllerConfig, now: Instant, random: &mut Random) -> Self {
         let (uses_groups, mode) = (config.capabilities.uses_groups, config.balancing_mode);
         let needs_local_link = uses_groups || mode != BalancingMode::Off;
-        Self {
+        let mut controller = Self {
             depends_on_local_moves: uses_groups || mode == BalancingMode::Concentration,
             local_key: needs_local_link.then(|| Zeroizing::new(random.random())),
             groups: GroupSite::new(&config),
@@ -93,7 +93,12 @@ impl Controller {
             handover: None,
             interim_state: None,
             acceptance: Acceptance::Nothing,
-        }
+        };
+        controller.configure_registry(RegistryConfig {
+            uses_groups,
+            ..RegistryConfig::default()
+        });
+        controller
     }
 
     /// See [`Membership::set_forwarder_macs`].
@@ -124,17 +129,32 @@ impl Controller {
         self.site.membership.poll_known_members()
     }
 
-    /// Sets the last result of [`poll_known_nodes`](Self::poll_known_nodes) in the node's earlier
-    /// process. The node bootstraps no directory of groups until each is live or declared dead.
+    /// Sets the nodes with groups that release 0.1.1 has listed on disk. The
+    /// node bootstraps no directory of groups until each is live or declared dead.
     pub fn restore_known_nodes(&mut self, nodes: BTreeSet<ServerId>) {
         if let Some(groups) = &mut self.groups {
             groups.known_nodes.absent = nodes;
         }
     }
 
-    /// The nodes that may hold groups, if they have changed. The list must outlive the process.
-    pub fn poll_known_nodes(&mut self) -> Option<BTreeSet<ServerId>> {
-        self.groups.as_mut()?.known_nodes.poll_change()
+    /// See [`Membership::configure_registry`].
+    pub fn configure_registry(&mut self, config: RegistryConfig) {
+        self.site.membership.configure_registry(config);
+    }
+
+    /// See [`Membership::registry_mut`].
+    pub fn registry_mut(&mut self) -> &mut Registry {
+        self.site.membership.registry_mut()
+    }
+
+    /// See [`Membership::recover_registry`].
+    pub fn recover_registry(&mut self, now: Instant) -> Result<(), String> {
+        self.site.membership.recover_registry(now)
+    }
+
+    /// See [`Membership::record_stopped_machine`].
+    pub fn record_stopped_machine(&mut self, now: Instant, incarnation: Incarnation) {
+        (self.site.membership).record_stopped_machine(now, incarnation);
     }
 
     /// Handles one datagram from the heartbeat socket.
@@ -310,8 +330,9 @@ impl Controller {
         &mut self,
         now: Instant,
         node: ServerId,
+        is_forced: bool,
     ) -> Result<Vec<Incarnation>, String> {
-        let mut dead = self.site.membership.declare_dead(now, node)?;
+        let mut dead = self.site.membership.declare_dead(now, node, is_forced)?;
         if (self.groups.as_mut()).is_some_and(|it| it.known_nodes.remove_absent_node(node)) {
             dead.push(Incarnation::UNKNOWN);
         }

@@ -264,7 +264,7 @@ impl TestNode {
     fn apply_command(&mut self, command: Command) {
         self.commands.push(command.clone());
         let status = &mut self.status;
-        status.command_count += 1;
+        status.command_count += u64::from(command.is_counted());
         match command {
             Command::Drain(DrainCommand::Start { targets, limit }) if !self.is_stalled => {
                 let count = status

@@ -114,6 +114,11 @@ impl GroupRegistry {
         self.held.is_empty()
     }
 
+    /// Whether the worker holds `group`.
+    pub fn is_held(&self, group: GroupId) -> bool {
+        self.held.contains_key(&(group.name.get_shard(), group))
+    }
+
     /// Records that the worker has prepared or activated `group`. The process must be registered.
     pub fn hold_group(&mut self, group: GroupId, holder_state: HolderState, outbox: &mut Outbox) {
         if holder_state != HolderState::Prepared || !Mutation::HidePreparedGroup.is_active() {

@@ -119,7 +119,20 @@ impl ProcessRegistry {
         self.acknowledged_by.contains(&process)
     }
 
-    /// Whether every member has done so.
+    /// Whether it has a record of `process`, as a member or as one that has left.
+    pub fn has_record(&self, process: Process) -> bool {
+        self.records.contains_key(&process)
+    }
+
+    /// Counts the local record as acknowledged by `process`, which must learn of the local process in
+    /// another way before it finishes a recovery or confirms a registry.
+    pub fn waive_acknowledgment(&mut self, process: Process) {
+        if self.acknowledged_by.insert(process) {
+            self.advance_version();
+        }
+    }
+
+    /// Whether every member has acknowledged the local record.
     pub fn is_acknowledged_by_members(&self) -> bool {
         (self.members()).all(|(process, _)| self.is_acknowledged_by(process))
     }

@@ -107,6 +107,9 @@ impl SiteState {
                     .filter(|seed| !is_visible(&&self.nodes[*seed]))
                     .map(get_address)
                     .collect(),
+                has_legacy_node: false,
+                registered: Vec::new(),
+                informed: Vec::new(),
             };
             (self.nodes[index].workers.iter_mut())
                 .for_each(|worker| worker.set_site(self.now, site.clone()));
@@ -259,14 +262,14 @@ fn is_creation(resolution: Option<Resolution>) -> bool {
 }
 
 #[test]
-fn creation_costs_four_messages_in_a_site_of_any_size() {
+fn creation_costs_ten_messages_in_a_site_of_any_size() {
     for node_count in [4, 40] {
         let mut world = SiteState::start(node_count, 1);
         // Comparisons of registries are periodic, and none is due in this time.
         world.run_for(50);
         world.message_count = 0;
         assert!(is_creation(world.join(0, "lobby")));
-        assert_eq!(world.message_count, 4, "{node_count} nodes");
+        assert_eq!(world.message_count, 10, "{node_count} nodes");
     }
 }
 

@@ -1,19 +1,22 @@
 //! Tells a node whether it hears every process that a router remembers.
 //!
 //! A node that has just started has never heard a paused one. A router's heartbeats therefore carry a
-//! digest of the active processes in its registry, and a node with another digest can ask for the
+//! digest of the active processes in its process table, and a node with another digest can ask for the
 //! silent ones.
 
 use quic_handoff_routing::{Incarnation, MemberState, Role};
 use quic_handoff_types::ServerId;
 
-use super::registry::Process;
+use super::process_table::Process;
 use crate::Membership;
 
 impl Membership {
-    /// Whether every node that may hold a connection is live, by the local registry and by that of
+    /// Whether every node that may hold a connection is live, by the local process table and by that of
     /// each live router.
     pub fn are_known_nodes_live(&self) -> bool {
+        if self.deaths.registry_link.has_unheard_process() {
+            return false;
+        }
         let active = (self.members().chain([&self.local]))
             .filter(|info| info.role != Role::Router && info.state != MemberState::Drained);
         let live_digest = compute_digest(active.map(|info| info.endpoint.incarnation));
@@ -21,24 +24,36 @@ impl Membership {
             .peers
             .values()
             .filter(|peer| peer.is_live() && peer.info.role == Role::Router);
-        (routers.filter_map(|peer| peer.registry_digest))
-            .chain([self.compute_registry_digest()])
+        (routers.filter_map(|peer| peer.process_digest))
+            .chain([self.compute_process_digest()])
             .all(|digest| digest == live_digest)
     }
 
     /// The nodes that are silent, and neither drained nor proven dead.
     pub fn list_silent_nodes(&self) -> Vec<ServerId> {
-        let silent = self.deaths.registry.iter().filter(|it| self.is_silent(it));
-        silent.map(|process| process.server_id).collect()
+        let silent = self
+            .deaths
+            .process_table
+            .iter()
+            .filter(|it| self.is_silent(it));
+        let unheard = self
+            .deaths
+            .registry_link
+            .iter_unheard()
+            .map(|it| it.server_id);
+        silent
+            .map(|process| process.server_id)
+            .chain(unheard)
+            .collect()
     }
 
-    /// Asks each router whose registry differs from the local one for its silent processes, so that
+    /// Asks each router whose process table differs from the local one for its silent processes, so that
     /// this node can prove or declare them dead.
     pub fn request_silent_nodes(&mut self) {
-        let local_digest = self.compute_registry_digest();
+        let local_digest = self.compute_process_digest();
         for (&address, peer) in self.peers.iter().filter(|(_, peer)| peer.is_heard()) {
             if peer.info.role == Role::Router
-                && peer.registry_digest.is_some_and(|it| it != local_digest)
+                && peer.process_digest.is_some_and(|it| it != local_digest)
             {
                 let request = self.requests.entry(address).or_default();
                 request.requests_silent_nodes = true;
@@ -46,8 +61,8 @@ impl Membership {
         }
     }
 
-    pub(crate) fn compute_registry_digest(&self) -> u64 {
-        let active = self.deaths.registry.iter().filter(|it| it.is_active());
+    pub(crate) fn compute_process_digest(&self) -> u64 {
+        let active = self.deaths.process_table.iter().filter(|it| it.is_active());
         compute_digest(active.map(Process::incarnation))
     }
 }

@@ -7,7 +7,7 @@ use quic_handoff_routing::{Endpoint, Incarnation, MemberState, Role, SurvivorSet
 use quic_handoff_types::Instant;
 
 use super::message::{Kind, Message};
-use super::registry::ProcessRegistry;
+use super::process_table::ProcessTable;
 use super::{
     Outbox, Peers, QueryProgress, QuerySubject, SurvivorQuery, is_answering, is_repeat_due,
 };
@@ -39,12 +39,12 @@ impl Coordinator {
     pub(super) fn advance_query(
         &mut self,
         (now, is_tick): (Instant, bool),
-        registry: &ProcessRegistry,
+        process_table: &ProcessTable,
         peers: &Peers,
         outbox: &mut Outbox,
     ) -> Option<Arc<SurvivorSet>> {
         self.round_ticks += u32::from(is_tick);
-        let active = registry.iter().filter(|node| node.is_active());
+        let active = process_table.iter().filter(|node| node.is_active());
         let nodes: Vec<_> = active.map(|node| node.endpoint).collect();
         // These hold nothing. But a drained node may have committed connections to the subject, and
         // a router may know a node that no other node has heard.
@@ -67,7 +67,7 @@ impl Coordinator {
         }
         // The query of a crash logs the same nodes.
         if is_tick && self.round_ticks == WARNING_TICKS && self.subject.id_limit.is_none() {
-            let silent = (registry.iter())
+            let silent = (process_table.iter())
                 .filter(|node| node.is_active() && !self.query.has_reported(node.incarnation()));
             for node in silent {
                 tracing::warn!(

@@ -1,11 +1,11 @@
-//! Sends the messages about deaths, through a relay too if the direct link is cut.
+//! Sends the messages about deaths and those of the registry, through a relay too if the direct link is cut.
 
 use prost::Message as _;
 use quic_handoff_routing::{Channel, Endpoint, RecordKind};
 use quic_handoff_types::Instant;
 
 use super::message::Message;
-use crate::Membership;
+use crate::{JoinStatus, Membership};
 
 impl Membership {
     pub(crate) fn handle_death_record(&mut self, now: Instant, payload: &[u8]) -> Option<()> {
@@ -13,6 +13,13 @@ impl Membership {
         if let Some(relayed) = &message.relayed {
             self.push_death_record(&relayed.decode_recipient()?, &relayed.payload);
             return Some(());
+        }
+        if let Some(bytes) = &message.registry_message {
+            let is_member = self.join_status == JoinStatus::Joined;
+            let sender = message.decode_sender()?;
+            return is_member
+                .then(|| self.registry.handle_message(now, sender, bytes))
+                .unwrap_or(Some(()));
         }
         self.handle_death_message(now, message)
     }

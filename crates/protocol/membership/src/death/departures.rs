@@ -21,7 +21,7 @@ pub struct Departure {
 impl Membership {
     /// Every silent process, and each node's latest process if that is not heard.
     pub fn list_departures(&self, now: Instant) -> Vec<Departure> {
-        let mut processes = Vec::from_iter(self.deaths.registry.iter());
+        let mut processes = Vec::from_iter(self.deaths.process_table.iter());
         processes.sort_by_key(|it| (it.server_id, it.compute_age(now)));
         let nodes = processes.chunk_by(|left, right| left.server_id == right.server_id);
         let candidates = nodes.flat_map(|processes| {
@@ -36,6 +36,17 @@ impl Membership {
                 is_drained: process.is_drained,
                 is_dead: process.is_dead,
             })
+            .chain(
+                self.deaths
+                    .registry_link
+                    .iter_unheard()
+                    .map(|process| Departure {
+                        server_id: process.server_id,
+                        endpoint: process.endpoint,
+                        is_drained: false,
+                        is_dead: false,
+                    }),
+            )
             .collect()
     }
 }

@@ -35,7 +35,7 @@ impl Membership {
             && let Some(oldest) = self.find_oldest_serving()
             && oldest.uptime < self.local.uptime
         {
-            let (recipient, known) = (oldest.endpoint, self.deaths.registry.iter().copied());
+            let (recipient, known) = (oldest.endpoint, self.deaths.process_table.iter().copied());
             let drained: Vec<_> = known.filter(|it| it.is_drained).collect();
             for processes in drained.chunks(PROCESSES_PER_MESSAGE) {
                 let message = Message::new(Kind::Notice, Incarnation::UNKNOWN, processes, now);
@@ -59,7 +59,7 @@ impl Deaths {
             .min_by_key(|it| it.age_ticks)?
             .subject
             .id;
-        let issuer = self.registry.iter().find(|it| {
+        let issuer = self.process_table.iter().find(|it| {
             it.server_id == worker.server_id
                 && compute_serial_index(it.incarnation(), worker, serial) < it.drained_id_limit
         })?;

@@ -7,7 +7,7 @@ use quic_handoff_routing::{
 };
 use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
 
-use super::registry::Process;
+use super::process_table::Process;
 use crate::message::Announcement;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
@@ -35,7 +35,7 @@ pub(super) struct Message {
     pub sender_address: Vec<u8>,
     #[prost(fixed64, tag = "3")]
     pub sender_incarnation: u64,
-    /// Entries for the receiver's registry.
+    /// Entries for the receiver's process table.
     #[prost(message, repeated, tag = "4")]
     pub processes: Vec<ProcessEntry>,
     /// Identifies the query: see [`QuerySubject::id`](super::QuerySubject::id).
@@ -71,6 +71,9 @@ pub(super) struct Message {
     /// The routers that the sender has stopped hearing.
     #[prost(message, repeated, tag = "17")]
     pub silent_routers: Vec<SilentRouter>,
+    /// If set, the message is only this one of the registry.
+    #[prost(bytes = "vec", optional, tag = "18")]
+    pub registry_message: Option<Vec<u8>>,
 }
 
 #[derive(Clone, prost::Message)]

@@ -12,6 +12,7 @@ mod delivery;
 mod departures;
 mod drained;
 mod message;
+mod process_table;
 mod propagation;
 mod query;
 mod registry;
@@ -31,9 +32,9 @@ use quic_handoff_types::{Instant, ServerId};
 use coordinator::Coordinator;
 pub use departures::Departure;
 use message::{Kind, Message};
+use process_table::{Process, ProcessTable};
 use propagation::iter_listed_processes;
 pub use query::{QueryProgress, SurvivorQuery};
-use registry::{Process, ProcessRegistry};
 use subject::{QueryRecord, QuerySubject, ReportRequest, select_coordinator};
 
 use super::peer::Peer;
@@ -52,15 +53,14 @@ type Outbox = Vec<(Vec<Endpoint>, Message)>;
 pub(super) struct Deaths {
     /// Whether the local process never joins, and only proves its predecessors dead.
     pub is_reporter: bool,
-    registry: ProcessRegistry,
+    process_table: ProcessTable,
     reported_routers: silent_routers::ReportedRouters,
     queries: BTreeMap<Incarnation, QueryRecord>,
     /// The processes whose successors were told of them since the latest tick.
     notified_predecessors: Vec<Incarnation>,
     /// The site addresses at which a peer may be the successor of an active process.
     pub contested_addresses: BTreeSet<SocketAddr>,
-    /// The silent processes whose declaration waits for those of other silent nodes.
-    pending_declarations: BTreeSet<Incarnation>,
+    registry_link: registry::RegistryLink,
     has_silent_interim_node: bool,
     /// Whether unresolved IDs were reported since the latest tick.
     has_reported_ids: bool,
@@ -82,8 +82,11 @@ impl Membership {
 
     /// Whether an operator has declared the local process dead. It must then stop.
     pub fn is_declared_dead(&self) -> bool {
-        (self.deaths.registry.get(self.local.endpoint.incarnation))
-            .is_some_and(|local| local.is_dead)
+        (self
+            .deaths
+            .process_table
+            .get(self.local.endpoint.incarnation))
+        .is_some_and(|local| local.is_dead)
     }
 
     /// Keeps the local member from joining. By holding the site address, it still proves the earlier
@@ -97,7 +100,7 @@ impl Membership {
         let address = self.local.endpoint.site_address;
         let dead = self
             .deaths
-            .registry
+            .process_table
             .iter()
             .filter(|process| process.is_dead);
         let predecessors = dead.filter(|process| process.endpoint.site_address == address);
@@ -106,8 +109,7 @@ impl Membership {
 
     /// How many nodes are silent, and neither drained nor proven dead. Each would delay a query.
     pub fn count_silent_nodes(&self) -> usize {
-        let processes = self.deaths.registry.iter();
-        processes.filter(|process| self.is_silent(process)).count()
+        self.list_silent_nodes().len()
     }
 
     fn is_silent(&self, process: &Process) -> bool {
@@ -131,7 +133,7 @@ impl Membership {
     /// Tells each node about its silent interim node, which only its machine can prove dead. After
     /// a restart it may never have heard of that process.
     fn report_silent_interim_nodes(&mut self, now: Instant) {
-        let processes: Vec<_> = (self.deaths.registry.iter().copied())
+        let processes: Vec<_> = (self.deaths.process_table.iter().copied())
             .filter(|process| process.server_id.is_interim() && self.is_silent(process))
             .collect();
         self.deaths.has_silent_interim_node = false;
@@ -157,7 +159,7 @@ impl Membership {
         ) {
             return;
         }
-        let processes = self.deaths.registry.iter().copied();
+        let processes = self.deaths.process_table.iter().copied();
         let processes: Vec<_> = processes.filter(|it| self.is_silent(it)).collect();
         if !processes.is_empty() {
             // In a large site, the neighbours pass them on.
@@ -227,7 +229,7 @@ impl Membership {
 
     /// Whether `info` is from a dead process, which is then told so.
     pub(super) fn reject_dead_sender(&mut self, now: Instant, info: &MemberInfo) -> bool {
-        let sender = self.deaths.registry.get(info.endpoint.incarnation);
+        let sender = self.deaths.process_table.get(info.endpoint.incarnation);
         let Some(&sender) = sender.filter(|sender| sender.is_dead) else {
             return false;
         };
@@ -243,7 +245,6 @@ impl Membership {
             std::mem::replace(&mut self.deaths.last_tick, self.tick_count) != self.tick_count;
         if is_tick {
             self.deaths.advance_tick(now);
-            self.cancel_disproven_declarations();
             self.record_unanswering_processes(now);
             self.report_silent_interim_nodes(now);
             self.spread_silent_processes(now);
@@ -252,6 +253,7 @@ impl Membership {
         if self.is_table_stale {
             self.observe_members(now);
         }
+        self.advance_registry(now, is_tick);
         if is_tick || self.is_table_stale {
             self.notify_successors(now);
             self.report_silent_nodes(now);
@@ -356,14 +358,14 @@ impl Membership {
         Some(())
     }
 
-    /// Adds `process` to the registry, and returns what is now known about it.
+    /// Adds `process` to the process table, and returns what is now known about it.
     fn merge_process(&mut self, now: Instant, mut process: Process) -> Process {
         let (local, endpoint) = (&self.local.endpoint, process.endpoint);
         process.is_dead |= endpoint.site_address == local.site_address
             && endpoint.incarnation != local.incarnation;
         let deaths = &mut self.deaths;
         deaths.contested_addresses.insert(endpoint.site_address);
-        if let Some(dead) = deaths.registry.merge(now, process) {
+        if let Some(dead) = deaths.process_table.merge(now, process) {
             tracing::info!(node = %dead.server_id, incarnation = %dead.incarnation(), "a process is proven dead");
             (deaths.has_work, deaths.is_table_stale) = (true, true);
             if !dead.is_drained && dead.compute_proof_age(now) < TICK * CRASH_LIFETIME_TICKS {
@@ -375,19 +377,19 @@ impl Membership {
             (self.peers).retain(|_, peer| peer.info.endpoint.incarnation != endpoint.incarnation);
         }
         *deaths
-            .registry
+            .process_table
             .get(endpoint.incarnation)
             .unwrap_or(&process)
     }
 
     fn observe_members(&mut self, now: Instant) {
-        let registry = &self.deaths.registry;
+        let process_table = &self.deaths.process_table;
         let recorded_peers = self.peers.values_mut().filter(|peer| {
-            !peer.awaits_listing() || registry.get(peer.info.endpoint.incarnation).is_some()
+            !peer.awaits_listing() || process_table.get(peer.info.endpoint.incarnation).is_some()
         });
         let changed_peers = recorded_peers.filter_map(|peer| {
             let version = peer.state_version;
-            (std::mem::replace(&mut peer.registry_version, version) != version)
+            (std::mem::replace(&mut peer.recorded_version, version) != version)
                 .then_some((&peer.info, version))
         });
         let members = changed_peers.chain([(&self.local, self.state_version)]);
@@ -395,7 +397,7 @@ impl Membership {
             .filter_map(|(info, state_version)| Process::from_member(now, info, state_version))
             .collect();
         for process in processes {
-            self.deaths.registry.merge(now, process);
+            self.deaths.process_table.merge(now, process);
         }
     }
 
@@ -406,7 +408,11 @@ impl Membership {
         if addresses.is_empty() {
             return;
         }
-        for &process in deaths.registry.iter().filter(|process| process.is_active()) {
+        for &process in deaths
+            .process_table
+            .iter()
+            .filter(|process| process.is_active())
+        {
             let address = process.endpoint.site_address;
             let peer = addresses.get(&address).and_then(|it| self.peers.get(it));
             let Some(peer) =
@@ -430,22 +436,27 @@ impl Membership {
 
     fn advance_queries(&mut self, now: Instant, is_tick: bool) {
         let Deaths {
-            registry,
+            process_table,
             queries,
             outbox,
             is_table_stale,
+            registry_link,
             ..
         } = &mut self.deaths;
         let (local, peers) = (self.local.endpoint, &self.peers);
         for record in queries.values_mut() {
             let subject = record.subject;
             // A member that has missed a drain takes the restart for a crash.
-            if record.result.is_none() && registry.get(subject.id).is_some_and(|it| it.is_drained) {
+            if record.result.is_none()
+                && process_table
+                    .get(subject.id)
+                    .is_some_and(|it| it.is_drained)
+            {
                 continue;
             }
             if record.result.is_none()
                 && record.coordinator.is_none()
-                && let Some(node) = select_coordinator(record, &local, registry, peers)
+                && let Some(node) = select_coordinator(record, &local, process_table, peers)
             {
                 if node.incarnation == local.incarnation {
                     record.coordinator = Some(Coordinator::new(subject));
@@ -455,9 +466,11 @@ impl Membership {
                 }
             }
             if record.result.is_none()
+                && !registry_link.has_unheard_process()
                 && let Some(coordinator) = &mut record.coordinator
             {
-                record.result = coordinator.advance_query((now, is_tick), registry, peers, outbox);
+                record.result =
+                    coordinator.advance_query((now, is_tick), process_table, peers, outbox);
                 if record.result.is_some() {
                     tracing::info!(node = %subject.process.server_id, "every node has reported; the node's ended connections are reset");
                     *is_table_stale = true;
@@ -476,14 +489,15 @@ impl Deaths {
 
     /// Whether the table lacks a process whose IDs could be taken for those of a result's subject.
     fn has_unlisted_issuer(&self) -> bool {
-        (self.table.count_issuers()).is_some_and(|count| count != self.registry.count_processes())
+        (self.table.count_issuers())
+            .is_some_and(|count| count != self.process_table.count_processes())
     }
 
     fn advance_tick(&mut self, now: Instant) {
         self.notified_predecessors.clear();
         self.has_reported_ids = false;
         if self.last_tick.is_multiple_of(CRASH_LIFETIME_TICKS.into()) {
-            self.registry.remove_expired(now);
+            self.process_table.remove_expired(now);
             self.is_table_stale |= !self.table.list_dead().is_empty();
         }
         self.queries.retain(|_, record| {
@@ -509,14 +523,14 @@ impl Deaths {
                 .binary_search(&it.incarnation().0)
                 .is_ok()
         };
-        let disputed = self.registry.iter().filter(|it| {
+        let disputed = self.process_table.iter().filter(|it| {
             it.is_active() != is_listed(it) || it.is_drained && it.incarnation() == subject
         });
         let unlisted = (peers.values().filter(|peer| peer.awaits_listing()))
             .filter_map(|peer| Process::from_member(now, &peer.info, peer.state_version));
         let unrecorded = (iter_listed_processes(peers).map(|(_, process)| process))
             .chain(unlisted)
-            .filter(|it| !is_listed(it) && self.registry.get(it.incarnation()).is_none());
+            .filter(|it| !is_listed(it) && self.process_table.get(it.incarnation()).is_none());
         let disputed: Vec<_> = disputed.copied().chain(unrecorded).collect();
         let message = Message {
             round: report_request.round,
@@ -538,11 +552,11 @@ impl Deaths {
                 })
             })
             .collect();
-        let issuers: Vec<_> = (self.registry.iter().filter(|_| !results.is_empty()))
+        let issuers: Vec<_> = (self.process_table.iter().filter(|_| !results.is_empty()))
             .map(|it| (it.server_id, it.incarnation(), it.compute_age(now)))
             .collect();
 
-        let dead = self.registry.iter().filter(|process| process.is_dead);
+        let dead = self.process_table.iter().filter(|process| process.is_dead);
         let predecessor = (self.iter_crashes().map(|record| record.subject.process))
             .filter(|process| process.endpoint.site_address == local.site_address)
             .min_by_key(|process| process.compute_age(now));

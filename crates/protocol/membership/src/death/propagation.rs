@@ -1,5 +1,5 @@
 //! Tells the members that start later about the processes that they can never hear: the silent and
-//! the dead. Without that, a rolling restart would erase them from every registry.
+//! the dead. Without that, a rolling restart would erase them from every process table.
 
 use std::time::Duration;
 
@@ -8,11 +8,11 @@ use quic_handoff_types::Instant;
 
 use super::drained::PROCESSES_PER_MESSAGE;
 use super::message::{Kind, Message};
-use super::registry::Process;
+use super::process_table::Process;
 use super::{FAST_REPEAT_TICKS, Peer, Peers};
 use crate::Membership;
 
-/// Up to this uptime, a peer whose registry differs gets the silent processes at every tick.
+/// Up to this uptime, a peer whose process table differs gets the silent processes at every tick.
 const NEW_MEMBER_UPTIME: Duration = Duration::from_secs(2);
 /// A peer is told of earlier deaths at once, and then at each tick that is a power of two up to this.
 const LAST_REPEAT_TICK: u8 = 16;
@@ -40,11 +40,11 @@ pub(super) fn iter_listed_processes(peers: &Peers) -> impl Iterator<Item = (&Pee
 }
 
 impl Membership {
-    /// Adds the listed nodes that have not answered their first probe to the registry.
+    /// Adds the listed nodes that have not answered their first probe to the process table.
     pub(super) fn record_unanswering_processes(&mut self, now: Instant) {
         for (peer, process) in iter_listed_processes(&self.peers) {
             if peer.is_overdue() {
-                self.deaths.registry.merge(now, process);
+                self.deaths.process_table.merge(now, process);
             }
         }
     }
@@ -55,7 +55,7 @@ impl Membership {
             let peer = self.peers.get(&process.endpoint.site_address);
             process.is_active() && peer.is_some_and(Peer::is_suspect)
         };
-        let processes = self.deaths.registry.iter().copied();
+        let processes = self.deaths.process_table.iter().copied();
         processes
             .filter(|it| self.is_silent(it) || is_suspect(it))
             .collect()
@@ -69,10 +69,10 @@ impl Membership {
             .filter(move |peer| is_repeat || peer.info.uptime < NEW_MEMBER_UPTIME)
     }
 
-    /// Sends the unheard processes to the monitored peers whose registry differs from the local one.
+    /// Sends the unheard processes to the monitored peers whose process table differs from the local one.
     pub(super) fn spread_silent_processes(&mut self, now: Instant) {
         let recipients: Vec<_> = (self.iter_due_neighbours())
-            .filter(|peer| peer.registry_digest != Some(self.registry_digest))
+            .filter(|peer| peer.process_digest != Some(self.process_digest))
             .map(|peer| peer.info.endpoint)
             .collect();
         if !recipients.is_empty() {
@@ -95,7 +95,7 @@ impl Membership {
     /// a pause or its query is unfinished. A result names the others.
     pub(super) fn spread_dead_processes(&mut self, now: Instant, is_tick: bool) {
         let (deaths, peers) = (&mut self.deaths, &self.peers);
-        let dead: Vec<_> = (deaths.registry.iter().filter(|it| it.is_dead))
+        let dead: Vec<_> = (deaths.process_table.iter().filter(|it| it.is_dead))
             .filter(|it| {
                 let query = deaths.queries.get(&it.incarnation());
                 !peers.contains_key(&it.endpoint.site_address)

@@ -9,7 +9,7 @@ use quic_handoff_types::Instant;
 
 use super::coordinator::Coordinator;
 use super::message::{Kind, Message};
-use super::registry::{Process, ProcessRegistry};
+use super::process_table::{Process, ProcessTable};
 use super::{Peer, Peers, is_heard, is_repeat_due};
 use crate::TICK;
 
@@ -168,11 +168,11 @@ impl QueryRecord {
 pub(super) fn select_coordinator(
     record: &QueryRecord,
     local: &Endpoint,
-    registry: &ProcessRegistry,
+    process_table: &ProcessTable,
     peers: &Peers,
 ) -> Option<Endpoint> {
     let subject = &record.subject.process;
-    let active = registry.iter().filter(|process| process.is_active());
+    let active = process_table.iter().filter(|process| process.is_active());
     let mut candidates: Vec<_> = active.collect();
     candidates.sort_by_cached_key(|process| {
         let score = mix_bits(process.incarnation().0 ^ subject.incarnation().0);

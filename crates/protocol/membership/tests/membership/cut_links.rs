@@ -94,7 +94,7 @@ fn isolated_node_declares_no_death() {
     (1..4).for_each(|index| site.cut_link(0, index));
     site.run_for(2 * SECOND);
     let error = site.members[0]
-        .declare_dead(site.now, ServerId(2))
+        .declare_dead(site.now, ServerId(2), false)
         .unwrap_err();
     assert!(
         error.contains("receives no heartbeat from any router"),
@@ -141,46 +141,27 @@ fn smaller_side_of_a_partition_declares_no_death_in_a_site_without_routers() {
         }
         site.run_for(3 * SECOND);
         let last = node_count - 1;
-        let result = site.members[0].declare_dead(site.now, ServerId(last as u16));
+        let result = site.members[0].declare_dead(site.now, ServerId(last as u16), false);
         assert!(result.is_err(), "{node_count} nodes: {result:?}");
-        let result = site.members[last].declare_dead(site.now, ServerId(0));
+        let result = site.members[last].declare_dead(site.now, ServerId(0), false);
         assert_eq!(result, Ok(vec![get_incarnation(&site, 0)]));
     }
 }
 
 #[test]
-fn last_node_accepts_the_declarations_of_all_others_unless_one_has_answered_since() {
-    for has_answered in [false, true] {
-        let mut site = VirtualSite::start(3, 0, Duration::ZERO);
-        let dead = [1, 2].map(|index| get_incarnation(&site, index));
-        site.stopped.extend([1, 2]);
+fn half_of_a_site_without_routers_accepts_only_a_forced_declaration() {
+    for node_count in [2, 4] {
+        let mut site = VirtualSite::start(node_count, 0, Duration::ZERO);
         site.run_for(2 * SECOND);
-        assert!(site.members[0].declare_dead(site.now, ServerId(1)).is_err());
-        if has_answered {
-            site.stopped.clear();
-            site.run_for(2 * SECOND);
-            site.stopped.extend([1, 2]);
-        }
-        site.run_for(2 * SECOND);
-        let result = site.members[0].declare_dead(site.now, ServerId(2));
-        assert_eq!(result.is_err(), has_answered, "{result:?}");
-        site.run_for(SECOND);
-        assert_eq!(
-            dead.map(|it| site.members[0].deaths().has_query_result(it)),
-            [!has_answered; 2]
+        site.partition(&Vec::from_iter(0..node_count / 2));
+        site.run_for(3 * SECOND);
+        let (last, now) = (node_count - 1, site.now);
+        assert!(
+            site.members[0]
+                .declare_dead(now, ServerId(last as u16), false)
+                .is_err()
         );
+        let result = site.members[0].declare_dead(now, ServerId(last as u16), true);
+        assert_eq!(result, Ok(vec![get_incarnation(&site, last)]));
     }
-}
-
-/// The same view results if the other node is dead, and its clients must then be reset.
-#[test]
-#[should_panic(expected = "one of two nodes declared the other dead across a cut link")]
-fn known_issue_half_of_a_site_without_routers_takes_the_operators_word() {
-    let mut site = VirtualSite::start(2, 0, Duration::ZERO);
-    site.cut_link(0, 1);
-    site.run_for(3 * SECOND);
-    assert!(
-        site.members[0].declare_dead(site.now, ServerId(1)).is_err(),
-        "one of two nodes declared the other dead across a cut link"
-    );
 }

@@ -60,17 +60,21 @@ fn silence_proves_no_death_and_blocks_a_result_until_the_operator_declares_it() 
     let mut site = VirtualSite::start(4, 1, Duration::ZERO);
     let silent = get_incarnation(&site, 3);
     site.stopped.insert(3);
-    assert!(site.members[0].declare_dead(site.now, ServerId(3)).is_err());
+    assert!(
+        site.members[0]
+            .declare_dead(site.now, ServerId(3), false)
+            .is_err()
+    );
     let dead = restart_node(&mut site, 1);
     site.run_while_asserting(30 * SECOND, |site| {
         count_results(site, dead).0 == 0
             && (site.members.iter()).all(|member| !member.table().is_proven_dead(silent))
     });
     assert_eq!(
-        site.members[0].declare_dead(site.now, ServerId(9)),
+        site.members[0].declare_dead(site.now, ServerId(9), false),
         Ok(Vec::new())
     );
-    let declared = site.members[0].declare_dead(site.now, ServerId(3));
+    let declared = site.members[0].declare_dead(site.now, ServerId(3), false);
     assert_eq!(declared, Ok(vec![silent]));
     wait_for_results(&mut site, silent, SECOND / 20);
     wait_for_results(&mut site, dead, SECOND / 20);
@@ -315,7 +319,7 @@ fn declaration_covers_the_interim_node() {
     for (stopped_index, expected_count) in [(2, None), (4, Some(2))] {
         site.stopped.insert(stopped_index);
         site.run_while_asserting(2 * SECOND, |_| true);
-        let declared = site.members[0].declare_dead(site.now, ServerId(2));
+        let declared = site.members[0].declare_dead(site.now, ServerId(2), false);
         assert_eq!(declared.ok().map(|it| it.len()), expected_count);
     }
     let interim = get_incarnation(&site, 4);
@@ -334,7 +338,7 @@ fn declaration_spares_a_node_with_the_interim_id_on_another_machine() {
         site.stopped
             .extend([2].into_iter().chain(is_paused.then_some(4)));
         site.run_while_asserting(2 * SECOND, |_| true);
-        let declared = site.members[0].declare_dead(site.now, ServerId(2));
+        let declared = site.members[0].declare_dead(site.now, ServerId(2), false);
         assert_eq!(declared, Ok(vec![get_incarnation(&site, 2)]));
     }
 }
@@ -351,7 +355,9 @@ fn ids_of_a_successor_are_not_taken_for_those_of_the_crashed_process() {
         let dead = get_incarnation(&site, 1);
         site.stopped.insert(1);
         site.run_while_asserting(2 * SECOND, |_| true);
-        site.members[0].declare_dead(site.now, ServerId(1)).unwrap();
+        site.members[0]
+            .declare_dead(site.now, ServerId(1), false)
+            .unwrap();
         wait_for_results(&mut site, dead, SECOND);
         restart_node(&mut site, 1);
         site.run_while_asserting(SECOND, |_| true);

@@ -65,7 +65,9 @@ fn replacement_serves_once_its_predecessor_is_declared_dead_or_the_other_nodes_d
         site.run_while_asserting(60 * SECOND, |site| !is_duplicate_serving(site));
         assert!(site.members[DUPLICATE].awaits_death_of_duplicate());
         if is_declared {
-            site.members[0].declare_dead(site.now, ServerId(2)).unwrap();
+            site.members[0]
+                .declare_dead(site.now, ServerId(2), false)
+                .unwrap();
         } else {
             // Their connections have no other target.
             (0..2).for_each(|index| site.members[index].set_state(MemberState::Draining));
@@ -411,7 +413,7 @@ fn duplicate_takes_no_traffic_if_no_other_node_serves() {
     );
     site.stopped.extend([0, 1]);
     site.run_while_asserting(60 * SECOND, |site| !is_duplicate_serving(site));
-    (site.members[DUPLICATE].declare_dead(site.now, ServerId(2))).unwrap();
+    (site.members[DUPLICATE].declare_dead(site.now, ServerId(2), false)).unwrap();
     site.run_until(SECOND, is_duplicate_serving);
 }
 

@@ -4,12 +4,14 @@ mod altered_heartbeats;
 mod congestion;
 mod cut_links;
 mod deaths;
+mod evictions;
 mod join_validation;
 mod joins;
 mod large_sites;
 mod load;
 mod membership;
 mod query_model;
+mod registry;
 mod restarts;
 mod virtual_site;
 

@@ -66,7 +66,9 @@ fn declared_node_is_told_of_its_death_after_a_rolling_restart() {
         let dead = get_incarnation(&site, 2);
         site.stopped.insert(2);
         site.run_for(2 * SECOND);
-        site.members[0].declare_dead(site.now, ServerId(2)).unwrap();
+        site.members[0]
+            .declare_dead(site.now, ServerId(2), false)
+            .unwrap();
         site.run_for(delay);
         restart_in_turn(&mut site, &[0, 1, 0]);
         assert_eq!(count_results(&site, dead).0 > 0, delay == SECOND);
@@ -84,13 +86,13 @@ fn process_that_was_replaced_from_another_address_can_be_declared_dead() {
         site.run_for(2 * SECOND);
         site.start_member(4, Role::Node(ServerId(2)));
         site.run_for(SECOND);
-        let declared = site.members[declarer].declare_dead(site.now, ServerId(2));
+        let declared = site.members[declarer].declare_dead(site.now, ServerId(2), false);
         assert_eq!(declared, Ok(vec![dead]));
         wait_for_results(&mut site, dead, SECOND);
         site.run_until(SECOND, |site| !site.members[4].local().is_traffic_disabled);
         assert!(
             site.members[declarer]
-                .declare_dead(site.now, ServerId(2))
+                .declare_dead(site.now, ServerId(2), false)
                 .is_err()
         );
         assert!(!site.members[4].is_declared_dead());
@@ -117,10 +119,9 @@ fn query_spares_a_paused_node_whose_last_peer_crashes_before_it_sends_its_member
     }
 }
 
-/// The router has the same inputs as after a crash of a site's only node, whose clients must be reset.
+/// Only the disk of node 0 tells this from a crash of a site's only node, whose clients must be reset.
 #[test]
-#[should_panic(expected = "the survivor query ended without the paused node")]
-fn known_issue_query_misses_a_paused_node_that_no_survivor_could_hear_of() {
+fn query_waits_for_a_paused_node_that_no_survivor_could_hear_of() {
     let mut site = VirtualSite::start(1, 1, Duration::ZERO);
     site.stopped.insert(1);
     site.start_member(2, Role::Node(ServerId(2)));

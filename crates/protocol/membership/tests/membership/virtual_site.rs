@@ -1,10 +1,12 @@
 //! Members that exchange heartbeats in memory, in virtual time.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quic_handoff_membership::{MemberInfo, Membership, MembershipConfig};
+use quic_handoff_membership::{
+    EvictionConfig, MemberInfo, Membership, MembershipConfig, RegistryConfig, Storage,
+};
 use quic_handoff_routing::{Endpoint, Incarnation, NodeEntry, Role};
 use quic_handoff_types::{Instant, Random, ServerId};
 use rand::RngExt;
@@ -26,6 +28,9 @@ pub struct VirtualSite {
     pub routing_lag: Duration,
     /// The members with a lower index are the seeds of those that start later.
     pub seed_count: usize,
+    /// What each member's next process finds. A write takes one step.
+    pub disks: HashMap<usize, Storage>,
+    pub eviction_timeout: Option<Duration>,
     pub now: Instant,
     site_mtu: usize,
     random: Random,
@@ -59,6 +64,8 @@ impl VirtualSite {
             routing_lag,
             site_mtu,
             seed_count: 1,
+            eviction_timeout: None,
+            disks: HashMap::new(),
             now: Instant::default(),
             random: create_random(1),
             in_flight: VecDeque::new(),
@@ -114,12 +121,39 @@ impl VirtualSite {
             },
         };
         edit_info(&mut config.local);
-        let member = Membership::new(config, self.now, &mut self.random);
+        let mut member = Membership::new(config, self.now, &mut self.random);
+        member.configure_registry(RegistryConfig {
+            storage: self.disks.get(&index).cloned().unwrap_or(Storage::Empty),
+            is_interim: role.server_id().is_some_and(ServerId::is_interim),
+            uses_groups: role != Role::Router,
+            eviction: EvictionConfig {
+                timeout: self.eviction_timeout,
+                ..EvictionConfig::default()
+            },
+        });
         match self.members.get_mut(index) {
             Some(previous) => *previous = member,
             None => self.members.push(member),
         }
         self.stopped.remove(&index);
+    }
+
+    /// Sets the eviction timeout of the running members, and of those that start later.
+    pub fn set_eviction_timeout(&mut self, timeout: Duration) {
+        self.eviction_timeout = Some(timeout);
+        for member in &mut self.members {
+            member.registry_mut().set_eviction_config(EvictionConfig {
+                timeout: Some(timeout),
+                ..EvictionConfig::default()
+            });
+        }
+    }
+
+    /// Cuts every link between the members of `side` and the others.
+    pub fn partition(&mut self, side: &[usize]) {
+        for other in (0..self.members.len()).filter(|index| !side.contains(index)) {
+            side.iter().for_each(|&index| self.cut_link(index, other));
+        }
     }
 
     /// Cuts the link between two members in both directions.
@@ -208,6 +242,10 @@ impl VirtualSite {
                 }
             }
             member.poll_table(self.now);
+            if let Some(write) = member.registry_mut().poll_write(false) {
+                self.disks.insert(index, Storage::Current(write.bytes));
+                member.registry_mut().confirm_write(write.number);
+            }
             member.flush(self.now, |gso_batch| {
                 let receiver = usize::from(gso_batch.address.port());
                 for datagram in gso_batch.datagrams() {

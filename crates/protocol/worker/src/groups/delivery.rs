@@ -180,7 +180,7 @@ impl<A: Application> Groups<A> {
                 (!matches!(phase, Some(Phase::Suspended(_)))).then_some(false)
             }
             Recipient::Group(name) => match self.keys_by_name.get(&name) {
-                Some(&key) if self.entries[&key].group.is_some() => {
+                Some(&key) if self.entries[&key].group.is_some() && !self.lease.has_ended(now) => {
                     self.call_group(core, now, key, |group, members| {
                         group.handle_message(members, None, payload)
                     });

@@ -230,7 +230,7 @@ impl<A: Application> Groups<A> {
             self.fail_join(core, now, key, error);
         } else if local.is_none() {
             self.joins.asking.insert((join.hash, key));
-            self.directory.send_query(join.hash, true);
+            (self.directory).send_query(join.hash, !self.lease.has_ended(now));
         } else {
             let previous_holder = join.holder.replace(core.id);
             (self.joins.changed_keys)
@@ -254,7 +254,7 @@ impl<A: Application> Groups<A> {
     fn create_group(&mut self, core: &mut Core<A>, now: Instant, id: GroupId) {
         let mut keys = self.joins.list_keys(id.name);
         keys.retain(|key| core.table.is_established(*key));
-        let Some(first) = keys.first() else {
+        let Some(first) = keys.first().filter(|_| !self.lease.has_ended(now)) else {
             return self.directory.end_group(id);
         };
         let name = self.joins.entries[first].name.clone();

@@ -5,6 +5,7 @@ mod delivery;
 mod join_moves;
 mod join_targets;
 mod joins;
+mod lease;
 mod members;
 mod replication;
 mod suspension;
@@ -24,6 +25,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::join_targets::JoinTargets;
 use self::joins::Joins;
+use self::lease::GroupLease;
 pub(crate) use self::suspension::{DetachedGroup, GroupAges};
 use crate::connections::{Core, Metadata, Phase, Request, Slot};
 
@@ -41,6 +43,7 @@ pub(crate) struct Groups<A: Application> {
     keys_by_member: FxHashMap<ConnectionKey, ConnectionKey>,
     timers: BTreeSet<(Instant, ConnectionKey)>,
     joins: Joins,
+    lease: GroupLease,
     join_targets: JoinTargets,
     /// When the worker next compares its load with that of the others.
     balance_at: Instant,
@@ -91,6 +94,7 @@ impl<A: Application> Groups<A> {
             keys_by_member: FxHashMap::default(),
             timers: BTreeSet::new(),
             joins: Joins::default(),
+            lease: GroupLease::UNLIMITED,
             join_targets: JoinTargets::default(),
             balance_at: Instant::default(),
             members: Arc::default(),
@@ -100,6 +104,10 @@ impl<A: Application> Groups<A> {
     pub(crate) fn handle_command(&mut self, now: Instant, command: GroupCommand) {
         match command {
             GroupCommand::SetSite(site) => self.directory.set_site(now, site),
+            GroupCommand::SetLease { end, copy_end } => {
+                self.lease.renew(now, end);
+                self.directory.set_copy_end(now, copy_end);
+            }
             GroupCommand::SetJoinTarget(peer, target) => {
                 _ = self.join_targets.targets.insert(peer, target)
             }
@@ -147,9 +155,9 @@ impl<A: Application> Groups<A> {
         })
     }
 
-    /// Whether the node is registered in the directory of groups.
+    /// Whether the node is registered in the directory of groups, and has a lease.
     pub(crate) fn can_hold_groups(&self) -> bool {
-        self.directory.can_hold_groups()
+        self.directory.can_hold_groups() && !self.lease.is_stopped()
     }
 
     /// Whether the node has yet to leave that directory's registry.
@@ -242,6 +250,9 @@ pub struct GroupSummary<'a> {
 
 impl<A: Application> Groups<A> {
     pub(crate) fn run_groups(&mut self, core: &mut Core<A>, now: Instant) {
+        if self.enforce_lease(core, now) {
+            return self.poll_directory(core, now);
+        }
         let timers = self.timers.iter().take_while(|timer| timer.0 <= now);
         for (deadline, key) in timers.copied().collect::<Vec<_>>() {
             self.timers.remove(&(deadline, key));
@@ -264,10 +275,14 @@ impl<A: Application> Groups<A> {
         let requests = &core.requests;
         if !requests.is_enabled {
             return Instant::NEVER;
+        } else if let Some(deadline) = self.lease.get_renewal_deadline() {
+            return (deadline.min(self.directory.get_poll_time()))
+                .min(requests.message_queue.next_timeout());
         } else if !requests.is_empty() {
             return Instant::default();
         }
         (self.timers.first().map_or(Instant::NEVER, |first| first.0))
+            .min(self.lease.next_timeout())
             .min(self.joins.next_timeout())
             .min(self.directory.next_timeout())
             .min(requests.message_queue.next_timeout())

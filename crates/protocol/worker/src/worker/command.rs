@@ -29,8 +29,9 @@ impl<A: Application> Worker<A> {
 
     /// Applies an instruction from the controller. Its output leaves in the next [`Self::poll`].
     pub fn handle_command(&mut self, now: Instant, command: impl Into<Command>) {
-        self.command_count += 1;
-        match command.into() {
+        let command = command.into();
+        self.command_count += u64::from(command.is_counted());
+        match command {
             Command::Site(command) => self.handle_site_command(now, command),
             Command::Connection(command) => self.handle_connection_command(now, command),
             Command::Drain(command) => self.handle_drain_command(now, command),

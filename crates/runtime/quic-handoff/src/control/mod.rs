@@ -1,6 +1,7 @@
 //! The thread that runs the [`Controller`]. It does no file I/O, TLS or per-connection work, so
 //! heartbeats stay punctual however busy the node is.
 
+mod fence;
 mod requests;
 mod reservation;
 
@@ -32,6 +33,7 @@ use crate::settings::Settings;
 use crate::shared::Shared;
 use crate::state_files::StateFiles;
 use crate::worker::{Message, SocketCounters};
+use fence::FenceRunner;
 pub(crate) use requests::MAX_WAIT;
 use requests::PendingRequest;
 pub(crate) use reservation::Requester;
@@ -78,6 +80,9 @@ pub(crate) struct ControlThread {
     shared: Arc<Shared>,
     node: NodeShared,
     controller: Controller,
+    /// They precede `socket`, so that their last write ends before a successor can bind the address.
+    state_files: Option<StateFiles>,
+    fence_runner: FenceRunner,
     socket: UdpSocket,
     queue: SendQueue,
     poller: Poller,
@@ -110,6 +115,7 @@ impl ControlThread {
         shared: Arc<Shared>,
         node: NodeShared,
         mut controller: Controller,
+        state_files: Option<StateFiles>,
         poller: Poller,
         events: Receiver<Event>,
         supervision: Supervision,
@@ -134,6 +140,8 @@ impl ControlThread {
             shared,
             node,
             controller,
+            state_files,
+            fence_runner: FenceRunner::default(),
             socket,
             queue: SendQueue::new(SOCKET_BUFFER_SIZE),
             poller,
@@ -152,7 +160,7 @@ impl ControlThread {
     }
 
     /// Runs until the node has shut down, is aborted or fails.
-    pub(crate) fn run(mut self, state_files: Option<&StateFiles>) -> Result<(), Error> {
+    pub(crate) fn run(mut self) -> Result<(), Error> {
         let _span = self.shared.create_span().entered();
         let endpoint = self.shared.hello.endpoint;
         tracing::info!(site_address = %endpoint.site_address, incarnation = %endpoint.incarnation, workers = endpoint.worker_count, application = self.shared.application.name, "joining the site");
@@ -172,10 +180,12 @@ impl ControlThread {
             }
             self.expire_reservation(now);
             let previous_table = self.controller.membership().table().clone();
-            self.controller.handle_timeout(now);
-            if let Some(files) = state_files {
-                files.save_changes(&mut self.controller);
+            if let Some(files) = &self.state_files {
+                (files.registry).confirm_writes(self.controller.registry_mut());
             }
+            (self.fence_runner).poll(now, &mut self.controller, &self.shared);
+            self.controller.handle_timeout(now);
+            self.save_state(false);
             self.publish_state();
             self.answer_requests(now);
             self.send_output(now);
@@ -199,6 +209,7 @@ impl ControlThread {
             let is_joining = self.controller.membership().join_status() == JoinStatus::Joining;
             if self.is_shutting_down && (is_finished || is_joining) {
                 tracing::info!("stopping");
+                self.save_state(true);
                 if self.shared.has_application_panicked.load(Ordering::Relaxed) {
                     return Err(Error::Panic("worker"));
                 }
@@ -217,6 +228,12 @@ impl ControlThread {
             {
                 thread::sleep(TABLE_INTERVAL_PER_NODE * table.nodes().len() as u32);
             }
+        }
+    }
+
+    fn save_state(&mut self, is_last: bool) {
+        if let Some(files) = &self.state_files {
+            files.save_changes(&mut self.controller, is_last);
         }
     }
 
@@ -302,6 +319,8 @@ impl ControlThread {
                     settings.get_drain_policy(),
                     &settings.create_reload_command(),
                 );
+                (self.controller.registry_mut())
+                    .set_eviction_config(settings.get_eviction_config());
                 self.controller
                     .set_keyring_fingerprints(settings.keyring_fingerprints);
                 self.controller

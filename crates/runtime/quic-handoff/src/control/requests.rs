@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_admin::{
     DrainOptions, DrainPhase, MemberRole, MemberStatus, MissingNode, MissingState, NodeState,
-    NodeStatus, Request, Response,
+    NodeStatus, RegistryStatus, Request, Response,
 };
 use quic_handoff_membership::{Departure, MemberInfo};
 use quic_handoff_routing::{MemberState, Role};
@@ -33,6 +33,7 @@ enum Condition {
     DrainStarted,
     DrainFinished,
     StateApplied(NodeState),
+    RegistryQuorum,
 }
 
 impl PendingRequest {
@@ -86,8 +87,14 @@ impl ControlThread {
             Request::Cordon => controller
                 .cordon(now)
                 .map(|()| (Condition::StateApplied(NodeState::Cordoned), MAX_WAIT)),
-            Request::DeclareDead { server_id } => {
-                let response = match controller.declare_dead(now, server_id) {
+            Request::RecoverRegistry => {
+                (controller.recover_registry(now)).map(|()| (Condition::RegistryQuorum, MAX_WAIT))
+            }
+            Request::DeclareDead {
+                server_id,
+                is_forced,
+            } => {
+                let response = match controller.declare_dead(now, server_id, is_forced) {
                     Ok(dead) => Response::Dead(dead.iter().map(|it| it.0).collect()),
                     Err(reason) => Response::Error(reason),
                 };
@@ -145,6 +152,12 @@ impl ControlThread {
                 Some(plan) => Some(Response::Plan(plan)),
                 None => fail_if_overdue("the targets did not answer"),
             },
+            Condition::RegistryQuorum => {
+                match self.controller.membership().registry().get_leader(now) {
+                    Some(_) => Some(self.get_status(now)),
+                    None => fail_if_overdue("the node has not stored the new registry"),
+                }
+            }
             Condition::DrainStarted => {
                 self.poll_progress(now, |phase| is_overdue || phase != DrainPhase::Starting)
             }
@@ -184,7 +197,7 @@ impl ControlThread {
                 .filter(|member| (member.role == Role::Router) == is_router)
                 .count()
         };
-        let metrics = self.collect_metrics();
+        let (metrics, registry) = (self.collect_metrics(), controller.membership().registry());
         let mut process = self.shared.lock_process().clone();
         process.program_id = quic_handoff_io::read_program_id();
         process.has_had_peer |= controller.has_had_peer();
@@ -225,6 +238,13 @@ impl ControlThread {
             process: Some(process),
             counters: metrics.list_counters(),
             data_path: self.describe_data_path(),
+            registry: Some(RegistryStatus {
+                leader: registry.get_leader(now),
+                voters: registry.iter_voters().collect(),
+                version: registry.get_copy_version(),
+                eviction_timeout_ms: (registry.advertisement().get_eviction_timeout())
+                    .map(|it| it.as_millis() as u64),
+            }),
             silent_nodes: controller.membership().list_silent_nodes(),
             missing_nodes: (controller.membership().list_departures(now).iter())
                 .map(describe_departure)

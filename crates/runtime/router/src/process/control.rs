@@ -5,12 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quic_handoff_config::{ReplyMode, RouterConfig, RoutingKeyrings, is_local_address};
+use quic_handoff_config::{
+    ReplyMode, RouterConfig, RoutingKeyrings, find_state_directory, is_local_address,
+};
 use quic_handoff_fast_path::ForwardingTable;
 use quic_handoff_io::{
-    Poller, ReceiveBatch, UdpSocket, Waker, notify_supervisor, read_clock, send_heartbeats,
+    Poller, ReceiveBatch, RegistryFile, UdpSocket, Waker, notify_supervisor, read_clock,
+    send_heartbeats,
 };
-use quic_handoff_membership::{JoinStatus, MemberInfo, Membership, MembershipConfig};
+use quic_handoff_membership::{
+    EvictionConfig, JoinStatus, MemberInfo, Membership, MembershipConfig, RegistryConfig,
+};
 use quic_handoff_routing::{Endpoint, MemberState, MemberTable, Role};
 use quic_handoff_types::{Instant, Random, timing};
 use signal_hook::consts::SIGHUP;
@@ -30,6 +35,8 @@ pub(super) struct ControlThread<'a> {
     config: &'a RouterConfig,
     shared: Arc<Shared>,
     membership: Membership,
+    /// It precedes `socket`, so that its last write ends before a successor can bind the address.
+    registry_file: Option<RegistryFile>,
     socket: UdpSocket,
     poller: Poller,
     batch: ReceiveBatch,
@@ -55,6 +62,26 @@ impl<'a> ControlThread<'a> {
     ) -> io::Result<Self> {
         let is_reload_requested = Arc::<AtomicBool>::default();
         signal_hook::flag::register(SIGHUP, is_reload_requested.clone())?;
+        let mut membership = create_membership(config, keyrings, endpoint, random)?;
+        let is_interim = shared.lifecycle.is_interim;
+        let open_file = || {
+            let name = format!(
+                "{}-router-{}.registry",
+                config.site.name, config.site.address
+            );
+            let path = find_state_directory(&config.keyring)?.join(name);
+            RegistryFile::open(path, None, poller.waker())
+        };
+        let (registry_file, storage) = (!is_interim).then(open_file).transpose()?.unzip();
+        membership.configure_registry(RegistryConfig {
+            storage: storage.unwrap_or_default(),
+            is_interim,
+            uses_groups: false,
+            eviction: EvictionConfig {
+                timeout: config.site.eviction_timeout,
+                ..EvictionConfig::default()
+            },
+        });
         Ok(Self {
             config,
             active_workers: ActiveWorkers::new(read_clock(), endpoint.worker_count),
@@ -63,7 +90,8 @@ impl<'a> ControlThread<'a> {
                 .filter(|_| config.service.mode == ReplyMode::Direct)
                 .map(|fast_path| ForwardingTable::new(fast_path, config.site.mtu)),
             shared,
-            membership: create_membership(config, keyrings, endpoint, random)?,
+            membership,
+            registry_file,
             socket,
             poller,
             batch: ReceiveBatch::new(BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
@@ -86,6 +114,9 @@ impl<'a> ControlThread<'a> {
             drop(self.poller.wait([&self.socket], timeout)?);
             let now = read_clock();
             self.receive_heartbeats(now)?;
+            if let Some(file) = &self.registry_file {
+                file.confirm_writes(self.membership.registry_mut());
+            }
             self.membership.handle_timeout(now);
             if self.is_reload_requested.swap(false, Ordering::Relaxed) {
                 self.reload_keyrings();
@@ -94,6 +125,7 @@ impl<'a> ControlThread<'a> {
                 .advance_stop(now)
                 .or(has_worker_exited().then_some(Ok(())))
             {
+                self.store_registry(true);
                 self.shared.lifecycle.announce_successor();
                 return Ok(result?);
             }
@@ -107,6 +139,7 @@ impl<'a> ControlThread<'a> {
             if let Some(table) = &mut self.forwarding_table {
                 table.update(&self.membership)?;
             }
+            self.store_registry(false);
             self.update_active_workers(now, wakers);
             (self.membership).flush(now, |gso_batch| send_heartbeats(&self.socket, &gso_batch));
             let heartbeat_count = self.membership.counters().sent_datagrams;
@@ -131,6 +164,12 @@ impl<'a> ControlThread<'a> {
                 && !self.membership.is_isolated()
                 && (!self.stop_timer.is_stopping() || self.shared.is_replaced());
             self.shared.is_ready.store(is_ready, Ordering::Relaxed);
+        }
+    }
+
+    fn store_registry(&mut self, is_last: bool) {
+        if let Some(file) = &self.registry_file {
+            file.start_write(self.membership.registry_mut(), is_last);
         }
     }
 
@@ -227,7 +266,8 @@ impl<'a> ControlThread<'a> {
             self.membership.set_state(MemberState::Draining);
             self.stop_timer.start_stop(now);
         }
-        let is_announced = self.membership.is_state_applied_by_nodes();
+        let is_announced = self.membership.is_state_applied_by_nodes()
+            && !self.membership.is_handing_over_vote(now);
         if now >= self.next_alternative_check {
             self.next_alternative_check = now + timing::HEARTBEAT_INTERVAL;
             self.has_alternative = self.find_alternative();
