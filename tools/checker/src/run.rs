@@ -91,6 +91,9 @@ pub struct Fault {
     /// The longest stall that it permits, if the site has to recover from it while it lasts.
     #[serde(default)]
     pub max_stall_us: Option<u64>,
+    /// For a crash that is the eviction of a running process: when that process exited.
+    #[serde(default)]
+    pub evicted_exit_us: Option<u64>,
 }
 
 /// What a [`Fault`] hit. Numbers are server IDs.
@@ -149,6 +152,7 @@ impl Fault {
             is_before_ready: false,
             connections: None,
             max_stall_us: None,
+            evicted_exit_us: None,
         }
     }
 

@@ -289,6 +289,7 @@ impl Simulation<'_> {
                 };
                 self.simulation.queue.cancel_departures(member);
                 process.record_exit(&mut self.simulation);
+                self.simulation.recorder.record_process_exit(now, node);
                 if let Some(drain) = self.simulation.recorder.get_drain(node) {
                     drain.end_us = drain.end_us.min(now.as_micros());
                 }

@@ -14,6 +14,7 @@ mod coverage;
 mod credentials;
 mod disks;
 mod events;
+mod evictions;
 mod gateway;
 mod generator;
 mod id_rotation;

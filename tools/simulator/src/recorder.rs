@@ -144,6 +144,17 @@ impl Recorder {
         self.faults.last_mut().expect("a fault was just added")
     }
 
+    /// Ends the time in which an evicted process of node `server_id` may send.
+    pub(crate) fn record_process_exit(&mut self, time: Instant, server_id: u16) {
+        let crashes = self
+            .faults
+            .iter_mut()
+            .filter(|it| it.kind == FaultKind::Crash(server_id));
+        for exit_us in crashes.filter_map(|fault| fault.evicted_exit_us.as_mut()) {
+            *exit_us = time.as_micros().min(*exit_us);
+        }
+    }
+
     /// Notes that the latest fault hit router `index`.
     pub(crate) fn record_faulty_router(&mut self, index: u8) {
         self.router_faults.push((self.faults.len() - 1, index));

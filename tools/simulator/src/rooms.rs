@@ -119,7 +119,9 @@ impl Simulation<'_> {
         let simulation = &mut self.simulation;
         let mut owners = BTreeMap::new();
         for (&server_id, node) in &self.nodes {
-            let threads = node.workers.iter().filter(|thread| !thread.is_killed());
+            let now = node.get_local_time(simulation);
+            let threads =
+                (node.workers.iter()).filter(|it| !it.is_killed() && it.worker.may_run_groups(now));
             for group in threads.flat_map(|thread| thread.worker.list_groups()) {
                 let name = group.name;
                 if let Some(other) = owners.insert(name, server_id) {

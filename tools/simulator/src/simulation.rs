@@ -289,6 +289,7 @@ impl Simulation<'_> {
                 if let Some(node) = self.nodes.get_mut(&server_id) {
                     node.wake_control(simulation);
                 }
+                self.observe_evictions(server_id);
             }
             Thread::Worker(server_id, index) => {
                 if self

@@ -1,6 +1,6 @@
 //! What all simulated processes share: time, events, the network, the triggers and the records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -50,6 +50,8 @@ pub(crate) struct SimulationState<'a> {
     pub nat_routers: FxHashMap<SocketAddr, Member>,
     pub id_rotation: IdRotation,
     pub disks: Disks,
+    /// The processes that were evicted while they ran.
+    pub evicted_processes: BTreeSet<Incarnation>,
     pub generation_stores: BTreeMap<u16, Arc<MemoryStore>>,
     /// When the last scheduled action runs, or the last fault ends.
     pub activity_end_time: Instant,
@@ -76,6 +78,7 @@ impl<'a> SimulationState<'a> {
             nat_routers: FxHashMap::default(),
             id_rotation: IdRotation::default(),
             disks: Disks::default(),
+            evicted_processes: BTreeSet::new(),
             generation_stores: BTreeMap::new(),
             activity_end_time: Instant::default(),
         }

@@ -25,6 +25,7 @@ mod public_tls;
 mod qlog;
 #[path = "../quinn_endpoint/mod.rs"]
 mod quinn_endpoint;
+mod registry;
 mod replication;
 mod rollout;
 mod room_joins;

@@ -35,7 +35,7 @@ pub fn connect_members(site: &TestSite, member_count: usize, is_webtransport: bo
 }
 
 /// Eight rooms of five members, who stay.
-fn connect_fixed_members(site: &TestSite) -> Generator {
+pub fn connect_fixed_members(site: &TestSite) -> Generator {
     let mut options = create_client_options(&site.describe(), 40);
     let workload = "rooms = { members = 5, chat_rate_hz = 2, chat_bytes = 40 }
         class = [{ name = 'member' }]
@@ -153,38 +153,6 @@ fn restarted_node_whose_seed_is_a_router_takes_no_groups_beside_a_paused_node() 
     site.run_on_node(0, "declare-dead --node 2")
         .expect_success();
     verify_clients(connect_fixed_members(&site));
-}
-
-#[test]
-fn only_seed_that_restarts_with_the_router_takes_no_groups_beside_a_paused_node() {
-    let mut site = TestSite::start_with(2, select_rooms, |layout| {
-        let seeds = vec![layout.nodes[0].site.address.into()];
-        (layout.nodes.iter_mut()).for_each(|node| node.site.seeds = seeds.clone());
-        layout.routers[0].site.seeds = seeds;
-    });
-    site.cordon(0).unwrap();
-    let _members = connect_fixed_members(&site);
-    let config = &site.layout.nodes[0];
-    let name = format!("{}-1-{}.nodes", config.site.name, config.site.address);
-    let path = site.layout.node_config_path(0).with_file_name(name);
-    wait_until("node 1 has listed node 2", || {
-        std::fs::read_to_string(&path).is_ok_and(|text| text == "1\n2\n")
-    });
-    site.nodes[1].pause().unwrap();
-    site.nodes[0].kill().unwrap();
-    site.routers[0].restart().unwrap();
-    site.nodes[0].restart().unwrap();
-    wait_until("node 1 has refused to found a second site", || {
-        has_logged(&site.nodes[0], "silent_nodes=[2]")
-    });
-    // No live process has heard node 2.
-    site.nodes[1].kill().unwrap();
-    site.run_on_node(0, "declare-dead --node 2")
-        .expect_success();
-    verify_clients(connect_fixed_members(&site));
-    wait_until("node 1 has forgotten node 2", || {
-        std::fs::read_to_string(&path).unwrap() == "1\n"
-    });
 }
 
 #[test]

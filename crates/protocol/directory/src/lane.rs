@@ -67,7 +67,7 @@ impl Lane {
         }
     }
 
-    /// Sets the leader of each shard. With `has_silent_node`, a live leader keeps its shards.
+    /// Sets the leader of each shard. With `has_silent_node`, no shard changes its leader.
     pub fn set_leaders(
         &mut self,
         leaders: impl Iterator<Item = Option<Process>>,
@@ -163,7 +163,6 @@ impl Lane {
         self.has_silent_node
             && (self.group_registry.get_promised_ballot(shard))
                 .is_some_and(|ballot| ballot.leader != self.local.process)
-            && self.has_live_leader(shard)
     }
 
     /// Returns whether the location of `name` is worth an answer. If it is outdated, only a new

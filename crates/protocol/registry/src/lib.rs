@@ -314,7 +314,11 @@ impl Registry {
         let is_voter = self.replica.as_ref().is_some_and(Replica::is_voter);
         let needs_members =
             is_voter || self.follower.attempt_count > 0 || self.follower.leader.is_none();
-        let members = if needs_members { view.list_members() } else { Vec::new() };
+        let members = if needs_members {
+            view.list_members()
+        } else {
+            Vec::new()
+        };
         if self.should_found(now, &members, view) {
             self.replace_registry(view);
         }
@@ -413,7 +417,8 @@ impl Registry {
         // A voter's own state is newer than its copy.
         let replica = self.replica.as_ref().filter(|it| it.is_voter());
         let voters = replica.map_or(&self.follower.copy, Replica::state).voters();
-        !self.lease.is_copy_current(now) && (self.founding).advance_tick(&self.local, voters, members, view)
+        !self.lease.is_copy_current(now)
+            && (self.founding).advance_tick(&self.local, voters, members, view)
     }
 
     fn set_replica(&mut self, replica: Option<Replica>) {

@@ -27,6 +27,7 @@ mod mutations;
 mod overload;
 mod precopy;
 mod protocol_stall;
+mod registry;
 mod regressions;
 mod replication;
 mod room_recalls;

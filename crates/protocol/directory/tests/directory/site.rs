@@ -25,6 +25,9 @@ struct Node {
     is_drained: bool,
     /// The nodes that its earlier process has listed on disk.
     known_nodes: Vec<usize>,
+    /// The processes in its copy of the site's registry, and the silent ones whose copies have expired.
+    registered: Vec<Process>,
+    informed: Vec<Process>,
 }
 
 struct SiteState {
@@ -79,6 +82,8 @@ impl SiteState {
             side: 0,
             is_drained: false,
             known_nodes: Vec::new(),
+            registered: Vec::new(),
+            informed: Vec::new(),
         }
     }
 
@@ -108,8 +113,12 @@ impl SiteState {
                     .map(get_address)
                     .collect(),
                 has_legacy_node: false,
-                registered: Vec::new(),
-                informed: Vec::new(),
+                registered: (self.nodes[index]
+                    .registered
+                    .iter()
+                    .map(|&it| (it, WORKER_COUNT)))
+                .collect(),
+                informed: self.nodes[index].informed.clone(),
             };
             (self.nodes[index].workers.iter_mut())
                 .for_each(|worker| worker.set_site(self.now, site.clone()));
@@ -399,19 +408,6 @@ fn drained_node_that_is_cut_off_is_not_safe_to_stop() {
     assert!(world.drain(2));
 }
 
-/// The seeds restart without their lists of known nodes.
-#[test]
-#[should_panic(expected = "two groups of one name")]
-fn known_issue_seeds_that_all_restart_while_cut_off_create_a_second_group() {
-    let mut world = SiteState::start(3, 11);
-    assert!(is_creation(world.join(2, "lobby")));
-    world.set_side(2, 1);
-    world.restart(0, true);
-    world.restart(1, true);
-    world.join(0, "lobby");
-    assert_eq!(world.duplicate_count, 0, "two groups of one name");
-}
-
 #[test]
 fn one_restarted_seed_that_remembers_a_cut_off_node_prevents_a_second_group() {
     for remembering_seed in 0..SEED_COUNT {
@@ -439,11 +435,80 @@ fn restart_beside_a_silent_node() -> SiteState {
     world
 }
 
-#[test]
-#[should_panic(expected = "the only peer takes no groups")]
-fn known_issue_groups_cannot_leave_for_a_peer_that_started_beside_a_silent_node() {
+/// Node 1 takes the group without the consent of node 2, whose copy of the site's registry has expired.
+/// Node 2 returns, and learns of both deaths before it hears node 1. Returns the number of second groups.
+fn count_duplicates_after_a_registration_beside_a_silent_node() -> usize {
     let mut world = restart_beside_a_silent_node();
+    let now = world.now;
+    (world.nodes[2].workers.iter_mut()).for_each(|worker| worker.set_copy_end(now, now));
+    world.nodes[1].informed = vec![world.nodes[2].process];
+    world.publish_membership();
     assert!(world.drain(0), "the only peer takes no groups");
+    world.restart(0, true);
+    world.set_side(0, 1);
+    world.join(2, "lobby");
+    // Its next copy lists node 1, which it still does not hear.
+    world.nodes[2].registered = vec![world.nodes[1].process];
+    world.publish_membership();
+    (world.nodes[2].workers.iter_mut()).for_each(|worker| worker.set_copy_end(now, Instant::NEVER));
+    world.join(2, "lobby");
+    world.duplicate_count
+}
+
+#[test]
+fn groups_leave_for_a_peer_that_started_beside_a_silent_node() {
+    assert_eq!(
+        count_duplicates_after_a_registration_beside_a_silent_node(),
+        0
+    );
+}
+
+#[test]
+fn recovery_with_an_outdated_copy_of_the_registry_creates_a_second_group() {
+    set_active_mutation(Some(Mutation::RecoverWithOutdatedCopy));
+    assert_eq!(
+        count_duplicates_after_a_registration_beside_a_silent_node(),
+        1
+    );
+}
+
+#[test]
+fn silent_node_blocks_only_the_names_that_it_holds() {
+    for node_count in [3, 8] {
+        let mut world = SiteState::start(node_count, 13);
+        let processes = Vec::from_iter(world.nodes.iter().map(|node| node.process));
+        (world.nodes.iter_mut()).for_each(|node| node.registered.clone_from(&processes));
+        let names = Vec::from_iter((0..100).map(|number| number.to_string()));
+        assert!(
+            names[..50]
+                .iter()
+                .all(|name| is_creation(world.join(2, name)))
+        );
+        world.set_side(2, 1);
+        let start_time = world.now;
+        assert!(
+            names[50..]
+                .iter()
+                .all(|name| is_creation(world.join(0, name)))
+        );
+        assert!(world.now - start_time < Duration::from_secs(1));
+        assert!(
+            !names[..50]
+                .iter()
+                .any(|name| is_creation(world.join(1, name)))
+        );
+        assert!(
+            !names[50..55]
+                .iter()
+                .any(|name| is_creation(world.join(2, name)))
+        );
+    }
+}
+
+#[test]
+fn creation_with_the_grant_of_one_lane_creates_a_second_group() {
+    set_active_mutation(Some(Mutation::CreateWithOneGrant));
+    assert!((0..10).any(|seed| run_faults(seed) > 0));
 }
 
 #[test]

@@ -15,11 +15,12 @@ impl Membership {
             return Some(());
         }
         if let Some(bytes) = &message.registry_message {
-            let is_member = self.join_status == JoinStatus::Joined;
-            let sender = message.decode_sender()?;
-            return is_member
-                .then(|| self.registry.handle_message(now, sender, bytes))
-                .unwrap_or(Some(()));
+            return match self.join_status {
+                JoinStatus::Joined => {
+                    (self.registry).handle_message(now, message.decode_sender()?, bytes)
+                }
+                _ => Some(()),
+            };
         }
         self.handle_death_message(now, message)
     }

@@ -57,6 +57,10 @@ impl GroupLease {
 }
 
 impl<A: Application> Groups<A> {
+    pub(crate) fn has_lease(&self, now: Instant) -> bool {
+        !self.lease.has_ended(now)
+    }
+
     /// Returns whether the groups must wait for a renewal. Without one it ends them, and closes their members.
     pub(super) fn enforce_lease(&mut self, core: &mut Core<A>, now: Instant) -> bool {
         if !self.lease.has_ended(now) {

@@ -188,6 +188,11 @@ impl<A: Application> Worker<A> {
         })
     }
 
+    /// Whether the node's lease lets the groups run at `now`.
+    pub fn may_run_groups(&self, now: Instant) -> bool {
+        self.groups.has_lease(now)
+    }
+
     /// Summarizes the groups that are running.
     pub fn list_groups(&self) -> impl Iterator<Item = GroupSummary<'_>> {
         self.groups.list_summaries(&self.core)

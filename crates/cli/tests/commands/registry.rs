@@ -1,0 +1,115 @@
+//! The registry on real processes: its files, evictions, the fence command and the recovery.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::crashes::{CLIENT_COUNT, verify_resets};
+use crate::rooms::{connect_fixed_members, select_rooms};
+use crate::support::*;
+
+fn wait_for_voters(site: &TestSite, index: usize, voter_count: usize) {
+    wait_until("the registry has a leader and all of its voters", || {
+        let registry = site
+            .get_status(index)
+            .ok()
+            .and_then(|status| status.registry);
+        registry.is_some_and(|it| it.leader.is_some() && it.voters.len() == voter_count)
+    });
+}
+
+fn get_registry_path(site: &TestSite, index: usize) -> PathBuf {
+    let config = &site.layout.nodes[index];
+    let name = format!(
+        "{}-{}-{}.registry",
+        config.site.name, config.server_id, config.site.address
+    );
+    site.layout.node_config_path(index).with_file_name(name)
+}
+
+#[test]
+fn paused_node_is_evicted_after_its_timeout_and_exits_when_it_resumes() {
+    let mut site = TestSite::start_with(
+        3,
+        |_| {},
+        |layout| {
+            layout.nodes[0].site.eviction_timeout = Some(Duration::from_secs(2));
+        },
+    );
+    wait_for_voters(&site, 1, 4);
+    let clients = site.connect_clients_to_node(0, CLIENT_COUNT);
+    site.nodes[0].pause().unwrap();
+    verify_resets(clients);
+    site.nodes[0].resume().unwrap();
+    wait_until("node 1 has exited", || !site.nodes[0].is_running());
+    assert!(has_logged(&site.nodes[0], "site.eviction_timeout"));
+}
+
+#[test]
+fn fence_command_is_repeated_until_it_reports_the_machine_as_off() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().display();
+    let command = format!("cd '{path}' && touch asked && test -e off-$QUIC_HANDOFF_SERVER_ID");
+    let mut site = TestSite::start_with(
+        2,
+        |_| {},
+        |layout| {
+            layout.nodes[1].site.fence_command = Some(command);
+        },
+    );
+    let clients = site.connect_clients_to_node(0, CLIENT_COUNT);
+    site.nodes[0].kill().unwrap();
+    wait_until("the command has run", || {
+        directory.path().join("asked").exists()
+    });
+    assert_eq!(site.get_status(1).unwrap().silent_nodes.len(), 1);
+    std::fs::write(directory.path().join("off-1"), "").unwrap();
+    verify_resets(clients);
+}
+
+/// Node 1 is the only seed, and node 2 has the rooms. The router restarts too, without its file.
+fn restart_seed_beside_a_paused_node(edit_file: impl FnOnce(PathBuf)) -> TestSite {
+    let mut site = TestSite::start_with(2, select_rooms, |layout| {
+        let seeds = vec![layout.nodes[0].site.address.into()];
+        (layout.nodes.iter_mut()).for_each(|node| node.site.seeds = seeds.clone());
+        layout.routers[0].site.seeds = seeds;
+    });
+    site.cordon(0).unwrap();
+    let _members = connect_fixed_members(&site);
+    wait_for_voters(&site, 0, 3);
+    site.nodes[1].pause().unwrap();
+    site.nodes[0].kill().unwrap();
+    site.routers[0].kill().unwrap();
+    let config = &site.layout.routers[0].site;
+    let router_file = format!("{}-router-{}.registry", config.name, config.address);
+    std::fs::remove_file(site.directory().join(router_file)).unwrap();
+    edit_file(get_registry_path(&site, 0));
+    site.routers[0].start().unwrap();
+    site.nodes[0].start().unwrap();
+    wait_until("node 1 has refused to bootstrap a second directory", || {
+        has_logged(&site.nodes[0], "this node takes no groups")
+    });
+    site.nodes[1].kill().unwrap();
+    site
+}
+
+#[test]
+fn seed_that_remembers_a_paused_node_takes_no_groups_until_that_is_declared_dead() {
+    let site = restart_seed_beside_a_paused_node(drop);
+    assert!(has_logged(&site.nodes[0], "silent_nodes=[2]"));
+    site.run_on_node(0, "declare-dead --node 2")
+        .expect_success();
+    verify_clients(connect_fixed_members(&site));
+}
+
+#[test]
+fn seed_with_a_restored_file_takes_no_groups_until_the_registry_is_recovered() {
+    let site = restart_seed_beside_a_paused_node(|path| {
+        let backup_path = path.with_added_extension("backup");
+        std::fs::copy(&path, &backup_path).unwrap();
+        std::fs::rename(backup_path, path).unwrap();
+    });
+    site.run_on_node(0, "recover-registry").expect_success();
+    verify_clients(connect_fixed_members(&site));
+    site.run_on_node(0, "recover-registry")
+        .expect_failure(1, &["has a quorum"]);
+}
