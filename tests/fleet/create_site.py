@@ -31,6 +31,7 @@ def main() -> None:
         "--workers", type=int, default=1, help="for each node and router"
     )
     parser.add_argument("--mtu", type=int, default=9000)
+    parser.add_argument("--replication", action="store_true", help="give every connection a standby")
     options = parser.parse_args()
 
     addresses = options.addresses.read_text().split()
@@ -74,6 +75,8 @@ def main() -> None:
                 f'workers = {options.workers}\nrouting_lag = "500ms"',
                 text,
             )
+        elif options.replication:
+            text += "\n[replication]\nenabled = true\n"
         path.write_text(text)
     layout = {
         "service_address": SERVICE_ADDRESS,
