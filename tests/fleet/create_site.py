@@ -31,7 +31,9 @@ def main() -> None:
         "--workers", type=int, default=1, help="for each node and router"
     )
     parser.add_argument("--mtu", type=int, default=9000)
-    parser.add_argument("--replication", action="store_true", help="give every connection a standby")
+    parser.add_argument(
+        "--replication", action="store_true", help="give every connection a standby"
+    )
     options = parser.parse_args()
 
     addresses = options.addresses.read_text().split()

@@ -99,6 +99,7 @@ def print_load(directories: list[Path], interval_s: int) -> None:
         "connection_count",
         "connect_failure_count",
         "lost_count",
+        "unfinished_count",
         "reset_count",
         "violation_count",
     )
