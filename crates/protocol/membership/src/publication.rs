@@ -219,6 +219,7 @@ impl Membership {
                 .chain(addresses.is_empty().then_some(None));
             entries.extend(ingresses.map(|ingress| RouterEntry {
                 endpoint,
+                total_worker_count: router.info.endpoint.worker_count,
                 ingress,
                 is_reachable: router.is_reachable(),
                 is_preferred: router.is_preferred_router(),

@@ -489,10 +489,11 @@ impl Owner {
 /// Whether `process` is proven dead, or another process has its address.
 fn has_ended(members: &MemberTable, process: Endpoint) -> bool {
     let nodes = members.nodes().iter().map(|it| it.endpoint);
-    let routers = members.router_entries().iter().map(|it| it.endpoint);
+    let routers = members.iter_router_processes().map(|it| it.0);
     let mut neighbors = (nodes.chain(routers)).filter(|it| it.site_address == process.site_address);
     members.is_proven_dead(process.incarnation)
-        || neighbors.clone().next().is_some() && neighbors.all(|it| it != process)
+        || neighbors.clone().next().is_some()
+            && neighbors.all(|it| it.incarnation != process.incarnation)
 }
 
 /// Sends the handoff messages that wait for the items up to `index`.

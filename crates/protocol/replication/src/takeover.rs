@@ -40,17 +40,16 @@ impl<Store> Takeover<Store> {
         mut store: Store,
         handoffs: HandoffRecords,
     ) -> Self {
-        let mut routers = context.host.members().router_entries().to_vec();
-        routers.dedup_by_key(|it| it.endpoint);
-        let unfenced = routers.iter().flat_map(|router| {
-            (0..router.endpoint.worker_count).map(|worker_index| {
+        let routers = context.host.members().iter_router_processes();
+        let unfenced = Vec::from_iter(routers.flat_map(|(endpoint, is_reachable)| {
+            (0..endpoint.worker_count).map(move |worker_index| {
                 let address = Address {
-                    endpoint: router.endpoint,
+                    endpoint,
                     worker_index,
                 };
-                (address, router.is_reachable)
+                (address, is_reachable)
             })
-        });
+        }));
         // This worker may be the other side of a handoff, and then has entries for the same connections.
         (context.host).report_handoff_event(HandoffEvent::SourceReplaced(fence.owner.id));
         for (&batch, &(source, is_activated)) in &handoffs.incoming {
@@ -69,7 +68,7 @@ impl<Store> Takeover<Store> {
             in_doubt,
             unreported: handoffs.incoming.keys().copied().collect(),
             outcomes: handoffs.incoming,
-            unfenced: unfenced.collect(),
+            unfenced,
             timer: RetryTimer::start(context.now, timeout, Priority::Urgent),
             fence_deadline: context.now + MIN_PROBE_DURATION.max(3 * timeout),
             started_at: context.now,
@@ -120,9 +119,9 @@ impl<Store> Takeover<Store> {
             self.unreported.clear();
         }
         if self.has_messages() && self.timer.poll(context.now, context.host).is_some() {
-            let members = context.host.members();
-            let routers = members.router_entries();
-            (self.unfenced).retain(|(it, _)| routers.iter().any(|r| r.endpoint == it.endpoint));
+            let routers = context.host.members().iter_router_processes();
+            (self.unfenced).retain(|(it, _)| routers.clone().any(|router| router.0 == it.endpoint));
+            drop(routers);
             self.send_messages(context);
         }
         self.has_connections() || age < ISOLATION_TIMEOUT

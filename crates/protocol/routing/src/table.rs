@@ -76,8 +76,10 @@ pub struct NodeEntry {
 /// One service address of a router that has joined, and that may have died since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RouterEntry {
-    /// The router's process.
+    /// The router's process. Its `worker_count` is that of the active workers, which follows the load.
     pub endpoint: Endpoint,
+    /// All of its workers. An inactive one still sends the replies that it gets.
+    pub total_worker_count: u8,
     /// `None` if its release announces no service address.
     pub ingress: Option<IngressId>,
     /// Whether heartbeats arrive in both directions.
@@ -273,6 +275,19 @@ impl MemberTable {
     /// The service addresses of all known routers.
     pub fn router_entries(&self) -> &[RouterEntry] {
         &self.router_entries
+    }
+
+    /// Each router of [`Self::router_entries`] once, with all of its workers, and whether it is reachable.
+    pub fn iter_router_processes(&self) -> impl Iterator<Item = (Endpoint, bool)> + Clone {
+        let routers =
+            (self.router_entries).chunk_by(|first, second| first.endpoint == second.endpoint);
+        routers.map(|entries| {
+            let endpoint = Endpoint {
+                worker_count: entries[0].total_worker_count,
+                ..entries[0].endpoint
+            };
+            (endpoint, entries[0].is_reachable)
+        })
     }
 
     /// The measured MTU of the narrowest link to another member, if it is below `site.mtu`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_routing::{MemberState, MemberTable};
+use quic_handoff_routing::{MemberState, MemberTable, Role};
 use quic_handoff_types::{ConnectionKey, Cost, KeyringFingerprints, NodeLoad, ServerId};
 
 use crate::virtual_site::VirtualSite;
@@ -108,4 +108,17 @@ fn old_ids_avoid_a_node_with_other_id_keys_unless_all_have_them() {
         });
         assert_eq!(is_used, expected, "{fingerprints:?}");
     }
+}
+
+/// A takeover must fence the workers that a replaced owner may still use.
+#[test]
+fn router_process_includes_its_inactive_workers() {
+    let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+    site.start_member_with(ROUTER, Role::Router, |info| info.endpoint.worker_count = 2);
+    site.members[ROUTER].set_capacity(1);
+    site.run_for(4 * LAG);
+    let table = site.members[0].table();
+    assert_eq!(table.router_entries()[0].endpoint.worker_count, 1);
+    let counts = Vec::from_iter(table.iter_router_processes().map(|it| it.0.worker_count));
+    assert_eq!(counts, [2]);
 }

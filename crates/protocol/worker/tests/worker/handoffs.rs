@@ -327,6 +327,7 @@ fn records_for_an_unreachable_node_avoid_a_silent_router() {
     let nodes = nodes.map(|(server_id, is_reachable)| create_node_entry(server_id, is_reachable));
     let router = RouterEntry {
         endpoint: create_node_entry(9, false).endpoint,
+        total_worker_count: 4,
         ingress: None,
         is_reachable: false,
         is_preferred: false,
