@@ -87,6 +87,9 @@ declare_tests! {
         assert_handoffs_keep_promises("--scenario former-owner-crashes");
     paused_connector_loses_nothing: assert_nothing_is_lost("--scenario connector-paused");
     connector_handover_loses_nothing: assert_nothing_is_lost("--scenario connector-handover");
+    single_failure_loses_no_replicated_connection:
+        assert_nothing_is_lost("--scenario takeover,witness-killed");
+    single_failure_loses_no_replicated_room: assert_nothing_is_lost("--rooms --scenario takeover");
     random_faults_break_no_promise: assert_handoffs_keep_promises("--scenario random-faults");
 }
 

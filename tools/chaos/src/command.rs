@@ -257,8 +257,8 @@ fn run_machine(arguments: MachineArguments) -> Result<ExitCode> {
     let directory = std::path::absolute(&arguments.trial.directory)?;
     let plan = arguments.trial.create_plan()?;
     ensure!(
-        !plan.uses_gateway,
-        "--gateway and the connector's scenarios run on one machine only; use `quic-handoff chaos`"
+        !plan.uses_gateway && !plan.uses_replication,
+        "--gateway, --replication and the scenarios that imply them run on one machine only; use `quic-handoff chaos`"
     );
     let problems = record_trial(&plan, &topology, &directory)?.problems;
     problems

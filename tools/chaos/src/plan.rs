@@ -36,6 +36,7 @@ pub(crate) struct Plan {
     /// Whether the nodes are gateways to a backend that runs the probe application.
     pub uses_gateway: bool,
     pub uses_fast_path: bool,
+    pub uses_replication: bool,
     /// Whether the nodes run the rooms application.
     pub uses_rooms: bool,
     /// They all start at once, each on its own thread.
@@ -126,6 +127,8 @@ pub(crate) enum NodeAction {
     Start,
     /// Sends SIGKILL.
     Kill,
+    /// Sends SIGKILL, and drops the machine's packets for the duration, so that no peer sees a socket close.
+    CutPower(Duration),
     /// Sends SIGTERM, on which the node drains and exits.
     Terminate,
     /// Sends SIGSTOP, then SIGCONT.

@@ -224,6 +224,15 @@ impl NodeScript<'_> {
                 let remaining = DETECTION_TIME + context.plan.routing_lag;
                 record_fault(FaultKind::Crash(server_id), remaining, is_before_ready);
             }
+            NodeAction::CutPower(duration) => {
+                let flows = self.list_flows(Peers::All, Directions::Both);
+                let rule = context.network.drop_packets(&flows, 100)?;
+                site.lock_node(server_id).kill()?;
+                self.release_and_wait(duration);
+                drop(rule);
+                let remaining = DETECTION_TIME + context.plan.routing_lag;
+                record_fault(FaultKind::Crash(server_id), remaining, is_before_ready);
+            }
             NodeAction::Terminate => self.terminate()?,
             NodeAction::Pause(duration) => {
                 self.pause(duration)?;

@@ -37,6 +37,7 @@ pub(crate) fn generate_layout(
             .max(usize::from(plan.is_peak()) * crate::peak::ROUTER_WORKER_COUNT)
             .max(plan.connection_count.div_ceil(MAX_CONNECTIONS_PER_WORKER)),
         routing_lag: plan.routing_lag,
+        has_replication: plan.uses_replication,
         node_addresses: topology.list_node_addresses(),
         router_addresses: topology.list_router_addresses(plan.router_count),
         service_address: Some(topology.get_service_address()),

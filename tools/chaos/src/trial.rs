@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use quic_handoff_checker::{RUN_FILE_NAME, Report, Run, check_directories};
+use anyhow::{Context, Result, ensure};
+use quic_handoff_checker::{FaultKind, RUN_FILE_NAME, Report, Run, check_directories};
 use quic_handoff_cluster::SERVER_NAME;
 use quic_handoff_history::print_progress;
 use quic_handoff_load::{Generator, GeneratorOptions, TlsOptions, Workload, count_cores};
@@ -18,7 +18,7 @@ use crate::failpoints::Failpoints;
 use crate::network::Network;
 use crate::plan::{Plan, SOURCE};
 use crate::rooms::list_room_problems;
-use crate::script::ScriptContext;
+use crate::script::{POLL_INTERVAL, STEP_TIMEOUT, ScriptContext};
 use crate::site::Site;
 use crate::topology::Topology;
 
@@ -37,6 +37,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const HANDSHAKES_PER_SECOND: usize = 3000;
 /// Traffic goes on for this long after the last script has ended.
 const TAIL_DURATION: Duration = Duration::from_secs(2);
+/// After a failure, replicated connections are protected again within this time.
+const PROTECTION_US: u64 = 1_000_000;
 const CONNECTIONS_PER_CHECK_THREAD: usize = 2000;
 
 /// What a sender may send at once above its pace: the initial congestion window
@@ -97,12 +99,26 @@ pub(crate) fn run_local_trial(plan: &Plan, directory: &Path) -> Result<TrialResu
             counts.failed_handshakes
         ));
     }
+    let lost_count = counts.lost_with_owner + counts.lost_in_doubt + counts.lost_joining;
+    if plan.uses_replication && lost_count > 0 && has_only_single_failures(&run) {
+        problems.push(format!(
+            "a single failure lost {lost_count} connections that had a standby"
+        ));
+    }
     Ok(TrialResult {
         report,
         problems,
         drain_count: run.drains.len(),
         max_cpu_wait_ms: max_cpu_wait.as_millis() as u64,
     })
+}
+
+/// Whether protection had time to return between any two faults, and none hit a connector.
+fn has_only_single_failures(run: &Run) -> bool {
+    let mut faults: Vec<_> = run.faults.iter().collect();
+    faults.sort_by_key(|fault| fault.start_us);
+    faults.iter().all(|it| it.kind != FaultKind::ConnectorCrash)
+        && (faults.windows(2)).all(|pair| pair[0].end_us + PROTECTION_US < pair[1].start_us)
 }
 
 /// What one machine did and saw in a trial, besides the histories.
@@ -125,7 +141,12 @@ pub(crate) fn record_trial(
     fs::write(directory.join("plan.txt"), format!("{plan:#?}\n"))?;
     let ring_size =
         (32 << 20) + plan.connection_count * (16 << 10) + usize::from(plan.is_peak()) * (512 << 20);
-    let capture = Capture::start(topology, &history_directory, ring_size)?;
+    let capture = Capture::start(
+        topology,
+        &history_directory,
+        ring_size,
+        plan.uses_replication,
+    )?;
     let (network, failpoints) = (
         Network::new(topology.clone()),
         Failpoints::listen(plan.list_awaited_server_ids())?,
@@ -141,6 +162,9 @@ pub(crate) fn record_trial(
     )?;
     let generators = load_site(plan, topology, &site, &history_directory)?;
 
+    if plan.uses_replication {
+        wait_until_protected(topology, &site)?;
+    }
     topology.wait_for_other_machines(phase::RUN_SCRIPTS);
     let context = ScriptContext {
         plan,
@@ -185,7 +209,13 @@ pub(crate) fn record_trial(
     run.has_slow_target = true;
     run.connection_id_key = site.read_connection_id_key()?;
     drop(site);
-    run.capture_drop_count = capture.stop()?;
+    let capture = capture.stop()?;
+    run.capture_drop_count = capture.drop_count;
+    run.has_replication = plan.uses_replication;
+    // Only a fault replaces an owner, so a handoff keeps P3 at the nodes' output.
+    let first_fault_us = run.faults.iter().map(|fault| fault.start_us).min();
+    run.fenced_packets = capture.unrelayed_replies;
+    (run.fenced_packets).retain(|&(_, time_us)| first_fault_us.is_some_and(|it| it <= time_us));
     if let Some(machine) = &topology.machine {
         run.clock_uncertainty_us = machine.clock_uncertainty.as_micros() as u64;
     }
@@ -276,6 +306,27 @@ fn load_site(
         crate::peak::fill_site(plan, site, add_clients)?;
     }
     Ok(generators)
+}
+
+/// Waits until each node has reported that all of its connections have a standby.
+fn wait_until_protected(topology: &Topology, site: &Site) -> Result<()> {
+    let deadline = Instant::now() + STEP_TIMEOUT;
+    for server_id in topology.list_local_server_ids() {
+        let mut admin = site.connect_admin(server_id)?;
+        loop {
+            let status = admin.get_status()?;
+            let (protected_count, total_count) = (status.protected_connections, status.connections);
+            if protected_count >= total_count {
+                break;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "node {server_id} protects {protected_count} of {total_count} connections after {STEP_TIMEOUT:?}"
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
 }
 
 fn run_scripts(context: &ScriptContext) -> Vec<String> {

@@ -30,7 +30,7 @@ pub struct Run {
     pub has_replication: bool,
     /// The server ID and the time of each packet of a replaced owner that no router has sent on. P3
     /// holds at the routers' output for such an owner.
-    #[serde(skip)]
+    #[serde(default)]
     pub fenced_packets: BTreeSet<(u16, u64)>,
     /// The changes of owner, in the order of time. Without them, the last sender counts as the owner.
     #[serde(skip)]
@@ -127,6 +127,7 @@ impl Run {
         self.has_slow_target |= other.has_slow_target;
         self.has_routers |= other.has_routers;
         self.has_replication |= other.has_replication;
+        self.fenced_packets.extend(other.fenced_packets);
         self.drains.extend(other.drains);
         self.faults.extend(other.faults);
     }

@@ -1,7 +1,9 @@
 //! Records the wire history at the network interface, after the qdisc and outside the nodes.
 
+mod fence;
 mod ring;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufWriter};
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -15,6 +17,7 @@ use quic_handoff_history::{Direction, HistoryWriter, WireRecord};
 use quic_handoff_routing::{CaptureReader, RecordKind};
 
 use crate::topology::Topology;
+use fence::UnrelayedReplies;
 use ring::{BLOCK_TIMEOUT_MS, CapturedPacket, PacketRing};
 
 const UDP_HEADER_LENGTH: usize = 8;
@@ -22,18 +25,34 @@ const UDP_HEADER_LENGTH: usize = 8;
 /// A capture that runs on its own thread.
 pub(crate) struct Capture {
     stop: mpsc::Sender<()>,
-    thread: JoinHandle<io::Result<u64>>,
+    thread: JoinHandle<io::Result<CaptureSummary>>,
+}
+
+pub(crate) struct CaptureSummary {
+    /// The packets that the capture lost.
+    pub drop_count: u64,
+    /// The server ID and the time of each reply that no router has sent on, if routers were captured.
+    pub unrelayed_replies: BTreeSet<(u16, u64)>,
 }
 
 impl Capture {
-    /// Captures the traffic of this machine's nodes, with a ring of `ring_size` bytes.
-    pub fn start(topology: &Topology, directory: &Path, ring_size: usize) -> Result<Self> {
+    /// Captures the traffic of this machine's nodes, with a ring of `ring_size` bytes. With
+    /// `includes_routers`, it also finds the replies that the routers drop.
+    pub fn start(
+        topology: &Topology,
+        directory: &Path,
+        ring_size: usize,
+        includes_routers: bool,
+    ) -> Result<Self> {
+        let mut addresses = topology.list_local_node_ips();
+        addresses.extend(includes_routers.then_some(topology.router_ip));
         let interface = &topology.interface;
-        let mut ring = PacketRing::open(interface, &topology.list_local_node_ips(), ring_size)
+        let mut ring = PacketRing::open(interface, &addresses, ring_size)
             .with_context(|| format!("cannot capture on {interface}, which needs CAP_NET_RAW"))?;
         let mut recorder = Recorder {
             topology: topology.clone(),
             reader: CaptureReader::default(),
+            unrelayed: includes_routers.then(UnrelayedReplies::default),
             writer: HistoryWriter::create_in::<WireRecord>(directory)?.into_buffered(),
         };
         let (stop, stop_requests) = mpsc::channel();
@@ -45,13 +64,15 @@ impl Capture {
             std::thread::sleep(block_timeout * 5);
             while ring.read_block(|packet| recorder.record_packet(packet))? {}
             recorder.writer.flush()?;
-            ring.take_drop_count()
+            Ok(CaptureSummary {
+                drop_count: ring.take_drop_count()?,
+                unrelayed_replies: recorder.unrelayed.unwrap_or_default().into_senders(),
+            })
         });
         Ok(Self { stop, thread })
     }
 
-    /// Returns the number of packets that the capture lost.
-    pub fn stop(self) -> Result<u64> {
+    pub fn stop(self) -> Result<CaptureSummary> {
         drop(self.stop);
         let result = self.thread.join();
         let result = result.map_err(|_| anyhow!("the capture thread panicked"))?;
@@ -62,6 +83,7 @@ impl Capture {
 struct Recorder {
     topology: Topology,
     reader: CaptureReader,
+    unrelayed: Option<UnrelayedReplies>,
     writer: HistoryWriter<BufWriter<File>>,
 }
 
@@ -70,6 +92,16 @@ impl Recorder {
         let Some((source, destination, payload)) = parse_udp_packet(packet.bytes) else {
             return Ok(());
         };
+        let segment_size = match packet.segment_size {
+            0 => usize::MAX,
+            size => size,
+        };
+        if let Some(unrelayed) = &mut self.unrelayed
+            && packet.is_outgoing
+            && self.topology.get_service_address() == source.into()
+        {
+            (payload.chunks(segment_size)).for_each(|reply| unrelayed.remove_reply(reply));
+        }
         let (node, peer) = match packet.is_outgoing {
             true => (source, destination),
             false => (destination, source),
@@ -80,10 +112,6 @@ impl Recorder {
         if *peer.ip() != self.topology.router_ip {
             return Ok(());
         }
-        let segment_size = match packet.segment_size {
-            0 => usize::MAX,
-            size => size,
-        };
         for segment in payload.chunks_mut(segment_size) {
             let Some(mut records) = self.reader.read_records(segment) else {
                 continue;
@@ -104,6 +132,9 @@ impl Recorder {
                     ) => (Direction::FromClient, client_address),
                     _ => continue,
                 };
+                if let (Some(unrelayed), Direction::ToClient) = (&mut self.unrelayed, direction) {
+                    unrelayed.insert_reply(datagram, server_id, packet.time_us);
+                }
                 self.writer.append(&WireRecord {
                     time_us: packet.time_us,
                     server_id,

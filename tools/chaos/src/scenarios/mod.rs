@@ -5,6 +5,7 @@ mod crashes;
 mod drains;
 mod handovers;
 mod random;
+mod takeovers;
 mod unfit_targets;
 mod upgrades;
 
@@ -56,6 +57,9 @@ pub(crate) struct Load {
     /// Let the routers receive through the fast path. Needs root
     #[arg(long)]
     pub fast_path: bool,
+    /// Give each connection a standby. No single failure may then lose one
+    #[arg(long)]
+    pub replication: bool,
 }
 
 impl Load {
@@ -68,6 +72,7 @@ impl Load {
         fit_load: false,
         event_cost_us: 0,
         fast_path: false,
+        replication: false,
     };
 
     /// The options that give another process these values.
@@ -82,6 +87,7 @@ impl Load {
         arguments.extend(self.peak.then(|| "--peak".to_owned()));
         arguments.extend(self.fit_load.then(|| "--fit-load".to_owned()));
         arguments.extend(self.fast_path.then(|| "--fast-path".to_owned()));
+        arguments.extend(self.replication.then(|| "--replication".to_owned()));
         arguments
     }
 }
@@ -141,6 +147,8 @@ pub(crate) static SCENARIOS: &[Scenario] = list_scenarios! {
     "node-upgrade-killed", 42, upgrades::kill_process, "SIGKILL of the old or the new process at each step of that";
     "node-upgrade-paused", 84, upgrades::pause_process, "SIGSTOP of the old or the new process at each step of that";
     "random-faults", 16, random::inject_random_faults, "Up to three faults of any kind, at random times";
+    "takeover", 12, takeovers::fail_node, "With replication, a node crashes, loses power, pauses or is cut off: alone, or as a drain's source or target";
+    "witness-killed", 1, takeovers::kill_witness, "With replication, a router restarts, and then a node crashes";
     "source-paused", 24, at_steps::pause_source, "SIGSTOP of the source at each step, racing key updates";
     "source-killed", 8, at_steps::kill_source, "SIGKILL of the source at each step";
     "target-fails-before-ready", 6, at_steps::fail_target_before_ready, "The target dies, pauses or is cut off before READY";
@@ -195,6 +203,7 @@ impl Scenario {
             peak_event_cost_us: None,
             fits_load: load.fit_load,
             uses_fast_path: load.fast_path,
+            uses_replication: load.replication,
             uses_gateway: load.gateway,
             uses_rooms: false,
             scripts: Vec::new(),
