@@ -14,6 +14,7 @@ use crate::proxy::Direction::{self, ToClient, ToServer};
 use crate::proxy::Impairment;
 use crate::resets;
 use crate::scenario::Scenario;
+use crate::takeovers;
 use crate::traffic::{Tally, Workload};
 
 const HANDOFF_COUNT: usize = 3;
@@ -70,7 +71,7 @@ macro_rules! define_cipher_case {
     };
 }
 
-pub static CASES: [Case; 21] = [
+pub static CASES: [Case; 23] = [
     Case {
         name: "transfer",
         title: "transfer both ways",
@@ -223,6 +224,24 @@ pub static CASES: [Case; 21] = [
         name: "handshake_before_finished",
         title: "handshake, before the client's Finished arrives",
         script: handshakes::move_before_client_finished,
+        ..BASE
+    },
+    Case {
+        name: "takeover",
+        title: "takeover of a dead owner",
+        configure_node: |node| node.replication.enabled = true,
+        script: takeovers::replace_dead_owner,
+        ..BASE
+    },
+    Case {
+        name: "takeover_in_key_updates",
+        title: "takeover of a paused owner, with key updates",
+        configure_node: |node| {
+            node.replication.enabled = true;
+            node.transport.key_update_interval = Some(100);
+        },
+        script: takeovers::replace_paused_owner,
+        check_capture: check_key_updates,
         ..BASE
     },
     Case {

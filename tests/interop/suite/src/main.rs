@@ -12,6 +12,7 @@ mod proxy;
 mod resets;
 mod scenario;
 mod table;
+mod takeovers;
 mod traffic;
 
 use std::path::Path;

@@ -112,6 +112,11 @@ impl Scenario {
         self.driver.close()?;
         crate::fast_path::check_usage(&self.cluster, self.get_owner_index())?;
         let traffic = &self.driver.lock_state().traffic;
+        traffic.check_request_counts()?;
+        // A standby also replaces an owner that has waited long for a core.
+        if self.cluster.layout.nodes[0].replication.enabled {
+            return Ok(());
+        }
         traffic.check_owners(&self.owners, self.silent_handoff_count)
     }
 

@@ -170,9 +170,8 @@ impl Traffic {
             && (self.workload.datagram_window.is_none() || self.unanswered_datagrams.is_empty())
     }
 
-    /// Fails unless responses and ticks came from `owners`, in order. In each of `silent_count`
-    /// handoffs the client could not answer, so the source may have taken the connection back once.
-    pub fn check_owners(&self, owners: &[u32], silent_count: usize) -> Result<()> {
+    /// Fails unless the application has counted each request once.
+    pub fn check_request_counts(&self) -> Result<()> {
         ensure!(
             self.responders
                 .keys()
@@ -180,6 +179,12 @@ impl Traffic {
                 .eq(1..=self.responders.len() as u64),
             "request_count has a gap"
         );
+        Ok(())
+    }
+
+    /// Fails unless responses and ticks came from `owners`, in order. In each of `silent_count`
+    /// handoffs the client could not answer, so the source may have taken the connection back once.
+    pub fn check_owners(&self, owners: &[u32], silent_count: usize) -> Result<()> {
         let mut responders: Vec<_> = self.responders.values().copied().collect();
         let mut tick_senders = self.tick_senders.clone();
         responders.dedup();
@@ -362,6 +367,7 @@ mod tests {
         traffic.verify_event(Message::Data(MAIN_STREAM, response))?;
         traffic.verify_event(Message::Data(SERVER_STREAM, tick))?;
         traffic.verify_event(Message::Datagram(reply))?;
+        traffic.check_request_counts()?;
         traffic.check_owners(&[7], 0)
     }
 
