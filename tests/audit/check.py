@@ -12,8 +12,9 @@ from pathlib import Path
 
 import features
 import guarantees
+import takeovers
 from guarantees import Counts
-from history import History, load_history
+from history import History, list_captures, load_history
 from settings import TOOL
 
 MAX_PRINTED_VIOLATIONS = 5
@@ -24,6 +25,7 @@ CHECKS: dict[str, Callable[[History, Counts], Iterator[str]]] = {
     "P4": guarantees.check_survival,
     "P5": guarantees.check_stall,
     "P6": guarantees.check_forwarding,
+    "takeovers": takeovers.check_takeovers,
     "reports": features.check_reports,
     "capacity": features.check_capacity,
     "resets": features.check_resets,
@@ -47,7 +49,7 @@ def main() -> int:
     parser.add_argument("--clock-uncertainty-us", type=int, default=0)
     options = parser.parse_args()
     with ThreadPoolExecutor() as pool:
-        list(pool.map(decrypt_capture, options.directory.glob("node-*.pcap")))
+        list(pool.map(decrypt_capture, list_captures(options.directory, "pcap")))
     # The records are millions of lists without a cycle.
     gc.disable()
     history = load_history(options.directory, options.clock_uncertainty_us)

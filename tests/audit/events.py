@@ -15,6 +15,8 @@ Record = dict[str, Any]
 
 SAMPLE_INTERVAL_US = 200_000
 MAX_CPU_WAIT_US = 80_000
+# An owner continues without a standby that has been silent for 25 ms.
+MAX_STANDBY_WAIT_US = 20_000
 
 
 def read_clock_us() -> int:
@@ -97,7 +99,10 @@ class EventLog:
                 wait - previous_waits.get(path, wait) for path, wait in waits.items()
             ]
             period = {"start_us": start_us, "end_us": end_us}
-            if max([end_us - start_us - SAMPLE_INTERVAL_US, *delays]) > MAX_CPU_WAIT_US:
+            delay_us = max([end_us - start_us - SAMPLE_INTERVAL_US, *delays])
+            if delay_us > MAX_STANDBY_WAIT_US and self.name.startswith("node"):
+                self.append_event({"kind": "cpu-wait", "log": self.name, **period})
+            if delay_us > MAX_CPU_WAIT_US:
                 self.append_event(
                     {
                         "kind": "overload",

@@ -2,11 +2,11 @@
 
 from collections.abc import Iterator
 from functools import cache
-from itertools import compress
+from itertools import compress, pairwise
 
 from events import Record
 from history import History, find_overlapping
-from plan import NODES
+from plan import NODES, ROUTERS
 
 OUTAGES = ("crash", "pause", "isolate", "mute")
 LINK_FAULTS = ("cut-link", "one-way-cut", "lossy-link")
@@ -29,6 +29,60 @@ SHUTDOWN_TIMEOUT_US = 30_000_000
 MIN_FULL_PERCENT = 70
 # At the end of a SIGTERM, placement fills 95%. A target that never reaches this share has room.
 MIN_SHUTDOWN_PERCENT = 85
+# With replication, connections are protected again within this time after a failure.
+PROTECTION_US = 1_000_000
+# A successor continues above the packet numbers that the owner had reserved. A handoff skips none.
+MIN_TAKEOVER_GAP = 64
+# A connection that has had two takeovers within this time has no standby.
+TAKEOVER_LIMIT_US = 60_000_000
+
+
+def list_takeover_times(history: History, connection: Record) -> list[int]:
+    return [
+        later["first_us"]
+        for earlier, later in pairwise(history.ranges.get(connection["id"], []))
+        if later["first_number"] - earlier["last_number"] > MIN_TAKEOVER_GAP
+    ]
+
+
+def explain_missing_standby(
+    history: History, connection: Record, outage: Record
+) -> str | None:
+    """Names the documented limit of replication that applies to the connection in `outage`."""
+    start_us = outage["start_us"]
+    takeover_times = list_takeover_times(history, connection)
+    # The limit applies to a whole room, whose earlier takeovers a member may have missed.
+    if connection["workload"] == "rooms":
+        takeover_times = [
+            each["start_us"]
+            for each in history.select_events(*OUTAGES)
+            if each["member"] not in ROUTERS and each["end_us"] < start_us
+        ]
+    recent_takeover_count = sum(
+        start_us - TAKEOVER_LIMIT_US < time_us < start_us for time_us in takeover_times
+    )
+    if recent_takeover_count >= 2:
+        return "third_takeover"
+    period = start_us - PROTECTION_US, start_us + PROTECTION_US
+    faults = extend_by_detection(history.select_events(*FAULTS))
+    if any(
+        each["member"] != outage["member"]
+        or each["kind"] in LINK_FAULTS
+        or each["start_us"] < start_us - PROTECTION_US
+        for each in find_overlapping(faults, *period)
+    ):
+        return "second_failure"
+    if find_overlapping(history.select_events("cpu-wait"), period[0], start_us):
+        return "descheduled_standby"
+    return None
+
+
+def extend_by_detection(faults: list[Record]) -> list[Record]:
+    """A crash lasts until the other members have noticed it."""
+    return [
+        fault | {"end_us": fault["end_us"] + DETECTION_US * (fault["kind"] == "crash")}
+        for fault in faults
+    ]
 
 
 def list_exempt_slots(

@@ -30,6 +30,7 @@ from plan import NODES
 
 # These may have missed a drain, and then return with the IDs of a node that has stopped.
 SILENT_WORKLOADS = ("idle", "unreachable")
+LOSS_FIELDS = ("lost", "unrecovered", "lost_groups", "has_unknown_losses")
 MAX_RESET_DELAY_US = 1_000_000
 JOIN_TIMEOUT_US = 5_000_000
 # A client sends a frame every 40 to 60 ms, and its thread can be late.
@@ -56,7 +57,7 @@ def check_reports(history: History, counts: Counts) -> Iterator[str]:
             continue
         counts["confirmed"] += report["confirmed"]
         counts["failed_targets"] += len(report["failed_targets"])
-        has_losses = report["lost"] + report["unrecovered"] > 0
+        has_losses = any(report.get(name) for name in LOSS_FIELDS)
         if drain["exit_status"] == (0 if has_losses else 6):
             yield f"the exit status contradicts the report: {drain}"
         # A second command joins a drain in progress, and reports all of it.
@@ -150,7 +151,8 @@ def check_capacity(history: History, counts: Counts) -> Iterator[str]:
 
 def check_resets(history: History, counts: Counts) -> Iterator[str]:
     """Active clients of a crashed node are reset within 1 s of the proof, and silent ones later."""
-    if history.has_mixed_releases:
+    # With replication, P4 requires that they survive instead.
+    if history.has_mixed_releases or history.has_replication:
         return
     faults = extend_by_recovery(history.select_events(*FAULTS))
     delays = list_permitted_overloads(history)

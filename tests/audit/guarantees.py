@@ -13,15 +13,18 @@ from exemptions import (
     OUTAGES,
     SHUTDOWN_TIMEOUT_US,
     can_be_target,
+    explain_missing_standby,
     extend_by_recovery,
     find_interrupted_drain,
     get_time_slots,
     list_exempt_slots,
     list_full_shutdowns,
     list_handshake_outages,
+    list_owners,
     list_path_outages,
     list_permitted_overflows,
     list_permitted_overloads,
+    list_takeover_times,
     list_time_slots,
 )
 from history import History, find_overlapping
@@ -42,6 +45,8 @@ TIMED_WORKLOADS = (
 # These clients send at least every 100 ms.
 ACTIVE_WORKLOADS = ("interactive", "busy", "realtime", "rooms")
 MAX_STALL_US = 300_000
+# No datagram expires before it has waited this long for the congestion window.
+MIN_LIFETIME_US = 100_000
 MAX_DRAIN_US = 10_000_000
 MAX_IN_DOUBT = 512
 # The interim node of an upgrade in place has its server ID plus this.
@@ -98,6 +103,9 @@ def check_single_sender(history: History, counts: Counts) -> Iterator[str]:
         counts["handoffs_on_wire"] += sum(
             earlier["member"] != later["member"] for earlier, later in pairwise(ranges)
         )
+        if history.relayed_ranges is not None and ranges[0]["space"] == "application":
+            yield from check_fence(history, ranges, history.relayed_ranges, counts)
+            continue
         for current in ranges:
             sender = current["member"]
             for member, time_us in last_sent_us.items():
@@ -107,6 +115,37 @@ def check_single_sender(history: History, counts: Counts) -> Iterator[str]:
                 ):
                     yield f"{member} sent a lower packet number at {time_us}, after {current}"
             last_sent_us[sender] = max(last_sent_us.get(sender, 0), current["last_us"])
+
+
+def check_fence(
+    history: History,
+    ranges: list[Record],
+    relayed_ranges: dict[int, list[Record]],
+    counts: Counts,
+) -> Iterator[str]:
+    """No router sends a packet that left its node after another node had sent a higher number."""
+    first_sent_us: dict[str, int] = {}
+    for current in reversed(ranges):
+        sender = current["member"]
+        others = (each for member, each in first_sent_us.items() if member != sender)
+        deadline_us: int = min([*others, current["last_us"]])
+        deadline_us += history.clock_uncertainty_us
+        first_us: int = current["first_us"]
+        first_sent_us[sender] = min(first_sent_us.get(sender, first_us), first_us)
+        if current["last_us"] <= deadline_us:
+            continue
+        for number, offset_us in enumerate(
+            current["offsets_us"], current["first_number"]
+        ):
+            if (delay_us := first_us + offset_us - deadline_us) <= 0:
+                continue
+            if any(
+                each["first_number"] <= number <= each["last_number"]
+                for each in relayed_ranges[current["id"]]
+            ):
+                yield f"a router sent packet {number} of connection {current['id']}, which left {sender} {delay_us} us after its successor's first, at {deadline_us}"
+            else:
+                counts["fenced_packets"] += 1
 
 
 def check_survival(history: History, counts: Counts) -> Iterator[str]:
@@ -156,6 +195,12 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
             yield description
             continue
         last_sender, last_us = ranges[-1]["member"], ranges[-1]["last_us"]
+        if history.has_replication:
+            if limit := explain_replicated_loss(history, connection):
+                counts[f"lost_with_{limit}"] += 1
+            else:
+                yield f"{description}, although it had a standby; {last_sender} sent last, at {last_us}"
+            continue
         causes = find_overlapping(
             crashes, last_us - history.clock_uncertainty_us, connection["ended_us"]
         )
@@ -216,6 +261,23 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
     for time_us, count in in_doubt_counts.items():
         if count > MAX_IN_DOUBT:
             yield f"the crash of a target at {time_us} lost {count} connections of a source"
+
+
+def explain_replicated_loss(history: History, connection: Record) -> str | None:
+    """Names the limit that applied in a node's outage, if one can have silenced the connection."""
+    last_us = history.ranges[connection["id"]][-1]["last_us"]
+    is_active = connection["workload"] in ACTIVE_WORKLOADS
+    for outage in find_overlapping(
+        extend_by_recovery(history.select_events(*OUTAGES)),
+        last_us - history.clock_uncertainty_us,
+        last_us + DETECTION_US if is_active else connection["ended_us"],
+    ):
+        limit = explain_missing_standby(history, connection, outage)
+        # A connection without a standby outlasts any other single outage on its owner.
+        is_fatal = outage["kind"] == "crash" or limit == "second_failure"
+        if limit and is_fatal and outage["member"].startswith("node"):
+            return limit
+    return None
 
 
 def may_have_frozen_in_fault(history: History, connection: Record) -> bool:
@@ -310,6 +372,11 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
     counts["network_lost_bytes"] = sum(
         event["increase"] for event in history.select_events("network-loss")
     )
+    expiries = [
+        dict(event)
+        for event in history.select_events("member-drop")
+        if event["log"].endswith(" expired_datagram_frames")
+    ]
     live_periods = defaultdict(list)
     lost_ports = set()
     for connection, lossy in list_exempt_slots(
@@ -333,9 +400,15 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
                 get_time_slots(sent_us, due_us)
             ):
                 counts["datagrams"] += 1
-                if reply_count == 0 and not find_interrupted_drain(
+                if reply_count or find_interrupted_drain(
                     history, connection, sent_us, due_us
                 ):
+                    continue
+                if is_owner_replaced_in_overload(history, connection, sent_us):
+                    counts["lost_with_descheduled_owner"] += 1
+                elif take_expiry(history, expiries, connection, sent_us):
+                    counts["expired_replies"] += 1
+                else:
                     yield f"{describe_connection(connection)}: no reply to the datagram sent at {sent_us}; {describe_drops(history, sent_us, due_us)}"
     for member, capture in history.captures.items():
         for time_us, port in capture["undecryptable"]:
@@ -344,6 +417,41 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
             is_live = periods and find_overlapping(periods, time_us, time_us) == periods
             if is_live and port not in lost_ports:
                 yield f"{member} sent live port {port} a reset or an undecryptable packet at {time_us}"
+
+
+def is_owner_replaced_in_overload(
+    history: History, connection: Record, sent_us: int
+) -> bool:
+    """An owner that waits for a core until its standby takes over has had a pause."""
+    return history.has_replication and any(
+        abs(time_us - sent_us) < DETECTION_US
+        and find_overlapping(
+            history.select_events("cpu-wait"), time_us - DETECTION_US, time_us
+        )
+        for time_us in list_takeover_times(history, connection)
+    )
+
+
+def take_expiry(
+    history: History, expiries: list[Record], connection: Record, sent_us: int
+) -> bool:
+    """Charges a missing reply to one expiry that the connection's node counted, if its path was slow.
+
+    A reply that has expired shows that its packet was processed. Each count explains one reply.
+    """
+    period = {"start_us": sent_us, "end_us": sent_us + DETECTION_US}
+    if not any(
+        min(received_us, period["end_us"]) - max(request_us, sent_us - MIN_LIFETIME_US)
+        >= MIN_LIFETIME_US
+        for request_us, received_us, *_ in connection["exchanges"]
+    ):
+        return False
+    owners = list_owners(history, connection, period)
+    for expiry in find_overlapping(expiries, **period):
+        if expiry["increase"] and expiry["log"].split()[0] in owners:
+            expiry["increase"] -= 1
+            return True
+    return False
 
 
 def check_commands(history: History, counts: Counts) -> Iterator[str]:
@@ -406,6 +514,14 @@ def check_commands(history: History, counts: Counts) -> Iterator[str]:
         if any(
             event["member"] == drain["member"]
             for event in find_overlapping(restarts, restarted_us, start_us - 1)
+        ):
+            expected.add(1)
+        # The plan kills a node when an earlier drain ends, which this command may have joined.
+        if any(
+            event["member"] == drain["member"]
+            for event in find_overlapping(
+                history.select_events("power-off"), start_us, end_us - 1
+            )
         ):
             expected.add(1)
         has_unexplained_loss = report and report["lost"] and not has_faulty_target
@@ -478,6 +594,13 @@ def check_evidence(history: History, counts: Counts) -> Iterator[str]:
             - senders
         ):
             yield f"{describe_connection(connection)}: no packet of {missing} was decrypted"
+        relayed_ranges = history.relayed_ranges
+        if (
+            relayed_ranges is not None
+            and connection["verified_bytes"]
+            and not relayed_ranges[connection["id"]]
+        ):
+            yield f"{describe_connection(connection)}: no packet of a router was decrypted"
         spaces = (
             ["handshake"]
             if connection["id"] in retried_ids

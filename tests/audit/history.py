@@ -20,9 +20,12 @@ class History:
     ranges: dict[int, list[Record]]
     # The same for Initial and Handshake packets, for each `id` and packet number space.
     handshake_ranges: dict[tuple[int, str], list[Record]]
-    # For each node, the output of `decrypt` and the capture's `drop_count`.
+    # For each capture, the output of `decrypt` and the capture's `drop_count`.
     captures: dict[str, Record]
+    # If routers fence replaced owners: for each connection `id`, the 1-RTT ranges that have left them.
+    relayed_ranges: dict[int, list[Record]] | None
     clock_uncertainty_us: int
+    has_replication: bool
     has_mixed_releases: bool
     is_peak: bool
 
@@ -41,15 +44,19 @@ class History:
 def load_history(directory: Path, clock_uncertainty_us: int) -> History:
     ranges = defaultdict(list)
     handshake_ranges = defaultdict(list)
+    relayed_ranges = defaultdict(list)
     captures = {}
-    for path in directory.glob("node-*.tcpdump"):
+    for path in list_captures(directory, "tcpdump"):
         capture = json.loads((directory / f"{path.stem}-wire.json").read_text())
         (drop_count,) = re.findall(
             r"(\d+) packets? dropped by kernel", path.read_text()
         )
         for packet_range in capture.pop("ranges"):
             packet_range["member"] = path.stem
-            if packet_range["space"] == "application":
+            if path.stem.startswith("routers"):
+                if packet_range["space"] == "application":
+                    relayed_ranges[packet_range["id"]].append(packet_range)
+            elif packet_range["space"] == "application":
                 ranges[packet_range["id"]].append(packet_range)
             else:
                 handshake_ranges[packet_range["id"], packet_range["space"]].append(
@@ -75,10 +82,20 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
         ranges=ranges,
         handshake_ranges=handshake_ranges,
         captures=captures,
+        relayed_ranges=relayed_ranges if "routers-0" in captures else None,
         clock_uncertainty_us=clock_uncertainty_us,
+        has_replication=any(each["has_replication"] for each in settings),
         has_mixed_releases=any(len(each["binaries"]) > 1 for each in settings),
         is_peak=any(each["load"].startswith("peak") for each in settings),
     )
+
+
+def list_captures(directory: Path, extension: str) -> list[Path]:
+    return [
+        path
+        for role in ("node", "routers")
+        for path in directory.glob(f"{role}-*.{extension}")
+    ]
 
 
 def read_records(directory: Path, pattern: str) -> list[Record]:

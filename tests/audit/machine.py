@@ -112,7 +112,13 @@ class Machine:
 
     def run_routers(self) -> None:
         if self.settings.mode != "ecmp":
-            with ThreadPoolExecutor() as pool:
+            with ExitStack() as stack, ThreadPoolExecutor() as pool:
+                if self.settings.has_fencing_routers:
+                    stack.enter_context(
+                        self.capture_packets(
+                            f"routers-{self.index}", "out", f"src port {SERVICE_PORT}"
+                        )
+                    )
                 list(pool.map(self.run_member, ROUTERS))
 
     def run_connector(self, events: EventLog) -> None:

@@ -11,8 +11,9 @@ import subprocess
 import threading
 import time
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import closing
+from contextlib import closing, contextmanager
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -32,7 +33,7 @@ EXCLUSIVE_ACTIONS = ("rebalance", "canary", "cordon")
 PORTS = "{ 4433, 7000-7799 }"
 # Late and duplicate packets are `invalid` or `discarded` all the time.
 DROP_COUNTER = re.compile(
-    r"dropped(?!_packets\.(invalid|discarded))|forward_timeout|skipped"
+    r"dropped(?!_packets\.(invalid|discarded))|forward_timeout|skipped|expired"
 )
 
 
@@ -205,6 +206,8 @@ class Member:
                 self.stop_process(
                     "crash", random.choice([signal.SIGKILL, signal.SIGABRT])
                 )
+            case "power-loss":
+                self.cut_power(step.duration_s)
             case "report-exit" | "declare-dead":
                 self.crash_and_prove_death(step.action)
             case "pause":
@@ -212,7 +215,8 @@ class Member:
                     pause_process(process, step.duration_s)
             case "repeated-pause":
                 # Short runs between pauses stop the process at many points of a handoff.
-                with self.events.record_period("pause", self.name):
+                with self.events.record_period("pause", self.name) as event:
+                    event["is_repeated"] = True
                     deadline = time.monotonic() + step.duration_s
                     while time.monotonic() < deadline:
                         pause_process(process, random.uniform(0.02, 0.3))
@@ -239,6 +243,16 @@ class Member:
                 self.inspect_connection()
             case "load-keys":
                 self.load_keys(self.site_directory / step.argument)
+
+    def cut_power(self, duration_s: float) -> None:
+        """Unlike after a crash, the kernel tells no peer that the sockets have closed."""
+        self.restart_delay_s = duration_s + RESTART_DELAY_S
+        with self.block_traffic(Step(0, self.name, "isolate"), ["input", "output"]):
+            self.stop_process("crash", signal.SIGKILL)
+            if directory := self.environment.get("RUNTIME_DIRECTORY"):
+                shutil.rmtree(directory)
+                Path(directory).mkdir(mode=0o700)
+            time.sleep(duration_s)
 
     def crash_and_prove_death(self, command: str) -> None:
         """The node restarts too late for its new process to be the proof."""
@@ -297,6 +311,13 @@ class Member:
                 pass
 
     def drop_traffic(self, step: Step, hooks: list[str], condition: str = "") -> None:
+        with self.block_traffic(step, hooks, condition):
+            time.sleep(step.duration_s)
+
+    @contextmanager
+    def block_traffic(
+        self, step: Step, hooks: list[str], condition: str = ""
+    ) -> Iterator[None]:
         """Drops the traffic of the node `step.argument`, or without one, of every address."""
         addresses = "0.0.0.0/0"
         if step.argument:
@@ -317,7 +338,7 @@ class Member:
         )
         with self.events.record_period(step.action, self.name):
             subprocess.run(["nft", f"{table} {{\n{chains}}}"], check=True)
-            time.sleep(step.duration_s)
+            yield
             subprocess.run(["nft", f"delete {table}"], check=True)
 
     def check_files(self) -> None:

@@ -12,6 +12,7 @@ from features import MAX_HANDSHAKE_US, MAX_VOICE_INTERVAL_US
 from guarantees import MAX_DRAIN_US
 from history import History, load_history
 from plan import NODES
+from takeovers import MAX_TAKEOVER_STALL_US
 
 
 def find_connection(history: History, workload: str) -> Record:
@@ -312,6 +313,57 @@ def fail_join_during_router_outage(history: History) -> None:
     history.events = [create_outage("pause", "router-1", membership["requested_us"])]
 
 
+def drop_more_datagrams_than_expired(history: History) -> None:
+    connection = find_connection(history, "realtime")
+    sent_us = connection["datagrams"][0][0]
+    connection["datagrams"] = [[sent_us, 0], [sent_us, 0]]
+    connection["exchanges"][0][:2] = sent_us, sent_us + DETECTION_US
+    history.connections = [connection]
+    owner = history.list_ranges(connection)[0]["member"]
+    expiry = {"log": f"{owner} expired_datagram_frames", "increase": 1}
+    history.events = [create_outage("member-drop", owner, sent_us) | expiry]
+
+
+def relay_packet_of_replaced_owner(history: History) -> None:
+    source, target = find_handoff(history)
+    source["last_us"] = target["first_us"] + 1
+    source["offsets_us"][-1] = source["last_us"] - source["first_us"]
+    assert history.relayed_ranges is not None
+    history.relayed_ranges[source["id"]].append(source)
+
+
+def lose_connection_in_outage(history: History, kind: str) -> None:
+    connection = find_connection(history, "interactive")
+    last = history.ranges[connection["id"]][-1]
+    connection["outcome"] = "timed_out"
+    history.connections = [connection]
+    history.ranges = {connection["id"]: [last]}
+    history.events = [create_outage(kind, last["member"], last["last_us"])]
+
+
+def lose_replicated_connection_in_crash(history: History) -> None:
+    lose_connection_in_outage(history, "crash")
+
+
+def lose_unprotected_connection_in_pause(history: History) -> None:
+    lose_connection_in_outage(history, "pause")
+    history.events.append(history.events[0] | {"kind": "cpu-wait"})
+
+
+def stall_until_pause_ends(history: History) -> None:
+    connection = find_connection(history, "interactive")
+    exchange = connection["exchanges"][0]
+    exchange[1] = exchange[0] + MAX_TAKEOVER_STALL_US + 1
+    history.events = [create_outage("pause", "node-1", exchange[0])]
+
+
+REPLICATION_MUTATIONS: dict[str, list[Callable[[History], None]]] = {
+    "P1": [alter_crc],
+    "P2": [reuse_packet_number],
+    "P3": [relay_packet_of_replaced_owner],
+    "P4": [lose_replicated_connection_in_crash, lose_unprotected_connection_in_pause],
+    "takeovers": [stall_until_pause_ends],
+}
 MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P1": [alter_crc, repeat_request_count, skip_request_count],
     "P2": [reuse_packet_number, reuse_initial_packet_number],
@@ -331,7 +383,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
         delay_echo_while_node_waits_for_a_core,
         prolong_drain_during_router_outage,
     ],
-    "P6": [drop_datagram, send_reset],
+    "P6": [drop_datagram, drop_more_datagrams_than_expired, send_reset],
     "reports": [overstate_confirmed, hide_muted_target],
     "capacity": [refuse_idle_site],
     "resets": [omit_reset],
@@ -354,16 +406,28 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
 
 
 def check_mutations(
-    probe_directory: Path, gateway_directory: Path, rooms_directory: Path
+    probe_directory: Path,
+    gateway_directory: Path,
+    rooms_directory: Path,
+    replication_directory: Path,
 ) -> None:
     directories = {"gateway": gateway_directory, "rooms": rooms_directory}
     for promise, mutations in MUTATIONS.items():
         for mutate in mutations:
-            history = load_history(directories.get(promise, probe_directory), 0)
-            mutate(history)
-            if not any(CHECKS[promise](history, Counter())):
-                sys.exit(f"the check of {promise} missed {mutate.__name__}")
-            print(f"the check of {promise} detected {mutate.__name__}")
+            check_mutation(directories.get(promise, probe_directory), promise, mutate)
+    for promise, mutations in REPLICATION_MUTATIONS.items():
+        for mutate in mutations:
+            check_mutation(replication_directory, promise, mutate)
+
+
+def check_mutation(
+    directory: Path, promise: str, mutate: Callable[[History], None]
+) -> None:
+    history = load_history(directory, 0)
+    mutate(history)
+    if not any(CHECKS[promise](history, Counter())):
+        sys.exit(f"the check of {promise} missed {mutate.__name__}")
+    print(f"the check of {promise} detected {mutate.__name__}")
 
 
 if __name__ == "__main__":

@@ -34,6 +34,26 @@ SINGLE_FAULTS = [
     ("drain-kill", "crash", "router", 5),
     ("drain-kill", "repeated-pause", "source", 8),
 ]
+# The same columns but the last, for a site with replication. Each node is an owner and a standby.
+TAKEOVERS = [
+    ("", "pause", "source"),
+    ("drain-kill", "power-loss", "target"),
+    ("", "crash", "source"),
+    ("drain-kill", "isolate", "source"),
+    ("", "crash", "router"),
+    ("drain-kill", "crash", "source"),
+    ("", "isolate", "source"),
+    ("drain-kill", "pause", "target"),
+    ("upgrade", "", "source"),
+    ("", "power-loss", "source"),
+    ("sigterm", "crash", "target"),
+    ("drain-kill", "pause", "router"),
+    ("drain-kill", "pause", "source"),
+    ("drain-kill", "isolate", "target"),
+    ("", "repeated-pause", "source"),
+]
+# From the end of an outage until its member has restarted and every connection is protected again.
+TAKEOVER_RECOVERY_S = 4
 
 
 @dataclass(frozen=True)
@@ -195,6 +215,32 @@ def generate_single_faults(
         time_s += period_s
 
 
+def generate_takeovers(generator: random.Random, duration_s: float) -> Iterator[Step]:
+    """A drain, and then one failure at a time, with or without another drain."""
+    sources = generator.sample(NODES, len(NODES))
+    time_s = FIRST_DRAIN_S
+    for action, fault, role in itertools.chain(
+        [("drain-kill", "", "source")], itertools.cycle(TAKEOVERS)
+    ):
+        if time_s >= duration_s - 3:
+            return
+        # The nodes that were emptied longest ago hold the most connections.
+        source, *_, emptiest = sources
+        router = generator.choice(ROUTERS)
+        victim = {"source": source, "target": emptiest, "router": router}[role]
+        outage_s = 0.0
+        if action:
+            yield Step(time_s, source, action)
+        if fault:
+            is_long = time_s > 30 and generator.random() < 0.3
+            outage_s = LONG_OUTAGE_S if is_long else generator.uniform(1.2, 1.8)
+            yield Step(
+                time_s + choose_fault_delay_s(generator), victim, fault, outage_s
+            )
+        sources.sort(key=lambda node: node in (source, victim))
+        time_s += outage_s + TAKEOVER_RECOVERY_S
+
+
 def generate_interrupted_upgrades(
     generator: random.Random, duration_s: float
 ) -> Iterator[Step]:
@@ -270,6 +316,7 @@ PLANS = {
     "full-shutdown": generate_full_shutdown,
     "paused-sources": generate_paused_sources,
     "single-faults": generate_single_faults,
+    "takeovers": generate_takeovers,
     "random": generate_random_faults,
     "repeated-outages": generate_repeated_outages,
     "maintenance": generate_maintenance,

@@ -41,6 +41,9 @@ def parse_options() -> argparse.Namespace:
         action="store_true",
         help="turn the fast path on; it works only under run-faults",
     )
+    parser.add_argument(
+        "--replication", action="store_true", help="give each connection a standby"
+    )
     parser.add_argument("--load", choices=LOADS, default="large")
     parser.add_argument(
         "--busy-count",
@@ -126,6 +129,8 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
             text += (
                 f"\n[application.settings]\nevent_cost_us = {options.event_cost_us}\n"
             )
+        if settings.has_replication:
+            text += "\n[replication]\nenabled = true\n"
         path.write_text(text)
     if settings.is_peak or options.workers:
         set_value(site_directory.glob("*/node.toml"), "workers", options.workers or 1)
@@ -168,6 +173,7 @@ def main() -> None:
         service_ips=[options.service_ip] if options.service_ip else options.router_ips,
         node_ips=options.node_ips,
         uses_fast_path=options.fast_path,
+        has_replication=options.replication,
         busy_count=options.busy_count,
     )
     options.directory.mkdir()

@@ -42,6 +42,7 @@ class Settings:
     service_ips: list[str]
     node_ips: list[str]
     uses_fast_path: bool
+    has_replication: bool
     busy_count: int
 
     @property
@@ -51,6 +52,11 @@ class Settings:
     @property
     def has_rooms(self) -> bool:
         return self.load.endswith("rooms")
+
+    @property
+    def has_fencing_routers(self) -> bool:
+        """If so, a takeover needs no proof of death, and P3 holds at the routers' output."""
+        return self.has_replication and self.mode == "relay"
 
     def supports_action(self, action: str) -> bool:
         if action == "upgrade":

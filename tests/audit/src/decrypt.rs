@@ -20,7 +20,7 @@ use crate::secrets::SecretScanner;
 pub struct Options {
     /// The run's directory, with the node's capture and the clients' keys.jsonl
     directory: PathBuf,
-    /// The node's name, such as node-1
+    /// The capture's name, such as node-1 or routers-0
     node: String,
 }
 
@@ -43,6 +43,8 @@ struct PacketRange {
     last_number: u64,
     first_us: u64,
     last_us: u64,
+    /// The time from `first_us` to each packet.
+    offsets_us: Vec<u64>,
 }
 
 pub fn summarize_capture(options: &Options) -> Result<()> {
@@ -52,7 +54,9 @@ pub fn summarize_capture(options: &Options) -> Result<()> {
     let mut decryptor = Decryptor::new(&keys);
     let mut site_decoder = SiteDecoder::default();
     let mut summary = Summary::default();
-    scanner.scan_directory(&directory.join("site").join(node), &mut summary.leaks)?;
+    if node.starts_with("node") {
+        scanner.scan_directory(&directory.join("site").join(node), &mut summary.leaks)?;
+    }
 
     let mut reader = PcapReader::new(File::open(directory.join(format!("{node}.pcap")))?)?;
     let link_type = reader.header().datalink;
@@ -171,7 +175,8 @@ impl<'a> Decryptor<'a> {
         let connection = &mut self.connections[index];
         match connection.ranges.last_mut() {
             Some(range) if range.last_number + 1 == number => {
-                (range.last_number, range.last_us) = (number, time_us)
+                (range.last_number, range.last_us) = (number, time_us);
+                (range.offsets_us).push(time_us.saturating_sub(range.first_us));
             }
             _ => connection.ranges.push(PacketRange {
                 id: connection.id,
@@ -180,6 +185,7 @@ impl<'a> Decryptor<'a> {
                 last_number: number,
                 first_us: time_us,
                 last_us: time_us,
+                offsets_us: vec![0],
             }),
         }
         Some(())

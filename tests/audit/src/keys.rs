@@ -14,6 +14,8 @@ const RETRY_KEY: &[u8] = b"\xbe\x0c\x69\x0b\x9f\x66\x57\x5a\x1d\x76\x6b\x54\xe3\
 const RETRY_NONCE: [u8; 12] = *b"\x46\x15\x99\xd3\x5d\x63\x2b\xf2\x23\x98\x25\xbb";
 /// Generation 0, and the key updates that either endpoint starts by itself.
 const UNFORCED_GENERATION_COUNT: usize = 6;
+/// Packets are lost in outages, and each takeover skips hundreds of numbers.
+const MAX_UNRECEIVED_NUMBERS: u64 = 8192;
 
 /// One endpoint's keys for one space ([RFC 9001 §5](https://www.rfc-editor.org/rfc/rfc9001#section-5)).
 pub struct PacketKeys {
@@ -61,7 +63,7 @@ impl PacketKeys {
             header_key: aead::quic::HeaderProtectionKey::new(header_cipher, &header_key)
                 .expect("the key has the cipher's length"),
             generations: (0..generation_count).map(derive_generation).collect(),
-            max_number: 2 * record.received_datagrams + 1024,
+            max_number: 2 * record.received_datagrams + MAX_UNRECEIVED_NUMBERS,
         }
     }
 
