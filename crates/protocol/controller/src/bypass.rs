@@ -10,10 +10,8 @@ use quic_handoff_types::Instant;
 
 use crate::site_view::SiteView;
 
-/// The part of the known lag that the rest of the transfer may be predicted to take.
-const LAG_FRACTION: f64 = 0.75;
 /// The rate of the transfer is measured over this time.
-const RATE_WINDOW: Duration = Duration::from_millis(60);
+const RATE_WINDOW: Duration = Duration::from_millis(40);
 
 /// The state of one drain's request.
 #[derive(Default)]
@@ -39,7 +37,7 @@ impl Bypass {
             return;
         }
         let remaining_time = self.predict_remaining_time(now, remaining_count);
-        if remaining_time.is_some_and(|time| time < lag.mul_f64(LAG_FRACTION)) {
+        if remaining_time.is_some_and(|time| time < lag) {
             self.requested_at = Some(now);
             membership.set_bypassed(true);
         }

@@ -6,8 +6,8 @@ use quic_handoff_membership::{JoinStatus, Membership};
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, timing};
 
-/// The part of the known lag over which a transfer is spread. Its first confirmations take the rest.
-const SPREAD_FRACTION: f64 = 0.85;
+/// The part of the known lag over which a transfer is spread. Its confirmations take the rest.
+const SPREAD_FRACTION: f64 = 0.7;
 
 /// A longer lag may be one router's pause, and spreads a transfer no further.
 const MAX_SPREAD_LAG: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(5);

@@ -1,6 +1,8 @@
 //! Chooses a drain's targets among the live nodes, and starts the checks that they must pass.
 
-use quic_handoff_admin_messages::{DrainOptions, DrainPlan, TimeoutAction};
+use std::collections::BTreeSet;
+
+use quic_handoff_admin_messages::{DrainOptions, DrainPlan, RejectedTarget, TimeoutAction};
 use quic_handoff_handoff::compute_spare_with_reserve;
 use quic_handoff_health::TargetState;
 use quic_handoff_membership::MemberInfo;
@@ -15,7 +17,7 @@ use crate::target_health::TargetHealth;
 /// A plan, and how far its links are.
 pub(crate) struct Selection {
     pub(crate) plan: DrainPlan,
-    /// The planned targets that have a link, and that client packets reach.
+    /// The planned and the current targets that have a link, and that client packets reach.
     pub(crate) ready_targets: Vec<ServerId>,
     /// Whether a group runs, which needs a target even without members.
     has_group: bool,
@@ -23,7 +25,7 @@ pub(crate) struct Selection {
 
 impl Selection {
     pub(crate) fn is_complete(&self) -> bool {
-        self.ready_targets.len() == self.plan.targets.len()
+        (self.plan.targets.iter()).all(|it| self.ready_targets.contains(&it.server_id))
     }
 
     /// Whether the targets that have a link can take every connection.
@@ -93,9 +95,16 @@ pub(crate) fn select_targets(
     for node in Vec::from_iter(failed_ids.filter_map(|id| table.get_node(id))) {
         site.probes.request_check(now, node);
     }
+    // A load report is older than the target's own credit, so one without room stops no transfer.
+    let full_ids = (plan.rejected_targets.iter())
+        .filter(|it| it.reason == RejectedTarget::FULL_REASON)
+        .map(|it| it.server_id)
+        .filter(|id| current_targets.contains(id));
+    let target_ids =
+        BTreeSet::from_iter(plan.targets.iter().map(|it| it.server_id).chain(full_ids));
     let mut ready_targets = Vec::new();
-    for target in &plan.targets {
-        let Some(&node) = site.membership.table().get_node(target.server_id) else {
+    for server_id in target_ids {
+        let Some(&node) = site.membership.table().get_node(server_id) else {
             continue;
         };
         (site.membership).request_heartbeat(node.endpoint.site_address);

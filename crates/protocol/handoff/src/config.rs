@@ -25,7 +25,7 @@ pub struct Config {
     /// The snapshot bytes that the node can have requested or offered, over all targets.
     pub window_bytes: usize,
     /// The most connections that the node can have in doubt with one near target. It grows with a
-    /// long round trip or a slow READY, to 4 times as many (`journal/confirmation.md`).
+    /// long round trip or a slow READY, to 8 times as many (`journal/confirmation.md`).
     pub max_in_doubt_count: usize,
     /// The most OFFER bytes that a target worker buffers, and so the largest snapshot.
     pub max_offer_bytes: usize,

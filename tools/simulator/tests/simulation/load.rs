@@ -41,13 +41,27 @@ fn same_drain_succeeds_with_a_second_peer() {
     assert!(compute_max_stall(&outcome) < millis(20));
 }
 
-/// No estimate can foresee that the target is five times slower.
+/// Node 2 becomes `factor` times slower, `delay_ms` after the drain's start.
+fn create_slowing_target(seed: u64, factor: u32, delay_ms: u64) -> Scenario {
+    let mut scenario = create_costly_site(3, CLIENT_COUNT);
+    (scenario.seed, scenario.routing_lag) = (seed, millis(1_000));
+    let (node, cost) = (2, factor * COST);
+    let slow_down = Action::SlowDown { node, cost }.delay_by(millis(delay_ms));
+    scenario.add_action(DRAIN_TIME, slow_down);
+    scenario
+}
+
+/// No estimate can foresee that, but the first load sample shows it.
+#[test]
+fn target_that_is_five_times_slower_than_estimated_stalls_no_client_for_long() {
+    for seed in 0..3 {
+        let stall = compute_max_stall(&run_lossless(&create_slowing_target(seed, 5, 0)));
+        assert!(stall < millis(150), "seed {seed}: {stall:?}");
+    }
+}
+
 #[test]
 fn connections_move_back_from_a_target_that_falls_behind() {
-    let mut scenario = create_costly_site(3, CLIENT_COUNT);
-    scenario.routing_lag = millis(1_000);
-    let cost = 5 * COST;
-    scenario.add_action(DRAIN_TIME, Action::SlowDown { node: 2, cost });
-    let outcome = run_lossless(&scenario);
+    let outcome = run_lossless(&create_slowing_target(1, 4, 500));
     assert!(outcome.drains[0].progress.returned > 0);
 }

@@ -48,8 +48,6 @@ const MAX_INPUT_DELAY: Duration = Duration::from_millis(10);
 /// which also drops the packets of established connections.
 const MAX_HANDSHAKE_INPUT_DELAY: Duration = MAX_INPUT_DELAY.saturating_mul(5);
 
-/// The part of a worker's idle time that handoffs may take.
-const HANDOFF_SHARE: f64 = 0.7;
 /// The longest that its pace may make a source worker's drain take. Only the drain relieves a
 /// source that has no idle time.
 const MAX_PACED_DURATION: Duration = Duration::from_millis(4_500);
@@ -113,6 +111,8 @@ struct Record {
     sample: LoadSample,
     /// The cost of the connections that arrived during the sample.
     arrived: Cost,
+    /// The CPU time of those that left during it.
+    departed_cpu: u64,
     /// Whether the worker was behind throughout.
     was_behind: bool,
     /// How far it was behind at the end.
@@ -133,6 +133,11 @@ pub struct Capacity {
     unmeasured: Cost,
     /// The cost of the arrivals since the latest sample.
     arrived: Cost,
+    /// The CPU time of the departures since the latest sample, and of earlier ones that `measured` still shows.
+    departed_cpu: (u64, u64),
+    /// By how much the latest sample exceeds those two, while there are arrivals. It shows a wrong
+    /// estimate before the window does.
+    excess_cpu: u64,
     /// The CPU time of `measured` and `unmeasured`, without [`LOAD_NOISE`].
     smoothed_cpu: Option<f64>,
     /// The factors by which the CPU time and the bandwidth of a bulk transfer count.
@@ -176,6 +181,8 @@ impl Capacity {
             measured: Cost::default(),
             unmeasured: Cost::default(),
             arrived: Cost::default(),
+            departed_cpu: (0, 0),
+            excess_cpu: 0,
             smoothed_cpu: None,
             bulk_factors: (1.0, 1.0),
             handoff_totals: (0.0, 0.0),
@@ -237,6 +244,7 @@ impl Capacity {
         self.records.push_back(Record {
             sample,
             arrived,
+            departed_cpu: std::mem::take(&mut self.departed_cpu).0,
             was_behind,
             input_delay: self.latest_input_delay,
         });
@@ -305,15 +313,24 @@ impl Capacity {
 
         self.needs_relief = self.load.is_overloaded || utilization > RELIEF_UTILIZATION;
 
-        // An arrival is missing from the part of the window that came before it.
+        // The part of the window before an arrival lacks it, and that before a departure has it.
         let mut elapsed_seconds = 0.0;
         self.unmeasured = Cost::default();
         for record in records {
             let seconds = record.sample.duration.as_secs_f64();
             let fraction = (elapsed_seconds + seconds / 2.0) / window_seconds;
             self.unmeasured += record.arrived.scale(fraction);
+            self.departed_cpu.1 += (record.departed_cpu as f64 * fraction) as u64;
             elapsed_seconds += seconds;
         }
+        let latest = records.back().map(|it| it.sample).unwrap_or_default();
+        let latest_cores = (latest.cpu_time.saturating_sub(latest.bulk_cpu_time)).as_secs_f64()
+            / latest.duration.as_secs_f64().max(1e-6);
+        self.excess_cpu = match self.unmeasured.cpu {
+            0 => 0,
+            cpu => ((latest_cores * (1.0 - LOAD_NOISE) * self.core_capacity as f64) as u64)
+                .saturating_sub(self.measured.cpu + cpu),
+        };
     }
 
     /// The backlog of an arrival or of a pause appears within one sample, and then shrinks. It is in the
@@ -391,7 +408,8 @@ impl Capacity {
     /// its core, so only load shows what part of the core it gets. That load therefore grows in steps.
     fn compute_ramp_allowance(&self) -> u64 {
         let initial_limit = (INITIAL_UNMEASURED_LIMIT * self.core_capacity as f64) as u64;
-        let unmeasured_cpu = (self.unmeasured + self.arrived).cpu + self.credit_cpu;
+        let unmeasured_cpu =
+            (self.unmeasured + self.arrived).cpu + self.credit_cpu + self.excess_cpu;
         (self.measured.cpu.max(initial_limit)).saturating_sub(unmeasured_cpu)
     }
 
@@ -406,6 +424,11 @@ impl Capacity {
         self.arrived += cost;
     }
 
+    /// Counts the CPU time of connections that leave as idle, before the samples show that.
+    pub(crate) fn record_departure(&mut self, cost: Cost) {
+        self.departed_cpu.0 += cost.cpu;
+    }
+
     /// Tells the other workers of the node this one's load, with the `credit` that it has granted.
     ///
     /// An estimate counts twice until the samples show the real cost. A worker so approaches its
@@ -417,6 +440,7 @@ impl Capacity {
         self.load.used = Cost { cpu, ..latest };
         // A rise that may be noise refuses no drain, but it delays credit.
         self.load.reserved = latest.saturating_sub(self.load.used) + estimated + credit + credit;
+        self.load.reserved.cpu += self.excess_cpu;
         self.load.is_closed = is_closed;
         self.credit_cpu = credit.cpu;
         self.board.lock().workers[self.worker_index] = self.load;
@@ -451,8 +475,8 @@ impl Capacity {
         self.compute_interval(now, self.max_source_interval)
     }
 
-    /// The time between two connections' handoffs, in either direction, at which they take
-    /// [`HANDOFF_SHARE`] of the worker's idle time.
+    /// The time between two connections' handoffs, in either direction, at which they and the work
+    /// that follows them fill the worker's idle time.
     fn compute_interval(&self, now: Instant, max_interval: Duration) -> Duration {
         if self.is_behind(now) {
             return max_interval;
@@ -462,13 +486,15 @@ impl Capacity {
         let handoff_time = (seconds + initial_time * initial_count) / (count + initial_count);
         let idle_fraction = self.compute_idle_fraction().max(0.01);
         let factor = FOLLOW_UP_FACTOR - (FOLLOW_UP_FACTOR - 1.0) * self.deferred_fraction;
-        let interval = handoff_time * factor / (HANDOFF_SHARE * idle_fraction);
+        let interval = handoff_time * factor / idle_fraction;
         Duration::from_secs_f64(interval).min(max_interval)
     }
 
     /// The part of its core that the worker could get, and that its connections do not use.
     pub(crate) fn compute_idle_fraction(&self) -> f64 {
-        let unavailable_cpu = self.load.used.cpu + self.load.withheld_cpu;
+        let departed_cpu = self.departed_cpu.0 + self.departed_cpu.1;
+        let unavailable_cpu =
+            self.load.used.cpu.saturating_sub(departed_cpu) + self.load.withheld_cpu;
         (1.0 - unavailable_cpu as f64 / self.core_capacity as f64).max(0.0)
     }
 

@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use super::queue::{Class, MoveQueue, Rank};
 use super::selection::count_connections;
-use crate::context::Context;
+use crate::context::{Context, Shared};
 use crate::host::{Candidate, SourceHost};
 
 /// The time between listings of the worker's units, while none is ready to move.
@@ -62,8 +62,8 @@ pub(super) struct DrainRound {
     /// How many more units may wait for the end, and how much of a core they may use.
     prompt_quota: (usize, f64),
     has_retried_refused: bool,
-    /// The least time between two units' handoffs that `drain_duration` allows, from the first listing on.
-    pub pacing_interval: Option<Duration>,
+    /// The time of the first listing, and the number of units that the pace is computed for.
+    first_listing: Option<(Instant, u32)>,
 }
 
 impl DrainRound {
@@ -91,6 +91,22 @@ impl DrainRound {
         } else {
             self.due_at
         }
+    }
+
+    /// The least time between two handoffs, whatever the capacity. Unlike the operator's duration, the
+    /// routing lag is an end time, so a drain that has fallen behind catches up.
+    pub fn compute_pacing_interval(
+        &self,
+        now: Instant,
+        shared: &Shared,
+        queue: &MoveQueue,
+    ) -> Duration {
+        let (start_time, paced_count) = self.first_listing.unwrap_or((now, u32::MAX));
+        let spread_until = |end: Instant| (end - now) / queue.count_drain_units().max(1) as u32;
+        let lag_interval = (shared.drain_duration / paced_count)
+            .min(spread_until(start_time + shared.drain_duration));
+        (lag_interval.max(shared.config.drain_duration / paced_count))
+            .min(spread_until(shared.pace_deadline))
     }
 
     /// Admits the units that the round has not seen.
@@ -124,9 +140,11 @@ impl DrainRound {
         context.host.list_connections(&mut keys);
         keys.retain(|key| !queue.is_admitted(*key));
         // The first listing is long, and each of its units is checked when it is taken.
-        if self.pacing_interval.is_some() {
+        if let Some((_, paced_count)) = &mut self.first_listing {
             keys.retain(|key| context.host.check_candidate(*key) != Candidate::Gone);
+            *paced_count = count_paced(queue, &keys).max(*paced_count);
         } else {
+            self.first_listing = Some((context.now, count_paced(queue, &keys)));
             let (capacity, config) = (&mut context.shared.capacity, &context.shared.config);
             capacity.set_drain_size(keys.len());
             // Silent clients need the evidence of the others, and a busy worker needs relief.
@@ -142,10 +160,6 @@ impl DrainRound {
                 rest.flatten().inspect(|rest| free_count = *rest).is_some()
             });
         }
-        let paced_count = keys.len().clamp(MIN_PACED_COUNT, MAX_PACED_COUNT);
-        let duration = (context.shared.config.drain_duration).max(context.shared.drain_duration);
-        let interval = duration / paced_count as u32;
-        self.pacing_interval = Some(interval.min(self.pacing_interval.unwrap_or(interval)));
         let priority = &context.shared.group_priority;
         if priority.min_member_count > 0 {
             let sizes = priority.min_member_count..=priority.max_member_count;
@@ -187,6 +201,11 @@ impl DrainRound {
         let index = ((HOT_CORES / usage.cores).log2() / 2.0) as u8;
         (Class::Batched(index.min(IDLE_CLASS_INDEX)), position)
     }
+}
+
+fn count_paced(queue: &MoveQueue, keys: &[ConnectionKey]) -> u32 {
+    let count = keys.len().min(queue.drain_limit.unwrap_or(usize::MAX));
+    count.clamp(MIN_PACED_COUNT, MAX_PACED_COUNT) as u32
 }
 
 /// Whether `key` is a group of a limited drain, and joins since the listing have exceeded the limit.

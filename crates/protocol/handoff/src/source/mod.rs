@@ -363,14 +363,23 @@ impl<F> Source<F> {
                 self.freeze_plan(context, plan, Some(chunks), Instant::NEVER);
             }
         }
+        // A group can fill the limit of connections in doubt for the whole time of its copy.
+        if (self.copies.0.iter()).any(|copy| copy.plan.extra_member_count > 0) {
+            self.scheduler.record_progress(context.now);
+        }
+        let loads = self.sum_loads(context);
+        self.scheduler.poll(context, loads);
+        self.scheduler.queue.status.is_finished =
+            self.is_idle() && self.scheduler.is_round_finished();
+        self.scheduler.queue.status.is_awaiting_target = self.is_awaiting_target();
+    }
+
+    /// What is being copied, is frozen or is in doubt with each target.
+    fn sum_loads<H>(&self, context: &Context<'_, H>) -> Loads {
         let mut loads = Loads::new();
         for copy in &self.copies.0 {
             let load = loads.entry(copy.plan.target.worker.server_id).or_default();
             load.add_plan(&copy.plan, copy.count_unread_bytes());
-            // A group can fill the limit of connections in doubt for the whole time of its copy.
-            if copy.plan.extra_member_count > 0 {
-                self.scheduler.record_progress(context.now);
-            }
         }
         for (state, batch) in self.machine.list_batches() {
             // A batch that is in doubt with an earlier process does not limit its successor.
@@ -387,10 +396,7 @@ impl<F> Source<F> {
             let counts = (batch.entries.iter()).map(|it| it.list_connections().count().max(1));
             load.add(batch.purpose, counts.sum(), byte_count);
         }
-        self.scheduler.poll(context, loads);
-        self.scheduler.queue.status.is_finished =
-            self.is_idle() && self.scheduler.is_round_finished();
-        self.scheduler.queue.status.is_awaiting_target = self.is_awaiting_target();
+        loads
     }
 
     fn poll_batch<H: SourceHost<Frozen = F>>(
@@ -493,7 +499,9 @@ impl<F> Source<F> {
             return;
         };
         let deadline = context.compute_work_deadline(granted_at);
-        while let Some(plan) = self.scheduler.take_granted_plan() {
+        let mut loads = self.sum_loads(context);
+        while let Some(plan) = self.scheduler.take_granted_plan(&loads) {
+            (loads.entry(plan.target.worker.server_id).or_default()).add_plan(&plan, 0);
             if let (1.., &[key]) = (plan.copy_bytes, &plan.keys[..]) {
                 // It may have closed, or joined a group, since the plan was made.
                 if context.host.check_candidate(key) != Candidate::Gone {
@@ -537,6 +545,8 @@ impl<F> Source<F> {
             }
             return;
         }
+        let frozen_share = snapshots.len() as f64 / plan.keys.len().max(1) as f64;
+        (context.shared.capacity).record_departure(plan.cost.scale(frozen_share));
         let (payload, mut entries) =
             encode_offer(&snapshots, if is_rate_probe { plan.byte_count } else { 0 });
         for entry in &mut entries {

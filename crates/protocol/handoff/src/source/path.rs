@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quic_handoff_peer::PeerPath;
-use quic_handoff_types::{ConnectionKey, Instant};
+use quic_handoff_peer::{PeerChannel, PeerPath};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 
 use super::queueing::QueueingPace;
 use super::spares::Spares;
@@ -20,7 +20,7 @@ const RATE_LIFETIME: Duration = Duration::from_secs(1);
 const TARGET_LATENCY: Duration = Duration::from_millis(10);
 /// The longest round trip at which [`Config::max_in_doubt_count`] does not slow a drain.
 const NEAR_TARGET_RTT: Duration = Duration::from_millis(2);
-const MAX_IN_DOUBT_SCALE: f64 = 4.0;
+const MAX_IN_DOUBT_SCALE: f64 = 8.0;
 const INITIAL_WINDOW_SCALE: f64 = 0.25;
 /// Takes the role of [`TARGET_LATENCY`] while the window is under half its size.
 const SMALL_WINDOW_LATENCY: Duration = Duration::from_millis(30);
@@ -46,7 +46,9 @@ pub(super) struct Path {
     /// The queue position at which the next batch starts, which rotates over the node's workers.
     pub next_position: u32,
     /// The first round trip of the drain, which none of its snapshots has delayed.
-    pub idle_rtt: Option<Duration>,
+    idle_rtt: Option<Duration>,
+    /// How long the site then delayed its clients.
+    idle_client_delay: Duration,
     /// The fraction of its share of the window that the path can use.
     window_scale: f64,
     /// Bytes per second, and when that was measured.
@@ -67,8 +69,27 @@ impl Path {
             next_position,
             window_scale: INITIAL_WINDOW_SCALE,
             idle_rtt: None,
+            idle_client_delay: Duration::ZERO,
             rate: None,
         }
+    }
+
+    /// Adds the round trip of a REQUEST and its CREDIT. A delay that the site had before the drain is no
+    /// queue that a slower drain would shorten.
+    pub fn record_credit(
+        &mut self,
+        now: Instant,
+        rtt: Duration,
+        channel: &PeerChannel,
+        server_id: ServerId,
+    ) {
+        if self.idle_rtt.is_none() {
+            (self.idle_rtt, self.idle_client_delay) = (Some(rtt), channel.get_client_delay());
+        }
+        let usual_delay = self.idle_client_delay.max(2 * self.idle_rtt.unwrap_or(rtt));
+        let peer = channel.get_path(server_id);
+        let shows_queue = peer.shows_queue(rtt) && rtt > usual_delay;
+        (self.pace).record_rtt(now, shows_queue, peer.get_min_rtt());
     }
 
     pub fn record_free_capacity(&mut self, free_capacity: u32) {
@@ -96,14 +117,16 @@ impl Path {
     /// This worker's share of the connections that can be in doubt with the target.
     pub fn compute_max_in_doubt_count(peer: &PeerPath, config: &Config) -> usize {
         let distance = peer.get_min_rtt().div_duration_f64(NEAR_TARGET_RTT);
-        let delay = peer.get_rtt().div_duration_f64(TARGET_LATENCY);
-        let scale = distance.max(delay).clamp(1.0, MAX_IN_DOUBT_SCALE);
+        // Two round trips for each limit are at least 10,000 connections a second.
+        let delay = peer.get_rtt().div_duration_f64(3 * NEAR_TARGET_RTT);
+        let scale =
+            (distance.min(MAX_IN_DOUBT_SCALE / 2.0).max(delay)).clamp(1.0, MAX_IN_DOUBT_SCALE);
         let count = config.max_in_doubt_count as f64 * scale;
         (count as usize / usize::from(config.get_limit_divisor())).max(1)
     }
 
-    /// Advances the pace by a batch. It spreads the connections that can be in doubt over two of
-    /// their three round trips. In a burst, they would wait for each other while frozen.
+    /// Advances the pace by a batch. It spreads the connections that can be in doubt over their
+    /// two round trips. In a burst, they would wait for each other while frozen.
     pub fn record_batch(
         &mut self,
         now: Instant,

@@ -54,28 +54,34 @@ impl Targets {
         let limit_divisor = config.get_limit_divisor();
         let window_bytes =
             config.window_bytes / usize::from(limit_divisor) / self.server_ids.len().max(1);
-        let to_choice = |&server_id: &ServerId| {
-            let path = self.paths.get(&server_id)?;
-            let worker_count = context.channel.get_worker_count(server_id)?;
-            let load = loads.get(&server_id).copied().unwrap_or_default();
-            let peer = context.channel.get_path(server_id);
-            let window_bytes = path.compute_small_window(window_bytes, &peer);
-            let max_count = Path::compute_max_in_doubt_count(&peer, config)
-                .min((context.health).get_allowance(now, server_id, limit_divisor));
-            let choice = Choice {
-                server_id,
-                worker_count,
-                worker_index: None,
-                max_count: max_count.saturating_sub(load.connection_count),
-                max_bytes: window_bytes.saturating_sub(load.small_bytes),
-                weight: path.free_capacity.max(1.0)
-                    * (path.spares).compute_weight(now, min_cpu, worker_count)?,
+        let to_choice =
+            |&server_id: &ServerId| {
+                let path = self.paths.get(&server_id)?;
+                let worker_count = context.channel.get_worker_count(server_id)?;
+                let load = loads.get(&server_id).copied().unwrap_or_default();
+                let peer = context.channel.get_path(server_id);
+                let window_bytes = path.compute_small_window(window_bytes, &peer);
+                // The next small batches get their credit while the previous ones are in doubt.
+                let stage_count = 1 + usize::from(purpose == Purpose::Small);
+                let max_in_doubt_count = Path::compute_max_in_doubt_count(&peer, config);
+                let max_count = (stage_count * max_in_doubt_count)
+                    .min((context.health).get_allowance(now, server_id, limit_divisor));
+                let choice = Choice {
+                    server_id,
+                    worker_count,
+                    worker_index: None,
+                    max_count: (max_count.saturating_sub(load.connection_count))
+                        .min(max_in_doubt_count),
+                    max_bytes: window_bytes.saturating_sub(load.small_bytes),
+                    weight: path.free_capacity.max(1.0)
+                        * (path.spares).compute_weight(now, min_cpu, worker_count)?,
+                };
+                // Waiting for half of the window keeps batches large, and their fixed cost small.
+                let has_bytes = 2 * choice.max_bytes >= window_bytes || purpose != Purpose::Small;
+                let is_due = now >= path.pace.next_batch_at.max(path.paused_until);
+                (path.is_responsive && is_due && choice.max_count > 0 && has_bytes)
+                    .then_some(choice)
             };
-            // Waiting for half of the window keeps batches large, and their fixed cost small.
-            let has_bytes = 2 * choice.max_bytes >= window_bytes || purpose != Purpose::Small;
-            let is_due = now >= path.pace.next_batch_at.max(path.paused_until);
-            (path.is_responsive && is_due && choice.max_count > 0 && has_bytes).then_some(choice)
-        };
         let excluded = &context.shared.group_priority.excluded_targets;
         let retry_target = retry_target.filter(|id| self.server_ids.contains(id));
         let choices: Vec<_> = (self.server_ids.iter())

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use quic_handoff_peer::PeerPath;
 use quic_handoff_types::Instant;
 
 /// A queue is standing if every round trip of a period shows it. A worker that is late now and then
@@ -33,12 +32,11 @@ pub(super) struct QueueingPace {
 
 impl QueueingPace {
     /// Adds the round trip of a REQUEST and its CREDIT. A change of the pace shows only after one.
-    pub fn record_rtt(&mut self, now: Instant, rtt: Duration, path: &PeerPath) {
-        let shows_queue = path.shows_queue(rtt);
+    pub fn record_rtt(&mut self, now: Instant, shows_queue: bool, min_rtt: Duration) {
         let (start, is_standing, sample_count) = self.period.get_or_insert((now, true, 0));
         (*is_standing, *sample_count) = (*is_standing && shows_queue, *sample_count + 1);
         let duration = now - *start;
-        if duration < MIN_PERIOD.max(2 * path.get_min_rtt()) || *sample_count < MIN_SAMPLE_COUNT {
+        if duration < MIN_PERIOD.max(2 * min_rtt) || *sample_count < MIN_SAMPLE_COUNT {
             return;
         }
         self.node_interval = if *is_standing {

@@ -120,26 +120,48 @@ impl Scheduler {
         self.progress_at = now;
     }
 
-    /// When the oldest plan with credit got it.
+    /// When the oldest plan that could freeze got its credit.
     pub fn get_first_grant_time(&self) -> Option<Instant> {
-        self.plans.iter().filter_map(|plan| plan.granted_at).min()
+        let plans = self.plans.iter().filter(|plan| !plan.is_held);
+        plans.filter_map(|plan| plan.granted_at).min()
     }
 
-    /// Takes the oldest of the plans with credit that have the highest priority.
-    pub fn take_granted_plan(&mut self) -> Option<Plan> {
-        let granted = (self.plans.iter().enumerate()).filter(|it| it.1.granted_at.is_some());
+    /// Takes the oldest of the plans with credit that have the highest priority. A plan is held while it
+    /// would exceed the limit of connections in doubt, with those in `loads`.
+    pub fn take_granted_plan(&mut self, loads: &Loads) -> Option<Plan> {
+        self.hold_plans(loads);
+        let granted = (self.plans.iter().enumerate())
+            .filter(|(_, plan)| plan.granted_at.is_some() && !plan.is_held);
         let (index, _) = granted.min_by_key(|(_, plan)| plan.reason)?;
         Some(self.plans.remove(index))
     }
 
+    fn hold_plans(&mut self, loads: &Loads) {
+        let mut loads = loads.clone();
+        for plan in self.plans.iter_mut().filter(|it| it.granted_at.is_some()) {
+            // Later plans wait too, or a large group would never fit.
+            let load = loads.entry(plan.target.worker.server_id).or_default();
+            let is_first = load.connection_count == 0;
+            load.add_plan(plan, 0);
+            plan.is_held = !is_first && load.connection_count > plan.max_in_doubt_count;
+        }
+    }
+
     /// Returns planned units to the queue, and their time to the drain's pace.
     pub fn requeue(&mut self, reason: MoveReason, keys: &[ConnectionKey]) {
-        for &key in keys {
-            if !reason.is_directed() && !self.queue.is_preparing(key) {
-                self.next_batch_at = self.next_batch_at - self.pacing_interval;
-            }
-            self.queue.requeue(key);
+        if !reason.is_directed() {
+            self.refund_pace(keys);
         }
+        keys.iter().for_each(|&key| self.queue.requeue(key));
+    }
+
+    /// A unit that is prepared has had its turn.
+    fn refund_pace(&mut self, keys: &[ConnectionKey]) {
+        let count = keys
+            .iter()
+            .filter(|it| !self.queue.is_preparing(**it))
+            .count();
+        self.next_batch_at = self.next_batch_at - self.pacing_interval * count as u32;
     }
 
     pub fn handle_credit<H: SourceHost>(
@@ -157,7 +179,7 @@ impl Scheduler {
             return;
         };
         let path = self.get_path(context, server_id);
-        (path.pace).record_rtt(now, rtt, &context.channel.get_path(server_id));
+        path.record_credit(now, rtt, context.channel, server_id);
         path.record_free_capacity(credit.free_capacity);
         path.is_responsive = (context.compute_timeouts(server_id, MoveReason::Drain)).can_freeze;
         path.refusal = credit.grant.err();
@@ -172,15 +194,20 @@ impl Scheduler {
         let plan = &mut self.plans[index];
         if let (Ok(count), false) = (credit.grant, plan.purpose == Purpose::LivenessProbe) {
             plan.granted_at.get_or_insert(now);
-            let surplus = plan.keys.split_off(plan.keys.len().min(count.into()));
+            let granted_count = plan.keys.len().min(count.into());
+            plan.cost = (plan.cost).scale(granted_count as f64 / plan.keys.len().max(1) as f64);
+            let surplus = plan.keys.split_off(granted_count);
             let reason = plan.reason;
             if !reason.is_directed() {
                 self.progress_at = now;
             }
             return self.requeue(reason, &surplus);
         }
-        // The pace is not refunded, so it also bounds the rate of refused requests.
         let (plan, refusal) = (self.plans.remove(index), credit.grant.err());
+        if !plan.reason.is_directed() {
+            // One unit's time is not refunded, so that the pace also bounds the rate of refused requests.
+            self.refund_pace(plan.keys.get(1..).unwrap_or_default());
+        }
         for key in plan.keys {
             let class = self.queue.get_drain_class(key);
             match refusal {
@@ -211,6 +238,7 @@ impl Scheduler {
         }
         self.poll_plans(context);
         self.refuse_without_credit(context);
+        self.hold_plans(&loads);
         for plan in &self.plans {
             let load = loads.entry(plan.target.worker.server_id).or_default();
             load.add_plan(plan, plan.copy_bytes);
@@ -323,11 +351,9 @@ impl Scheduler {
         loads: &mut Loads,
     ) {
         let (now, shared) = (context.now, &context.shared);
-        let max_interval =
-            (shared.pace_deadline - now) / self.queue.count_drain_units().max(1) as u32;
-        let configured_interval = self.round.as_ref().and_then(|it| it.pacing_interval);
-        self.pacing_interval = (configured_interval.unwrap_or_default())
-            .min(max_interval.min(MAX_PACING_INTERVAL))
+        let round = self.round.as_ref();
+        let interval = round.map(|it| it.compute_pacing_interval(now, shared, &self.queue));
+        self.pacing_interval = (interval.unwrap_or_default().min(MAX_PACING_INTERVAL))
             .max(shared.capacity.compute_handoff_interval(now));
         self.next_batch_at = self.next_batch_at.max(now - MAX_PACING_DEBT);
         if context.host.is_link_congested() {
@@ -361,8 +387,12 @@ impl Scheduler {
             true => compute_batch_cost(context, &[first_key], 0).cpu,
             false => 0,
         };
-        let mut choice =
-            (self.targets).choose_target(context, loads, (Purpose::Small, min_cpu), None)?;
+        let demand = (Purpose::Small, min_cpu);
+        let Some(mut choice) = self.targets.choose_target(context, loads, demand, None) else {
+            // Only a late worker catches up. The wait for a target would end in a burst.
+            self.next_batch_at = self.next_batch_at.max(now);
+            return None;
+        };
         let (config, capacity) = (&context.shared.config, &context.shared.capacity);
         let (max_count, max_size) = (config.max_batch_count, config.max_batch_bytes);
         let limits = (

@@ -222,7 +222,7 @@ fn simultaneous_drains_survive_loss_duplication_and_reordering() {
 fn loss_between_distant_nodes_adds_no_round_trip_to_a_freeze() {
     let freeze_times = [1, 2, 3].map(|seed| {
         let mut network = Network::new(4, 2, seed);
-        (network.one_way_delay, network.loss_probability) = (milliseconds(15), 0.001);
+        (network.one_way_delay, network.loss_interval) = (milliseconds(15), 500);
         network.add_connections(0, 15_000, 1_000);
         let (status, _) = network.drain(0, &[1, 2, 3]);
         status.freeze_times.0.max() / 1_000

@@ -55,6 +55,8 @@ pub struct Network {
     pub now: Instant,
     pub processes: BTreeMap<WorkerId, Process>,
     pub loss_probability: f64,
+    /// One message in this many is lost too. Unlike random losses, two never hit one OFFER.
+    pub loss_interval: u64,
     pub duplicate_probability: f64,
     pub one_way_delay: Duration,
     pub jitter: Duration,
@@ -77,6 +79,7 @@ pub struct Network {
     blocked_routes: BTreeSet<(u16, u16, bool)>,
     in_flight: BTreeMap<(Instant, u64), Datagram>,
     datagram_count: u64,
+    sent_count: u64,
     /// For each node, the time in microseconds when its link becomes free.
     link_free_at: BTreeMap<ServerId, f64>,
     /// When the latest message between two nodes was sent, and when it arrives.
@@ -90,6 +93,7 @@ impl Network {
             now: Instant::from_micros(1_000_000),
             processes: BTreeMap::new(),
             loss_probability: 0.0,
+            loss_interval: u64::MAX,
             duplicate_probability: 0.0,
             one_way_delay: Duration::from_micros(150),
             jitter: Duration::ZERO,
@@ -106,6 +110,7 @@ impl Network {
             dead_relay_index: None,
             in_flight: BTreeMap::new(),
             datagram_count: 0,
+            sent_count: 0,
             link_free_at: BTreeMap::new(),
             stopped_at: BTreeMap::new(),
         };
@@ -439,9 +444,13 @@ impl Network {
         if let Some(record) = &mut self.record {
             record.push(datagram.clone());
         }
-        if self
-            .blocked_routes
-            .contains(&(origin.server_id.0, destination.server_id.0, is_relayed))
+        self.sent_count += 1;
+        if self.sent_count.is_multiple_of(self.loss_interval)
+            || self.blocked_routes.contains(&(
+                origin.server_id.0,
+                destination.server_id.0,
+                is_relayed,
+            ))
             || matches!(route, Route::Relayed(attempt) if Some(attempt % 2) == self.dead_relay_index)
             || self.random.random_bool(self.loss_probability)
         {

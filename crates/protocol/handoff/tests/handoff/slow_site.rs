@@ -52,3 +52,15 @@ fn peer_link_beyond_the_stall_budget_is_used_only_if_the_clients_would_be_closed
         }
     }
 }
+
+/// A few round trips are short, so most of the others look like a queue.
+#[test]
+fn delays_that_the_site_had_before_do_not_slow_a_drain_to_one_target() {
+    for (min_delay_ms, max_delay_ms, max_elapsed_ms) in [(0, 6, 2_000), (20, 40, 4_000)] {
+        let mut network = build_site(16_500, min_delay_ms, max_delay_ms);
+        network.router_rtt = milliseconds(2 * max_delay_ms);
+        let (status, elapsed) = network.drain(0, &[1]);
+        assert_eq!(status.moved_count, 16_500);
+        assert!(elapsed < milliseconds(max_elapsed_ms), "{elapsed:?}");
+    }
+}
