@@ -18,7 +18,17 @@ groups:
         expr: 'quic_handoff_silent_nodes > 0'
         for: 1m
         labels: { severity: warning }
-        annotations: { summary: "A node is silent; if its machine is off, run declare-dead" }
+        annotations: { summary: "A node is silent; status --site names it" }
+      - alert: QuicHandoffNoRouter
+        expr: 'quic_handoff_members{role="router"} == 0 and ignoring(role) quic_handoff_silent_routers > 0'
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "The site's routers are all silent" }
+      - alert: QuicHandoffNoQuorum
+        expr: 'quic_handoff_registry_has_quorum == 0'
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "The registry has no quorum, so no silent node is evicted" }
       - alert: QuicHandoffCertificateExpiry
         expr: '{__name__=~"quic_handoff_(connector_)?certificate_expiry_timestamp_seconds"} - time() < 14 * 86400'
         labels: { severity: warning }

@@ -24,6 +24,7 @@ mod registry;
 mod rollout;
 mod serve;
 mod site;
+mod site_check;
 mod status;
 mod supervision;
 #[cfg(feature = "tools")]

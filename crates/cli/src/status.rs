@@ -1,10 +1,11 @@
 //! `status`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quic_handoff_admin::{MemberStatus, NodeStatus};
 use quic_handoff_gateway::connector::ConnectorRequest;
 use quic_handoff_types::{Cost, NodeLoad};
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::connector::{
@@ -14,6 +15,7 @@ use crate::missing_nodes::{MissingEntry, list_missing_nodes};
 use crate::output::{print_json, print_result, print_table};
 use crate::registry::{describe_registry, select_latest_view};
 use crate::site::{NodeAddress, NodeSelection, Site};
+use crate::site_check::list_problems;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,6 +24,9 @@ pub struct Arguments {
     /// List the members and connectors of the site, and the nodes that are silent, dead or absent
     #[arg(long, conflicts_with = "node")]
     site: bool,
+    /// Fail if a node is silent, or the site lacks a router, a quorum or room for one drain
+    #[arg(long, requires = "site")]
+    check: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -36,6 +41,13 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
         let connectors = summarize_connectors(&statuses);
         let missing_nodes = list_missing_nodes(&members, &absent_nodes, &statuses);
         let registry = select_latest_view(&statuses);
+        let problems =
+            (arguments.check).then(|| list_problems(&site, &members, &statuses, &missing_nodes));
+        let holds = BTreeMap::from_iter(
+            statuses
+                .iter()
+                .filter_map(|it| Some((it.server_id.0, it.hold.as_ref()?))),
+        );
         if arguments.json {
             print_json(&json!({
                 "site": site.name,
@@ -44,13 +56,21 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
                 "missing_nodes": missing_nodes,
                 "connectors": connectors,
                 "registry": registry,
-            }))
+                "holds": holds,
+                "problems": problems,
+            }))?;
         } else {
             print_members(&site.name, &members, &missing_nodes, &connectors)?;
-            registry.map_or(Ok(()), |it| {
-                print_result(format_args!("registry: {}", describe_registry(it)))
-            })
+            for (server_id, reason) in holds {
+                print_result(format_args!("node {server_id} is held: {reason:?}"))?;
+            }
+            if let Some(registry) = registry {
+                print_result(format_args!("registry: {}", describe_registry(registry)))?;
+            }
         }
+        let problems = problems.unwrap_or_default();
+        ensure!(problems.is_empty(), "{}", problems.join("\n"));
+        Ok(())
     } else if let Some(status) =
         call_selected_connector(&arguments.selection, ConnectorRequest::GetStatus)?
     {
@@ -121,6 +141,12 @@ fn print_node(status: &NodeStatus) -> Result<()> {
     let rows = fields
         .into_iter()
         .chain(version)
+        .chain(
+            status
+                .hold
+                .iter()
+                .map(|reason| ("hold", format!("{reason:?}"))),
+        )
         .chain(
             status
                 .registry

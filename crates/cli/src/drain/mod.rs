@@ -1,5 +1,6 @@
 //! `drain`.
 
+mod hold;
 mod joint;
 
 use std::collections::BTreeSet;
@@ -48,6 +49,12 @@ pub struct Arguments {
     /// Return once the drain has started. `status` shows its progress
     #[arg(long, conflicts_with = "dry_run")]
     detach: bool,
+    /// Keep the nodes drained through restarts and rollouts, until `undrain`
+    #[arg(long, conflicts_with_all = ["dry_run", "limit"])]
+    hold: bool,
+    /// What `status` shows for the hold, such as a ticket's number
+    #[arg(long, value_name = "TEXT", requires = "hold", value_parser = hold::parse_reason)]
+    reason: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -111,6 +118,24 @@ impl DeadlineOptions {
 }
 
 pub fn run_drain(arguments: &Arguments) -> Result<ExitCode> {
+    if arguments.hold {
+        hold::check_nodes(&arguments.nodes)?;
+    }
+    let exit_code = drain_nodes(arguments)?;
+    if arguments.hold
+        && ![EXIT_REFUSED, EXIT_CANCELLED]
+            .map(ExitCode::from)
+            .contains(&exit_code)
+    {
+        hold::store_holds(
+            &arguments.nodes,
+            arguments.reason.clone().unwrap_or_default(),
+        )?;
+    }
+    Ok(exit_code)
+}
+
+fn drain_nodes(arguments: &Arguments) -> Result<ExitCode> {
     let options = DrainOptions {
         limit: arguments.limit,
         targets: arguments.targets.clone(),

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use quic_handoff::admin::NodeState;
+
 use crate::crashes::{CLIENT_COUNT, verify_resets};
 use crate::rooms::{connect_fixed_members, select_rooms};
 use crate::support::*;
@@ -112,4 +114,61 @@ fn seed_with_a_restored_file_takes_no_groups_until_the_registry_is_recovered() {
     verify_clients(connect_fixed_members(&site));
     site.run_on_node(0, "recover-registry")
         .expect_failure(1, &["has a quorum"]);
+}
+
+#[test]
+fn held_rack_stays_drained_through_a_restart_and_a_rollout_until_undrain() {
+    let mut site = TestSite::start_with(
+        4,
+        |_| {},
+        |layout| {
+            (layout.nodes[..2].iter_mut())
+                .for_each(|node| node.labels = [("rack".into(), "r12".into())].into());
+        },
+    );
+    let clients = site.connect_clients(CLIENT_COUNT);
+    site.run_as_admin("drain --select rack=r12 --hold --reason CHG-1")
+        .expect_success();
+    let is_held = |site: &TestSite, index| {
+        (site.get_status(index))
+            .is_ok_and(|it| it.state == NodeState::Drained && it.hold.as_deref() == Some("CHG-1"))
+    };
+    site.nodes[0].restart().unwrap();
+    wait_until("node 1 has drained again", || is_held(&site, 0));
+    site.run_rollout("true", "");
+    wait_until("both nodes are drained", || {
+        is_held(&site, 0) && is_held(&site, 1)
+    });
+    assert_eq!(
+        site.count_connections(2) + site.count_connections(3),
+        CLIENT_COUNT as u64
+    );
+    site.run_as_admin("undrain --select rack=r12")
+        .expect_success();
+    site.restart_node(0).unwrap();
+    assert_eq!(site.get_status(0).unwrap().hold, None);
+    verify_clients(clients);
+}
+
+#[test]
+fn check_fails_without_room_for_a_drain_a_router_or_a_quorum() {
+    let mut site = TestSite::start(2);
+    wait_for_voters(&site, 0, 3);
+    let check = |site: &TestSite| site.run_on_node(0, "status --site --check");
+    wait_until("the check passes", || check(&site).exit_code == Some(0));
+    site.cordon(1).unwrap();
+    wait_until("node 1 has no target", || {
+        check(&site).stderr.contains("node 1 could not be drained")
+    });
+    site.routers[0].kill().unwrap();
+    site.nodes[1].kill().unwrap();
+    wait_until("the check names all three problems", || {
+        let problems = [
+            "node 2 is silent",
+            "no router is live",
+            "the registry has no quorum",
+        ];
+        let outcome = check(&site);
+        outcome.exit_code == Some(1) && problems.iter().all(|it| outcome.stderr.contains(it))
+    });
 }

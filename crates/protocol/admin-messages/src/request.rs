@@ -39,6 +39,10 @@ pub enum Request {
     },
     /// Replaces a registry without a quorum, and returns the status once the new one has a leader.
     RecoverRegistry,
+    /// Makes the node's later processes drain, until `Undrain`. Returns the status once the registry has that.
+    SetHold {
+        reason: String,
+    },
     ListConnections {
         limit: usize,
     },

@@ -100,6 +100,9 @@ pub struct NodeStatus {
     /// The `labels` of its configuration file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
+    /// The reason of an operator's hold, which keeps the node drained through restarts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold: Option<String>,
     /// Its view of the site's registry. Release 0.1.1 has none.
     #[serde(default)]
     pub registry: Option<RegistryStatus>,

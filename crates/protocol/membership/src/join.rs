@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use quic_handoff_routing::{MemberState, Role};
 
-use super::{JoinStatus, Membership, Peer};
+use super::{JoinStatus, Membership, Peer, TICK};
 
 /// How many ticks a joining member waits for a member list.
 const JOIN_TIMEOUT_TICKS: u64 = 5;
@@ -22,6 +22,9 @@ const CONTACTS_PER_TICK: usize = 4;
 const CONTACT_LIFETIME_TICKS: u64 = 36_000;
 /// The ticks between two searches for a change of the [`KnownMembers`], unless the state changes.
 const KNOWN_MEMBERS_INTERVAL_TICKS: u64 = 10;
+
+/// With fewer other nodes on record, a seed starts alone at once.
+const MIN_AWAITED_NODE_COUNT: usize = 2;
 
 /// What a node's next process needs in order to find the site after its seeds have left.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -98,10 +101,13 @@ impl Membership {
 
     /// A seed that restarts may know no other member, so the others keep contacting it.
     pub(super) fn contact_seeds(&mut self) {
-        if self.tick_count == SEED_WARNING_TICKS && !self.seeds.is_empty() && self.peers.is_empty()
-        {
+        let expects_answer = !self.seeds.is_empty() || self.join_status == JoinStatus::Joining;
+        if self.tick_count == SEED_WARNING_TICKS && expects_answer && self.peers.is_empty() {
             let effect = match self.join.may_start_alone {
-                true => "",
+                true if self.may_start_alone() => "",
+                true => {
+                    ". This node takes no clients until then, or for site.eviction_timeout; if the other nodes are off, run `quic-handoff declare-dead --force` for each"
+                }
                 false => {
                     ". This node takes no clients until then; to start a new site with it, add its own address to site.seeds"
                 }
@@ -144,6 +150,16 @@ impl Membership {
         }
     }
 
+    /// A seed that remembers several other nodes and hears none is more likely cut off than the last survivor.
+    fn may_start_alone(&self) -> bool {
+        let timeout = self.registry.advertisement().get_eviction_timeout();
+        let has_waited = timeout.is_none_or(|it| TICK * self.tick_count as u32 >= it);
+        self.join.may_start_alone
+            && (self.local.role == Role::Router
+                || has_waited
+                || self.count_silent_nodes() < MIN_AWAITED_NODE_COUNT)
+    }
+
     pub(super) fn advance_join(&mut self) {
         if self.join_status != JoinStatus::Joining || self.deaths.is_reporter {
             return;
@@ -153,7 +169,7 @@ impl Membership {
         let is_member = |peer: &Peer| {
             peer.is_heard() && (peer.has_joined() || Some(peer.info.role) != upgrade_peer)
         };
-        if !self.join.may_start_alone && !self.peers.values().any(is_member) {
+        if !self.may_start_alone() && !self.peers.values().any(is_member) {
             self.join.waiting_tick = self.tick_count;
             return;
         }

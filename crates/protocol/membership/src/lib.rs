@@ -29,7 +29,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use quic_handoff_registry::{
-    EvictionConfig, Lease, ProcessRecord, Registry, RegistryConfig, Storage, StorageWrite,
+    EvictionConfig, Lease, MAX_REASON_LENGTH, ProcessRecord, Registry, RegistryConfig, Storage,
+    StorageWrite,
 };
 use quic_handoff_routing::{
     GsoBatch, Incarnation, MemberState, MemberTable, Role, SiteKeyring, SiteReceiver, SiteSender,
@@ -77,6 +78,8 @@ pub struct HeartbeatCounters {
     pub sent_datagrams: u64,
     /// Bytes sent.
     pub sent_bytes: u64,
+    /// The messages of the registry among the sent records.
+    pub sent_registry_messages: u64,
     /// Datagrams received, rejected ones included.
     pub received_datagrams: u64,
     /// Bytes received.

@@ -161,8 +161,9 @@ impl Membership {
             .filter_map(|info| info.role.server_id())
             .filter(|_| self.local.role == Role::Router)
             .collect();
-        let disabled_processes = (peers.iter().filter(|peer| is_traffic_disabled(&peer.info)))
-            .map(|peer| peer.info.endpoint.incarnation);
+        let disabled_processes = (peers.iter().map(|peer| &peer.info).chain([&self.local]))
+            .filter(|info| is_traffic_disabled(info))
+            .map(|info| info.endpoint.incarnation);
         let mut table = MemberTable::new(nodes, self.select_routers())
             .without_key_routes_to(&nodes_with_other_keys)
             .with_handshake_weights(|server_id| weights[&Some(server_id)])

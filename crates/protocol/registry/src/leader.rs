@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use prost::Message as _;
 use quic_handoff_routing::{Endpoint, Incarnation};
-use quic_handoff_types::Instant;
 use quic_handoff_types::mutation::Mutation;
+use quic_handoff_types::{Instant, ServerId};
 
 use crate::lease::{compute_outage_delay, compute_silence_limit};
 use crate::message::{SyncRequest, SyncResponse};
 use crate::replica::Replica;
-use crate::state::State;
+use crate::state::{HoldValue, State};
 use crate::voters::VoterSelector;
 use crate::{Member, ProcessRecord, SiteView, TICK};
 
@@ -42,6 +42,8 @@ pub(crate) struct Leader {
     proven_deaths: BTreeSet<Incarnation>,
     /// The processes whose eviction is proposed. They get no lease.
     evictions: BTreeSet<Incarnation>,
+    /// The holds that nodes have asked for since the latest proposal.
+    holds: BTreeMap<ServerId, HoldValue>,
     voter_selector: VoterSelector,
 }
 
@@ -53,6 +55,7 @@ impl Leader {
             leases: BTreeMap::new(),
             proven_deaths: BTreeSet::new(),
             evictions: BTreeSet::new(),
+            holds: BTreeMap::new(),
             voter_selector: VoterSelector::default(),
         }
     }
@@ -85,6 +88,15 @@ impl Leader {
             };
         }
         (self.proven_deaths).extend(request.predecessors.iter().copied().map(Incarnation));
+
+        if let Some((hold, process)) = request
+            .hold
+            .as_ref()
+            .zip(state.processes().get(&requester.incarnation))
+            && !is_dead
+        {
+            self.holds.insert(process.server_id, hold.clone());
+        }
 
         let is_same_registry = request.registry_id == replica.registry_id.0;
         let start_version = if is_same_registry { request.version } else { 0 };
@@ -137,7 +149,11 @@ impl Leader {
         for (incarnation, _) in changes.iter().filter(|(_, process)| !process.is_dead) {
             self.leases.entry(*incarnation).or_default().request_tick = self.tick;
         }
-        let records: Vec<_> = changes.into_values().map(|it| it.to_record()).collect();
+        let records: Vec<_> = (std::mem::take(&mut self.holds).into_iter())
+            .filter(|(server_id, hold)| state.get_hold(*server_id) != *hold)
+            .map(|(server_id, hold)| hold.to_record(server_id))
+            .chain(changes.into_values().map(|it| it.to_record()))
+            .collect();
         replica.update_endpoints(members);
         (self.voter_selector).adjust_voters(self.tick as u64, replica, members);
         replica.propose_records(&records);

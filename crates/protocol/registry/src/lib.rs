@@ -34,6 +34,7 @@ use lease::LeaseTimer;
 use log_store::LogStore;
 use message::{Body, Envelope, Outbox, RaftMessage};
 use replica::Replica;
+use state::HoldValue;
 pub use state::ProcessRecord;
 use storage::{Processes, RestoredData, Writes};
 pub use storage::{Storage, StorageWrite};
@@ -42,6 +43,8 @@ pub use view::{Advertisement, Member, SiteView};
 const TICK: Duration = timing::HEARTBEAT_INTERVAL;
 /// A client's idle timeout is at least three probe timeouts, however short the configured one is.
 const IDLE_TIMEOUT_MARGIN: Duration = Duration::from_secs(10);
+/// The longest reason of a hold in bytes. A snapshot with one for each of 400 nodes fits in a message.
+pub const MAX_REASON_LENGTH: usize = 48;
 /// Bounds the rate of the writes that nothing waits for.
 const RECORDS_PER_STORAGE_TICK: u64 = 20;
 
@@ -104,6 +107,8 @@ pub struct Registry {
     follower: Follower,
     lease: LeaseTimer,
     founding: Founding,
+    /// The local node's hold, until its copy has it.
+    requested_hold: Option<HoldValue>,
     /// What the member's earlier process knew beyond its copy.
     restored_processes: Processes,
     restored_version: u64,
@@ -139,6 +144,7 @@ impl Registry {
             follower: Follower::default(),
             lease: LeaseTimer::new(now),
             founding: Founding::default(),
+            requested_hold: None,
             restored_processes: Processes::new(),
             restored_version: 0,
             unregistered_processes: Processes::new(),
@@ -251,6 +257,32 @@ impl Registry {
                     .replica
                     .as_ref()
                     .map_or(is_listed, |it| is_listed && it.is_voter()))
+    }
+
+    /// The reason of the local node's hold, if its copy has one.
+    pub fn get_hold(&self) -> Option<String> {
+        self.follower.copy.get_hold(self.role.server_id()?).reason
+    }
+
+    /// Asks the leader to store the local node's hold, or with `None` to end it, until its copy shows that.
+    pub fn request_hold(&mut self, reason: Option<String>) -> Result<(), String> {
+        if let Some(length) =
+            (reason.as_ref().map(String::len)).filter(|&it| it > MAX_REASON_LENGTH)
+        {
+            return Err(format!(
+                "the reason has {length} bytes, but the maximum is {MAX_REASON_LENGTH}"
+            ));
+        }
+        if self.requested_hold.is_some() || reason != self.get_hold() {
+            self.requested_hold = Some(HoldValue { reason });
+            self.follower.next_request_tick = 0;
+        }
+        Ok(())
+    }
+
+    /// Whether the latest [`request_hold`](Self::request_hold) is not committed yet.
+    pub fn is_hold_pending(&self) -> bool {
+        self.requested_hold.is_some()
     }
 
     /// The node's lease.

@@ -2,7 +2,7 @@
 
 use quic_handoff_routing::{Endpoint, Incarnation, decode_address, encode_address};
 
-use crate::state::Record;
+use crate::state::{HoldValue, Record};
 
 /// The messages to send, each with its recipient.
 pub(crate) type Outbox = Vec<(Endpoint, Body)>;
@@ -66,6 +66,9 @@ pub(crate) struct SyncRequest {
     /// Set by the member that passes the request on.
     #[prost(message, optional, tag = "8")]
     pub requester: Option<Contact>,
+    /// The hold that the requester's node must get.
+    #[prost(message, optional, tag = "9")]
+    pub hold: Option<HoldValue>,
 }
 
 /// One page of changes. The last one grants the lease.

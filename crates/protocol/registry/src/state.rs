@@ -21,6 +21,8 @@ pub(crate) enum Table {
     Processes = 0,
     /// One [`VoterList`].
     Voters = 1,
+    /// A [`HoldValue`] for each server ID.
+    Holds = 2,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -175,6 +177,24 @@ struct VoterList {
     addresses: BTreeMap<u64, Vec<u8>>,
 }
 
+/// An operator's order to keep a node out of service, or without a `reason` its end.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct HoldValue {
+    #[prost(string, optional, tag = "1")]
+    pub reason: Option<String>,
+}
+
+impl HoldValue {
+    pub(crate) fn to_record(&self, server_id: ServerId) -> Record {
+        Record::new(
+            Table::Holds,
+            server_id.0.into(),
+            self,
+            self.reason.is_none(),
+        )
+    }
+}
+
 pub(crate) type Voters = BTreeMap<u64, SocketAddr>;
 
 pub(crate) fn encode_voters(voters: &Voters) -> Record {
@@ -216,6 +236,12 @@ impl State {
 
     pub(crate) fn voters(&self) -> &Voters {
         &self.voters
+    }
+
+    pub(crate) fn get_hold(&self, server_id: ServerId) -> HoldValue {
+        let version = (self.versions).get(&(Table::Holds as u32, server_id.0.into()));
+        let record = version.and_then(|it| self.records.get(it));
+        (record.and_then(|it| HoldValue::decode(&*it.value).ok())).unwrap_or_default()
     }
 
     /// The number of machines that may hold connections.

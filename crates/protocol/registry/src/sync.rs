@@ -71,6 +71,7 @@ impl Registry {
             node_count: self.follower.copy.count_active_nodes() as u32,
             predecessors: predecessors.collect(),
             requester: None,
+            hold: self.requested_hold.clone(),
         };
         self.outbox.push((recipient, Body::SyncRequest(request)));
         self.follower.attempt_count += 1;
@@ -138,6 +139,14 @@ impl Registry {
         let is_registered = self.get_process(self.local.incarnation).is_some();
         self.lease.record_grant(now, lease_start, is_registered);
         self.founding.reset();
+        let hold = self.get_hold();
+        if self
+            .requested_hold
+            .take_if(|it| it.reason == hold)
+            .is_some()
+        {
+            self.writes.require_write();
+        }
         self.follower.next_request_tick = self.tick_count + self.compute_request_interval();
         Some(())
     }
@@ -193,6 +202,9 @@ impl Registry {
     }
 
     fn compute_request_interval(&self) -> u64 {
+        if self.requested_hold.is_some() && self.follower.attempt_count == 0 {
+            return 1;
+        }
         let timeout = self.advertisement.get_eviction_timeout();
         let ticks = count_ticks(compute_renewal_interval(timeout)) as u64;
         match self.role {

@@ -183,6 +183,11 @@ impl Client {
         )
     }
 
+    /// Keeps the node's later processes drained, until [`Self::undrain`].
+    pub fn set_hold(&mut self, reason: String) -> Result<NodeStatus, Error> {
+        call!(self, Request::SetHold { reason }, Status).map(|status| *status)
+    }
+
     /// Replaces a registry that has lost its quorum with one whose first voter is this node.
     pub fn recover_registry(&mut self) -> Result<NodeStatus, Error> {
         call!(self, Request::RecoverRegistry, Status).map(|status| *status)

@@ -175,6 +175,7 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                         | Request::Cordon
                         | Request::DeclareDead { .. }
                         | Request::RecoverRegistry
+                        | Request::SetHold { .. }
                         | Request::ReloadConfig
                 ) {
                     tracing::info!(?request, "received an admin request");

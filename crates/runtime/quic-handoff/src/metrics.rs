@@ -395,6 +395,21 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
             "Nodes that are silent, and neither drained nor proven dead",
             membership.count_silent_nodes() as u64,
         ),
+        Metric::new(
+            "silent_routers",
+            "Routers that have fallen silent within the last hour without announcing a stop",
+            membership.list_silent_routers().count() as u64,
+        ),
+        Metric::new(
+            "registry_has_quorum",
+            "Whether the registry's leader has answered this node within the last 2 s",
+            u64::from(
+                membership
+                    .registry()
+                    .get_leader(quic_handoff_io::read_clock())
+                    .is_some(),
+            ),
+        ),
         Metric::with_label(
             "certificate_expiry_timestamp_seconds",
             "When the certificate expires",

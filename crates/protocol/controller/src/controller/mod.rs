@@ -1,6 +1,7 @@
 //! Passes each input to the part that it concerns, and runs the parts in order.
 
 mod handover;
+mod hold;
 #[cfg(test)]
 mod tests;
 
@@ -60,6 +61,7 @@ pub struct Controller {
     arrival_mover: UnconfirmedArrivalMover,
     handover: Option<handover::Handover>,
     interim_state: Option<handover::InterimState>,
+    hold_state: hold::HoldState,
     /// What the workers have last been told to accept.
     acceptance: Acceptance,
     groups: Option<GroupSite>,
@@ -92,6 +94,7 @@ impl Controller {
             arrival_mover: Default::default(),
             handover: None,
             interim_state: None,
+            hold_state: Default::default(),
             acceptance: Acceptance::Nothing,
         };
         controller.configure_registry(RegistryConfig {

@@ -119,6 +119,8 @@ impl Membership {
             config,
         );
         self.local.registry = Some(self.registry.advertisement());
+        self.merge_registered_processes(self.start_time);
+        self.resolve_unheard_processes(self.start_time);
     }
 
     /// The member's part of the registry.
@@ -218,6 +220,7 @@ impl Membership {
                 {
                     continue;
                 }
+                self.counters.sent_registry_messages += 1;
                 let message = Message {
                     registry_message: Some(bytes),
                     ..Message::default()

@@ -63,3 +63,16 @@ fn only_a_seed_and_the_last_node_start_alone() {
         assert_eq!(site.members[index].join_status(), expected);
     }
 }
+
+#[test]
+fn seed_that_remembers_several_nodes_starts_alone_only_after_the_eviction_timeout() {
+    let mut site = crate::registry::start_site(3, 0);
+    site.set_eviction_timeout(20 * SECOND);
+    site.run_for(SECOND);
+    site.partition(&[0]);
+    site.start_member(0, Role::Node(ServerId(0)));
+    let delay = site.run_until(21 * SECOND, |site| {
+        site.members[0].join_status() == JoinStatus::Joined
+    });
+    assert!(delay > 19 * SECOND, "{delay:?}");
+}

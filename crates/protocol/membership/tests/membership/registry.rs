@@ -1,6 +1,6 @@
 //! The registry's voters: their choice, their replacement, their disks, and the loss of their quorum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quic_handoff_membership::Storage;
@@ -224,4 +224,103 @@ fn member_whose_link_to_the_leader_is_cut_stays_current() {
     site.run_while_asserting(10 * SECOND, |site| {
         find_leader(site, other).is_some() && find_leader(site, 8).is_some()
     });
+}
+
+#[test]
+fn hold_outlasts_the_disk_of_its_node_until_it_is_ended() {
+    let mut site = start_site(3, 0);
+    for reason in [Some("CHG-1".to_owned()), None] {
+        site.members[2]
+            .registry_mut()
+            .request_hold(reason.clone())
+            .unwrap();
+        site.run_until(SECOND / 2, |site| {
+            !site.members[2].registry().is_hold_pending()
+        });
+        site.disks.remove(&2);
+        restart_node(&mut site, 2);
+        site.run_until(4 * SECOND, has_converged);
+        assert_eq!(site.members[2].registry().get_hold(), reason);
+        assert_eq!(site.members[1].registry().get_hold(), None);
+    }
+}
+
+/// Runs `site` for a second, and returns the sum, the median and the maximum of the members' registry messages.
+fn measure_registry_traffic(
+    site: &mut VirtualSite,
+    mut run_step: impl FnMut(&mut VirtualSite),
+) -> [u64; 3] {
+    let read_counters = |site: &VirtualSite| {
+        let members = site.members.iter();
+        BTreeMap::from_iter(members.map(|it| {
+            (
+                it.local().endpoint.incarnation,
+                it.counters().sent_registry_messages,
+            )
+        }))
+    };
+    let initial = read_counters(site);
+    for _ in 0..1_000 {
+        run_step(site);
+        site.run_step();
+    }
+    let counts = read_counters(site)
+        .into_iter()
+        .map(|(id, count)| count - initial.get(&id).unwrap_or(&0));
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_unstable();
+    [
+        counts.iter().sum(),
+        counts[counts.len() / 2],
+        counts[counts.len() - 1],
+    ]
+}
+
+#[test]
+#[ignore = "needs a release build to be quick"]
+fn registry_of_400_nodes_sends_little_during_their_start_a_rollout_and_an_outage() {
+    const MEMBER_COUNT: usize = 480;
+    let mut site = start_site(1, 0);
+    site.seed_count = 8;
+    let mut step_count = 0;
+    let mut run_phase = |site: &mut VirtualSite, name: &str, second_count: usize| {
+        for second in 0..second_count {
+            let [total, median, maximum] = measure_registry_traffic(site, |site| {
+                let index = site.members.len();
+                step_count += 1;
+                if index < MEMBER_COUNT && step_count % 8 == 0 {
+                    let role = if index % 6 == 5 {
+                        Role::Router
+                    } else {
+                        Role::Node(ServerId(index as u16))
+                    };
+                    site.start_member(index, role);
+                }
+            });
+            println!(
+                "{name}, second {second}: {total} messages, median {median}, maximum {maximum}"
+            );
+            assert!(total < 20 * MEMBER_COUNT as u64 && median <= 20);
+        }
+    };
+    run_phase(&mut site, "start", 7);
+    site.run_until(SECOND, has_converged);
+    let is_node = |index: &usize| index % 6 != 5;
+    let voters = list_voters(&site, 0);
+    let others = (8..MEMBER_COUNT)
+        .filter(is_node)
+        .filter(|it| !voters.contains(it));
+    let wave = Vec::from_iter(voters.iter().copied().chain(others).take(40));
+    (wave.iter()).for_each(|&index| site.members[index].set_state(MemberState::Drained));
+    run_phase(&mut site, "drain", 1);
+    wave.iter()
+        .for_each(|&index| _ = restart_node(&mut site, index));
+    run_phase(&mut site, "restart", 3);
+    site.run_until(SECOND, has_converged);
+    site.stopped
+        .extend(list_voters(&site, 0).into_iter().take(3));
+    run_phase(&mut site, "no quorum", 4);
+    site.stopped.clear();
+    run_phase(&mut site, "recovery", 3);
+    site.run_until(3 * SECOND, has_converged);
 }

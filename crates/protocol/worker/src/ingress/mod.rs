@@ -20,6 +20,7 @@ use crate::admission::Admission;
 use crate::connections::Core;
 use crate::forwarding::route_packet;
 use crate::output::Output;
+use crate::packet::PacketOrigin;
 use crate::packet::{HeldPacket, Packet};
 
 /// The parts of a worker that a client datagram can reach, for the length of one call.
@@ -127,9 +128,10 @@ impl<A: Application> Ingress<'_, A> {
                     self.hold_for_search(now, key, search, &packet);
                 }
             }
-            Action::LookUp(key) => {
-                self.hold_for_search(now, key, self.plan_search(id, &packet), &packet);
-            }
+            Action::LookUp(key) => match core.find_substitute(key, origin) {
+                Some(worker) => core.forward_packet(now, worker, Route::Direct, packet),
+                None => self.hold_for_search(now, key, self.plan_search(id, &packet), &packet),
+            },
             Action::Discard => core.counters.invalid_packets += 1,
         }
     }
@@ -179,6 +181,22 @@ impl<A: Application> Core<A> {
             let issuer = self.egress.members().deaths().find_issuer_of_ended(id)?;
             local.keyring().compute_reset_token(issuer, id)
         })
+    }
+
+    /// The worker that holds a balancer's packet for `key` in place of this one, if this node takes no
+    /// traffic. It exits, with what it holds, when the paused process with its server ID returns.
+    fn find_substitute(&self, key: ConnectionKey, origin: PacketOrigin) -> Option<WorkerId> {
+        let members = self.egress.members();
+        let is_disabled = members.is_traffic_disabled(members.get_node(self.id.server_id)?);
+        if !is_disabled || origin != PacketOrigin::Balancer {
+            return None;
+        }
+        let others = (members.nodes().iter())
+            .filter(|it| it.server_id != self.id.server_id && it.state == MemberState::Serving);
+        let index = key.to_bits().checked_rem(others.clone().count() as u64)?;
+        let node = others.clone().nth(index as usize)?;
+        let index = (key.to_bits() % u64::from(node.endpoint.worker_count)) as usize;
+        node.workers().nth(index)
     }
 
     /// The worker that issued `id`, if that is another one, and is live, and neither drained nor withheld.

@@ -46,6 +46,15 @@ fn count_frames_after_pause(is_sent_to_duplicate: bool) -> usize {
         &mut packet,
         network,
     );
+    duplicate.run_for(STEP);
+    for (channel, _, mut datagram) in duplicate.network.site_datagrams.drain(..) {
+        (peer.worker).handle_site_datagram(
+            peer.network.now,
+            channel,
+            &mut datagram,
+            &mut peer.network,
+        );
+    }
     exchange_messages(&mut duplicate, &mut peer, Duration::from_secs(7));
 
     // The duplicate exits as soon as it hears node 1.
@@ -69,8 +78,7 @@ fn owner_that_replaces_its_duplicate_in_the_member_table_gets_the_newest_packet(
 }
 
 #[test]
-#[should_panic(expected = "the client's packet was lost with the duplicate")]
-fn known_issue_packet_that_a_balancer_gives_to_a_duplicate_is_lost() {
+fn packet_that_a_balancer_gives_to_a_duplicate_reaches_the_owner() {
     let frame_count = count_frames_after_pause(true);
     assert!(
         frame_count == 1,

@@ -184,6 +184,9 @@ impl ControlThread {
                 (files.registry).confirm_writes(self.controller.registry_mut());
             }
             (self.fence_runner).poll(now, &mut self.controller, &self.shared);
+            if !self.shared.lock_process().is_taking_over && self.controller.apply_hold(now) {
+                self.shared.lock_process().hold_count += 1;
+            }
             self.controller.handle_timeout(now);
             self.save_state(false);
             self.publish_state();

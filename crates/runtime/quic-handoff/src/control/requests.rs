@@ -34,6 +34,7 @@ enum Condition {
     DrainFinished,
     StateApplied(NodeState),
     RegistryQuorum,
+    HoldStored,
 }
 
 impl PendingRequest {
@@ -81,8 +82,19 @@ impl ControlThread {
                 Condition::DrainFinished,
                 MAX_WAIT.min(Duration::from_millis(timeout_ms)),
             )),
+            Request::SetHold { reason } => {
+                (controller.set_hold(Some(reason))).map(|()| (Condition::HoldStored, MAX_WAIT))
+            }
+            // An upgrade in place lifts a cordon only for its own duration.
+            Request::Undrain
+                if self.reservation.is_some() || self.shared.lock_process().is_taking_over =>
+            {
+                (controller.undrain(now))
+                    .map(|()| (Condition::StateApplied(NodeState::Serving), MAX_WAIT))
+            }
             Request::Undrain => controller
                 .undrain(now)
+                .and_then(|()| controller.set_hold(None))
                 .map(|()| (Condition::StateApplied(NodeState::Serving), MAX_WAIT)),
             Request::Cordon => controller
                 .cordon(now)
@@ -164,6 +176,14 @@ impl ControlThread {
             Condition::DrainFinished => {
                 self.poll_progress(now, |phase| is_overdue || phase.is_finished())
             }
+            Condition::HoldStored | Condition::StateApplied(NodeState::Serving)
+                if self.controller.membership().registry().is_hold_pending() =>
+            {
+                fail_if_overdue(
+                    "the registry has no quorum, and has not stored the change of the node's hold",
+                )
+            }
+            Condition::HoldStored => Some(self.get_status(now)),
             Condition::StateApplied(expected) => match self.controller.get_state() {
                 state if state != *expected => Some(Response::Error(format!(
                     "another request has changed the node's state to {state}"
@@ -238,6 +258,7 @@ impl ControlThread {
             process: Some(process),
             counters: metrics.list_counters(),
             data_path: self.describe_data_path(),
+            hold: registry.get_hold(),
             registry: Some(RegistryStatus {
                 leader: registry.get_leader(now),
                 voters: registry.iter_voters().collect(),
