@@ -133,7 +133,7 @@ impl Registry {
             self.apply_copy_change();
         }
         if result == PageResult::Incomplete {
-            self.send_request(now, sender);
+            self.send_request(now, leader);
             return Some(());
         }
         let is_registered = self.get_process(self.local.incarnation).is_some();
