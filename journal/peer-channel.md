@@ -56,3 +56,7 @@ A lookup asked every node 5 ms after its first query, whatever the round trip. I
 and the registry's repetitions find the owner. Registrations that are due together share their messages, where 256 keys made about 190 messages at 400 nodes.
 
 The first message to a connection still asks every node: a connection that has never moved is registered nowhere, and its key names no node.
+
+With groups, each node linked to every other: 79,800 links at 400 nodes. It now links to 16 neighbors on each side, so that small sites keep their keys through a partition, and a join has a third node to go through.
+A worker that lacks another link reports its status at once, and the controller dials. 60 simulated nodes that start together end with 38 keys each. Without a wait of 300 ms they had 48, because each member table of
+the start had other neighbors. Joins that spread over all nodes still make a full mesh in the end.

@@ -84,6 +84,7 @@ impl NodeProcess {
             counters,
             ingress,
             statistics,
+            transfers,
             ..
         } in self.list_statuses()
         {
@@ -93,6 +94,7 @@ impl NodeProcess {
             totals.invalid_packet_count += counters.invalid_packets;
             totals.forwarded_packet_count += counters.forwarded_packets;
             totals.deferred_count += statistics.deferred_count;
+            totals.link_count += transfers.table_sizes.links;
             totals.lookup_count += ingress.lookups.lookup_count;
             if counters.closes.panic > 0 {
                 let description =

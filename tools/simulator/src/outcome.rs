@@ -55,6 +55,8 @@ pub struct Totals {
     pub lookup_count: u64,
     /// Idle connections that arrived without a packet to their clients.
     pub deferred_count: u64,
+    /// The link keys that the workers held at their end.
+    pub link_count: usize,
     /// Connections that standbys took over.
     pub takeover_count: u64,
     /// The most times that nodes forwarded one packet.

@@ -1,5 +1,5 @@
-//! What a node needs for groups besides its workers: a peer link to every node, on which a
-//! connection can move to its group at once, and a view of the nodes that use groups.
+//! What a node needs for groups besides its workers: peer links, on which a
+//! connection can move to its group, and a view of the nodes that use groups.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -17,6 +17,9 @@ use crate::links::{DialState, Hello, Link};
 use crate::site_view::SiteView;
 use crate::workers::Workers;
 
+/// A node links in advance to this many on each side of it, in the order of their server IDs. It dials any
+/// other when a worker first needs it. A link that exists still works when the two nodes are cut off.
+const NEIGHBOR_COUNT: usize = 16;
 /// Of two nodes, the one with the higher server ID dials only after this time without a link.
 const SECOND_DIAL_DELAY: Duration = Duration::from_millis(300);
 /// The time between checks for missing links, while membership does not change.
@@ -157,10 +160,11 @@ impl GroupSite {
         {
             let dialled_at = self.requested_dials.get(&peer).map(|dial| dial.0);
             if (self.peers.get(&peer))
-                .is_some_and(|it| requested_at > it.linked_at + KEY_DELIVERY_TIME)
+                .is_none_or(|it| requested_at > it.linked_at + KEY_DELIVERY_TIME)
                 && dialled_at.is_none_or(|it| requested_at >= it + MIN_REQUESTED_DIAL_INTERVAL)
                 && let Some(&node) = view.membership.table().get_node(peer)
                 && node.is_reachable
+                && Some(peer) != view.membership.local().role.server_id()
                 && view.links.get_dial_state(now, peer, &node.endpoint) != Some(&DialState::Pending)
             {
                 let dial = (now, Some(workers.list_dependencies()));
@@ -170,7 +174,7 @@ impl GroupSite {
         }
     }
 
-    /// Dials the nodes without a link, and returns the commands for every worker.
+    /// Dials the nodes that need a link, and returns the commands for every worker.
     pub(crate) fn poll(
         &mut self,
         now: Instant,
@@ -178,6 +182,7 @@ impl GroupSite {
         workers: &Workers,
         has_new_table: bool,
     ) -> Vec<Command> {
+        self.dial_requested_peers(now, view, workers);
         let lease = view.membership.registry().get_lease();
         if now < self.check_at
             && !has_new_table
@@ -188,17 +193,17 @@ impl GroupSite {
             return Vec::new();
         }
         (self.check_at, self.keeps_registration) = (now + CHECK_INTERVAL, view.keeps_registration);
-        self.dial_peers(now, view);
-        self.dial_requested_peers(now, view, workers);
+        let is_registered = (workers.statuses()).any(|status| status.groups.can_hold_groups);
+        // Only a node's hello tells which seeds are its own.
+        let needs_all_links = !is_registered
+            && (self.published.as_ref()).is_some_and(|it| !it.absent_seeds.is_empty());
+        self.dial_peers(now, view, needs_all_links);
         if now >= self.registry_check_at {
             self.registry_check_at = now + REGISTRY_CHECK_INTERVAL;
             view.membership.request_silent_nodes();
         }
         let mut commands = Vec::new();
         let mut site = self.describe_site(now, view);
-        let is_registered = workers
-            .statuses()
-            .any(|status| status.groups.can_hold_groups);
         self.known_nodes.update(&mut site, is_registered);
         // A table can also differ by a proof of death.
         if has_new_table || self.published.as_ref() != Some(&site) {
@@ -213,10 +218,14 @@ impl GroupSite {
         commands
     }
 
-    fn dial_peers(&mut self, now: Instant, view: &mut SiteView) {
+    fn dial_peers(&mut self, now: Instant, view: &mut SiteView, needs_all_links: bool) {
         let local_id = view.membership.local().role.server_id();
         let mut unlinked_times = BTreeMap::new();
-        for node in view.membership.table().nodes() {
+        let nodes = view.membership.table().nodes();
+        let local_index = nodes.partition_point(|node| Some(node.server_id) < local_id);
+        // Release 0.1.1 says only in its hello whether it uses groups.
+        let needs_all_links = needs_all_links || view.membership.has_legacy_node();
+        for (index, node) in nodes.iter().enumerate() {
             let (peer, endpoint) = (node.server_id, node.endpoint);
             if let Some(known) = self.peers.get_mut(&peer)
                 && now >= known.redial_at
@@ -227,12 +236,21 @@ impl GroupSite {
                 view.links.dial(peer, endpoint);
                 continue;
             }
-            if Some(peer) == local_id || view.links.has_key(peer, endpoint.incarnation) {
+            let distance = index.abs_diff(local_index);
+            let is_needed =
+                needs_all_links || distance.min(nodes.len() - distance) <= NEIGHBOR_COUNT;
+            if !is_needed
+                || Some(peer) == local_id
+                || view.links.has_key(peer, endpoint.incarnation)
+            {
                 continue;
             }
             let unlinked_time = self.unlinked_times.get(&peer).copied().unwrap_or(now);
             unlinked_times.insert(peer, unlinked_time);
-            if (Some(peer) > local_id || now >= unlinked_time + SECOND_DIAL_DELAY)
+            // While a large site starts, a node has other neighbors in each member table.
+            let is_site_large = !needs_all_links && nodes.len() > 2 * NEIGHBOR_COUNT + 1;
+            let delay_count = u32::from(is_site_large) + u32::from(Some(peer) < local_id);
+            if now >= unlinked_time + SECOND_DIAL_DELAY * delay_count
                 && node.is_reachable
                 && view.links.get_dial_state(now, peer, &endpoint).is_none()
             {

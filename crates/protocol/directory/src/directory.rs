@@ -8,6 +8,7 @@ use crate::lane::{LANE_COUNT, Lane};
 use crate::lookups::Lookups;
 use crate::message::{Envelope, LaneMessage, Message};
 use crate::registration::Registration;
+use crate::repetition::RetryLimits;
 use crate::{GroupId, Holder, HolderState, NameHash, Process, Resolution, Site};
 
 /// The first bytes of the directory's peer messages.
@@ -24,6 +25,8 @@ const UNKNOWN_PROCESS: Process = Process {
 /// Call [`poll`](Self::poll) after any other method that takes `&mut self`, and at
 /// [`next_timeout`](Self::next_timeout).
 pub struct Directory {
+    /// The pace of its retransmissions.
+    pub retry_limits: RetryLimits,
     local: Holder,
     random: Random,
     worker_count: u8,
@@ -50,6 +53,7 @@ impl Directory {
     /// nothing until it gets a [`Site`].
     pub fn new(local: Holder, worker_count: u8, random: Random) -> Self {
         Self {
+            retry_limits: RetryLimits::default(),
             local,
             random,
             worker_count,
@@ -221,7 +225,9 @@ impl Directory {
                 if index >= self.lane_count {
                     (lane.due_at, lane.outbox) = (Instant::NEVER, Vec::new());
                 }
-                let messages = lane.poll(now, &mut self.random).into_iter();
+                let messages = lane
+                    .poll(now, &mut self.retry_limits, &mut self.random)
+                    .into_iter();
                 self.outbox.extend(messages.map(|(receiver, message)| {
                     (
                         receiver,
@@ -347,7 +353,12 @@ impl Directory {
         for process in members.filter(is_dead).collect::<Vec<_>>() {
             registration.process_registry.record_death(process);
         }
-        self.registration_due_at = registration.poll(now, &mut self.random, &mut self.outbox);
+        self.registration_due_at = registration.poll(
+            now,
+            &mut self.retry_limits,
+            &mut self.random,
+            &mut self.outbox,
+        );
         self.apply_members(now);
     }
 

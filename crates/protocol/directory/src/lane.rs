@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_peer::Backoff;
+use quic_handoff_peer::RetryTimer;
 use quic_handoff_types::{Instant, Random};
 
 use crate::identifiers::SHARD_COUNT;
 use crate::machine::{Ballot, GroupRegistry, Location, Outbox, RegistryMessage};
-use crate::repetition::{MAX_BURST_LENGTH, select_burst, start_backoff};
+use crate::repetition::{MAX_BURST_LENGTH, RetryLimits, select_burst};
 use crate::{Holder, HolderState, NameHash, Process, Resolution};
 
 /// A name has a leader in each lane, and a creation needs the grants of two.
@@ -27,8 +27,8 @@ struct Shard {
     leader: Option<Process>,
     next_recovery_at: Instant,
     /// The ballot and the round that were last polled, and when to repeat that.
-    polls: Option<((Ballot, u32), Backoff)>,
-    report: Option<Backoff>,
+    polls: Option<((Ballot, u32), RetryTimer)>,
+    report: Option<RetryTimer>,
 }
 
 pub(crate) struct Lane {
@@ -142,16 +142,17 @@ impl Lane {
     }
 
     /// Does the work that is due, and returns the messages to send.
-    pub fn poll(&mut self, now: Instant, random: &mut Random) -> Outbox {
+    pub fn poll(&mut self, now: Instant, limits: &mut RetryLimits, random: &mut Random) -> Outbox {
         if self.due_at <= now {
             self.due_at = Instant::NEVER;
-            (0..self.shards.len() as u8).for_each(|shard| self.poll_shard(now, shard, random));
+            (0..self.shards.len() as u8)
+                .for_each(|shard| self.poll_shard(now, limits, shard, random));
         }
         for (_, message) in &self.outbox {
             if let RegistryMessage::Report { shard, .. } = *message
                 && let Some(state) = self.shards.get_mut(usize::from(shard))
             {
-                let repeat = state.report.get_or_insert(start_backoff(now));
+                let repeat = state.report.get_or_insert(limits.start_timer(now));
                 self.due_at = self.due_at.min(repeat.due_at);
             }
         }
@@ -192,7 +193,13 @@ impl Lane {
         !is_outdated
     }
 
-    fn poll_shard(&mut self, now: Instant, shard: u8, random: &mut Random) {
+    fn poll_shard(
+        &mut self,
+        now: Instant,
+        limits: &mut RetryLimits,
+        shard: u8,
+        random: &mut Random,
+    ) {
         let mut state = self.shards[usize::from(shard)];
         let mut due_at = Instant::NEVER;
         let needs_recovery = match self.group_registry.get_recovery(shard) {
@@ -211,10 +218,10 @@ impl Lane {
             .filter(|_| !polls.is_empty())
             .map(|(ballot, round, _)| {
                 let known = state.polls.filter(|polls| polls.0 == (ballot, round));
-                let mut repeat = known.map_or(start_backoff(now), |polls| polls.1);
-                if known.is_none() || repeat.poll(now) {
+                let mut repeat = known.map_or(limits.start_timer(now), |polls| polls.1);
+                if known.is_none() || limits.poll_timer(now, &mut repeat, polls.len()) {
                     if polls.len() > MAX_BURST_LENGTH {
-                        repeat = start_backoff(now);
+                        repeat = limits.start_timer(now);
                     }
                     select_burst(&mut polls, MAX_BURST_LENGTH, random);
                     self.outbox.append(&mut polls);
@@ -224,7 +231,8 @@ impl Lane {
             });
         state.report = (state.report).and_then(|mut repeat| {
             let report = self.group_registry.repeat_report(shard)?;
-            self.outbox.extend(repeat.poll(now).then_some(report));
+            self.outbox
+                .extend(limits.poll_timer(now, &mut repeat, 1).then_some(report));
             due_at = due_at.min(repeat.due_at);
             Some(repeat)
         });

@@ -23,4 +23,5 @@ pub use directory::{Directory, MESSAGE_PREFIX};
 pub use identifiers::{GroupId, Holder, NameHash, Process};
 pub use machine::{HolderState, Resolution};
 pub use message_queue::{Incoming, MessageAction, MessageQueue, Recipient};
+pub use repetition::RetryLimits;
 pub use site::{Site, SiteNode};

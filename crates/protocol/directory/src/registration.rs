@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quic_handoff_peer::Backoff;
+use quic_handoff_peer::RetryTimer;
 use quic_handoff_types::{Instant, Random, timing};
 use rand::seq::IndexedRandom;
 
 use crate::machine::ProcessRegistry;
 use crate::message::Message;
-use crate::repetition::{MAX_BURST_LENGTH, select_burst, start_backoff};
+use crate::repetition::{MAX_BURST_LENGTH, RetryLimits, select_burst};
 use crate::{Holder, Process, Site};
 
 /// How long a process waits before it bootstraps a site. Nodes contact a silent seed every 300 ms, so a
@@ -30,7 +30,7 @@ pub(crate) struct Registration {
     pub acknowledged_permits: Vec<u32>,
     /// The registry's version, its confirmations and the permit at the latest poll.
     sent_state: (u32, usize, u32),
-    repeat: Backoff,
+    repeat: RetryTimer,
     bootstrap_at: Instant,
     compare_at: Instant,
     warn_at: Instant,
@@ -45,7 +45,7 @@ impl Registration {
             permit: 0,
             acknowledged_permits: vec![0; worker_count.into()],
             sent_state: (0, 0, 0),
-            repeat: start_backoff(now),
+            repeat: RetryLimits::default().start_timer(now),
             bootstrap_at: Instant::NEVER,
             compare_at: now + COMPARISON_INTERVAL,
             warn_at: Instant::NEVER,
@@ -84,6 +84,7 @@ impl Registration {
     pub fn poll(
         &mut self,
         now: Instant,
+        limits: &mut RetryLimits,
         random: &mut Random,
         outbox: &mut Vec<(Holder, Message)>,
     ) -> Instant {
@@ -100,9 +101,9 @@ impl Registration {
         let is_new = std::mem::replace(&mut self.sent_state, state) != state
             && (messages.len() == 1 || self.repeat.attempt > 0);
         if is_new {
-            self.repeat = start_backoff(now);
+            self.repeat = limits.start_timer(now);
         }
-        if self.repeat.poll(now) || is_new {
+        if limits.poll_timer(now, &mut self.repeat, messages.len()) || is_new {
             select_burst(&mut messages, MAX_BURST_LENGTH, random);
             outbox.append(&mut messages);
         }

@@ -18,6 +18,7 @@ pub struct PeerChannel {
     /// How many workers of the node share its link.
     pub sending_worker_count: u8,
     links: Links,
+    has_new_request: bool,
     max_message_size: usize,
     paths: BTreeMap<ServerId, PeerPath>,
     /// It gets the samples of all nodes, and stands for those that have none.
@@ -35,6 +36,7 @@ impl PeerChannel {
             congestion_delay: Duration::ZERO,
             sending_worker_count: 1,
             links: Links::new(local, max_message_size),
+            has_new_request: false,
             max_message_size,
             paths: BTreeMap::new(),
             site_path: PeerPath::default(),
@@ -62,7 +64,13 @@ impl PeerChannel {
 
     /// Asks the controller to dial `server_id`. Repeat it for as long as [`Self::get_peer`] fails.
     pub fn request_link(&mut self, now: Instant, server_id: ServerId) {
-        self.links.request_times.insert(server_id, now);
+        self.has_new_request |= self.links.request_times.insert(server_id, now).is_none();
+    }
+
+    /// Whether a further link has been requested since the previous call.
+    #[inline]
+    pub fn take_new_link_request(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_request)
     }
 
     /// When a link to each node was last requested, or the node used a key that this worker lacks.
@@ -97,6 +105,7 @@ impl PeerChannel {
         if now >= self.next_sweep {
             self.next_sweep = now + ESTIMATE_PERIOD / 4;
             let is_recent = |path: &PeerPath| now - path.sampled_at < ESTIMATE_PERIOD;
+            (self.links.request_times).retain(|_, time| now - *time < ESTIMATE_PERIOD);
             self.paths.retain(|_, path| is_recent(path));
             for path in [&mut self.site_path, &mut self.router_path] {
                 *path = Some(*path).filter(is_recent).unwrap_or_default();

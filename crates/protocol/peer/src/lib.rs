@@ -12,7 +12,6 @@
 //! A protocol owns its timers and streams, so dropping one cancels it. Whatever a timeout sends is
 //! charged to the worker's recovery budget, by its [`Priority`].
 
-mod backoff;
 mod channel;
 mod compat;
 mod link;
@@ -23,7 +22,6 @@ mod retry;
 mod route;
 mod stream;
 
-pub use backoff::Backoff;
 pub use channel::PeerChannel;
 pub use compat::PROTOCOL_VERSION;
 pub use link::{Peer, SEAL_OVERHEAD};

@@ -81,6 +81,7 @@ impl Links {
         };
         self.links.insert(link_id, link);
         self.current.insert(server_id, link_id);
+        self.request_times.remove(&server_id);
     }
 
     /// Retires the link to `server_id`. Its key still serves the exchanges in progress until it expires.

@@ -194,7 +194,7 @@ impl WorkerThread {
                 });
             }
         }
-        if is_status_requested {
+        if self.worker.take_status_request() || is_status_requested {
             let status = Box::new(self.worker.get_status());
             let counts = status.counters.sent_by_purpose;
             let sample = simulation.traffic.get_sample(simulation.now);

@@ -87,6 +87,22 @@ fn joins_succeed_during_a_paced_drain_that_outlasts_their_timeout() {
     }
 }
 
+#[test]
+fn large_site_links_only_neighbors_and_the_nodes_that_joins_need() {
+    let mut scenario = Scenario::new(0, create_rooms_workload(), 60);
+    (scenario.node_count, scenario.is_concentrated) = (60, false);
+    let outcome = run_lossless(&scenario);
+    assert!(
+        outcome
+            .clients
+            .iter()
+            .all(|it| it.counters.failed_joins == 0)
+    );
+    // Each node has a link to itself and to 32 neighbors, and some to those of its first member tables.
+    let link_count = outcome.totals.link_count;
+    assert!((60 * 33 + 1..60 * 42).contains(&link_count), "{link_count}");
+}
+
 /// One room whose members stay. Above 32 members, its keys are copied and it travels in parts.
 fn create_large_room_workload(member_count: u32) -> Workload {
     let mut workload = create_rooms_workload();

@@ -89,6 +89,7 @@ impl Selection {
             };
             let previous_byte_count = selection.byte_count;
             if context.channel.get_peer(worker).is_none() {
+                context.channel.request_link(context.now, worker.server_id);
                 delay_request(context, queue, key, Refusal::NoTarget);
             } else if selection.take_unit(context, queue, key, usize::MAX)
                 && destination.replace(worker).is_some()

@@ -49,6 +49,7 @@ impl<A: Application> Groups<A> {
         now: Instant,
         protocols: &mut ProtocolStack<HeldPacket, F, R>,
     ) {
+        self.directory.retry_limits.timeout = protocols.channel.get_site_retry_timeout();
         for _ in 0..MAX_ACTION_COUNT {
             match core
                 .requests

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use quic_handoff_application::{Application, JoinError, Notice};
 use quic_handoff_directory::{GroupId, NameHash, Recipient, Resolution};
-use quic_handoff_peer::Backoff;
+use quic_handoff_peer::RetryTimer;
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
 use rustc_hash::FxHashMap;
@@ -28,8 +28,6 @@ const PRIORITY_DELAY: Duration = Duration::from_secs(1);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least wait before a join goes through a third node.
 const MIN_RELAY_DELAY: Duration = Duration::from_millis(100);
-const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// [`Group::join`](quic_handoff_application::Group::join) often visits every member. After this many
 /// possible visits, about 2 ms, the worker serves its packets.
 const MAX_VISITED_MEMBER_COUNT: usize = 4_096;
@@ -42,7 +40,7 @@ pub(crate) struct Join {
     /// From when it may move to a third node.
     pub(super) relay_at: Instant,
     hash: NameHash,
-    retry: Backoff,
+    retry: RetryTimer,
     /// The worker that the directory last named.
     pub(super) holder: Option<WorkerId>,
 }
@@ -102,7 +100,7 @@ impl<A: Application> Groups<A> {
             name,
             deadline: now + timeout,
             relay_at: compute_relay_time(now, timeout),
-            retry: Backoff::start(now, FIRST_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
+            retry: self.directory.retry_limits.start_timer(now),
             holder: None,
         };
         self.joins.by_name.insert((join.hash, key));
@@ -212,7 +210,7 @@ impl<A: Application> Groups<A> {
             return;
         };
         self.joins.schedule.remove(&(join.retry.due_at, key));
-        join.retry.poll(now);
+        join.retry.advance(now);
         self.joins.schedule.insert((join.retry.due_at, key));
         if !is_running {
             return;

@@ -28,6 +28,7 @@ use self::joins::Joins;
 use self::lease::GroupLease;
 pub(crate) use self::suspension::{DetachedGroup, GroupAges};
 use crate::connections::{Core, Metadata, Phase, Request, Slot};
+use crate::egress::Recovery;
 
 /// Requests cause further requests. After this many generations the worker serves its packets.
 const MAX_REQUEST_GENERATIONS: usize = 8;
@@ -301,6 +302,7 @@ impl<A: Application> Groups<A> {
             return;
         }
         let (members, origin) = (self.members.clone(), core.id);
+        self.directory.retry_limits.is_denied = !core.egress.budget.has_token(Recovery::Lookup);
         self.directory.poll(
             now,
             |process| members.is_proven_dead(Incarnation(process.incarnation)),
@@ -310,6 +312,8 @@ impl<A: Application> Groups<A> {
                     .send_record(worker, Route::Direct, kind, message);
             },
         );
+        let count = std::mem::take(&mut self.directory.retry_limits.uncharged_count);
+        core.egress.budget.charge(Recovery::Lookup, count);
     }
 
     /// Carries out what connections have asked for in their callbacks.

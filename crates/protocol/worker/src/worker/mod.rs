@@ -153,6 +153,12 @@ impl<A: Application> Worker<A> {
         self.protocols.handoff.is_handoff_in_progress()
     }
 
+    /// Whether the controller should get a status now, without having asked for one: a link is missing.
+    #[inline]
+    pub fn take_status_request(&mut self) -> bool {
+        self.protocols.channel.take_new_link_request()
+    }
+
     /// The latest time for the next call of [`poll_handoffs`](Self::poll_handoffs).
     pub fn next_handoff_timeout(&self) -> Instant {
         (self.protocols.next_timeout()).min(self.pairs.replicator.next_timeout())

@@ -164,6 +164,7 @@ impl<A: Application> EventLoop<A> {
             } else {
                 deadline = deadline.min(batch_time);
             }
+            self.is_status_requested |= self.worker.take_status_request();
             if reads_input && std::mem::take(&mut self.is_status_requested) {
                 self.report_status(wake_time, is_flushed && self.resume_position.is_none());
             }
