@@ -12,7 +12,9 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::context::Context;
 use crate::group_driver::GroupDriver;
-use crate::saved_state::{restore_session, save_session, save_session_pages};
+use crate::saved_state::{
+    apply_session_changes, restore_session, save_session, save_session_changes, save_session_pages,
+};
 use crate::session::{Membership, SavedSession};
 use crate::tasks::{TaskSet, Tasks};
 use crate::{Result, Server, Session};
@@ -53,6 +55,7 @@ impl<S: Server> AsyncApplication<S> {
             waker: context.waker,
             dirty_keys: Default::default(),
             is_poll_requested: Default::default(),
+            has_standby: Default::default(),
         };
         Self {
             context: Rc::new(context),
@@ -152,7 +155,9 @@ impl<S: Server> Application for AsyncApplication<S> {
 
     fn activate(&mut self, state: &mut Self::State, connection: &mut dyn Connection) {
         self.advance(state, connection, |session, _| {
-            session.saved.borrow_mut().streams.mark_all_writable();
+            let mut saved = session.saved.borrow_mut();
+            saved.interrupt_handlers();
+            saved.streams.mark_all_writable();
         });
     }
 
@@ -178,7 +183,9 @@ impl<S: Server> Application for AsyncApplication<S> {
 
     /// The replies can no longer be sent, and must not hold back the remaining requests.
     fn handle_close(&mut self, state: &mut Self::State, connection: &mut dyn Connection) {
-        self.activate(state, connection);
+        self.advance(state, connection, |session, _| {
+            session.saved.borrow_mut().streams.mark_all_writable();
+        });
     }
 
     fn count_pending_input(&self, SessionState(session): &Self::State) -> usize {
@@ -197,6 +204,7 @@ impl<S: Server> Application for AsyncApplication<S> {
     fn remove(&mut self, _: ConnectionKey, SessionState(session): Self::State, removal: Removal) {
         session.is_removed.set(true);
         session.saved.take();
+        session.drop_uncommitted_tasks();
         session.needs_close_handler.set(removal != Removal::Moved);
         session.start_close_handler();
         self.context.request_poll();
@@ -224,9 +232,18 @@ impl<S: Server> Application for AsyncApplication<S> {
         }
     }
 
-    /// A standby could not continue a running handler.
-    fn supports_replication(&self) -> bool {
-        false
+    fn save_changes(&self, state: &mut Self::State, output: &mut Vec<u8>) -> bool {
+        save_session_changes(&state.0, output);
+        true
+    }
+
+    fn apply_changes(
+        &self,
+        state: &mut Self::State,
+        _version: u32,
+        bytes: &[u8],
+    ) -> Result<(), RestoreError> {
+        apply_session_changes(&state.0, bytes)
     }
 
     fn uses_groups(&self) -> bool {
@@ -253,6 +270,7 @@ impl<S: Server> Application for AsyncApplication<S> {
     ) {
         self.advance(state, connection, |session, _| match notice {
             Notice::JoinFailed(error) => session.fail_join(&error.to_string()),
+            Notice::Committed => session.handle_commit(),
             Notice::Left => session.update(|saved| {
                 if saved.membership == Membership::Member {
                     saved.membership = Membership::None;

@@ -17,6 +17,8 @@ pub(crate) struct Context<S> {
     /// The sessions that have changed while their connection was not accessible.
     pub(crate) dirty_keys: RefCell<Vec<ConnectionKey>>,
     pub(crate) is_poll_requested: Cell<bool>,
+    /// Whether the node replicates, as of the latest callback. It then must learn of each change.
+    pub(crate) has_standby: Cell<bool>,
 }
 
 impl<S> Context<S> {

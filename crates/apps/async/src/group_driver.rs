@@ -45,6 +45,8 @@ struct SavedGroup {
     next_store: Option<Duration>,
     /// When the group, which has no members, starts its last store.
     end_time: Option<Duration>,
+    /// Whether that store is running, so that a takeover must repeat it.
+    is_ending: bool,
 }
 
 impl<S: Server> GroupDriver<S> {
@@ -54,7 +56,10 @@ impl<S: Server> GroupDriver<S> {
 
     pub(crate) fn restore(context: Rc<Context<S>>, bytes: &[u8]) -> Result<Self, RestoreError> {
         // An `Option` would not tell a missing state from one that is encoded as nil.
-        let (saved, mut states): (_, Vec<S::Group>) = rmp_serde::from_slice(bytes)?;
+        let (mut saved, mut states): (SavedGroup, Vec<S::Group>) = rmp_serde::from_slice(bytes)?;
+        if std::mem::take(&mut saved.is_ending) && saved.member_keys.is_empty() {
+            saved.end_time.get_or_insert_default();
+        }
         Ok(Self::new(context, saved, states.pop()))
     }
 
@@ -111,7 +116,7 @@ impl<S: Server> GroupDriver<S> {
         }
         let saved = &mut self.saved;
         if saved.end_time.take_if(|time| *time <= age).is_some() {
-            (saved.next_tick, saved.next_store) = (None, None);
+            (saved.next_tick, saved.next_store, saved.is_ending) = (None, None, true);
         } else if saved.next_store.is_some_and(|time| time <= age) {
             saved.next_store = S::Group::STORE_INTERVAL.map(|interval| age + interval);
         } else {
@@ -137,7 +142,7 @@ impl<S: Server> GroupDriver<S> {
         let Some(result) = self.task_result.as_ref().and_then(|slot| slot.take()) else {
             return;
         };
-        self.task_result = None;
+        (self.task_result, self.saved.is_ending) = (None, false);
         let cause = match result {
             Ok(None) => return,
             Ok(state) => return *self.handle.state.borrow_mut() = state,
@@ -239,7 +244,15 @@ impl<S: Server> node::Group<SessionState<S>> for GroupDriver<S> {
         self.advance(members);
     }
 
-    fn handle_message(&mut self, _: &mut NodeMembers<'_, S>, _: Option<ConnectionKey>, _: &[u8]) {}
+    /// A member has changed the group. The standby must get what that has sent to the others too.
+    fn handle_message(
+        &mut self,
+        members: &mut NodeMembers<'_, S>,
+        _: Option<ConnectionKey>,
+        _: &[u8],
+    ) {
+        self.advance(members);
+    }
 
     fn handle_timer(&mut self, members: &mut NodeMembers<'_, S>) {
         let age = members.age();
@@ -273,6 +286,9 @@ impl<S: Server> node::Group<SessionState<S>> for GroupDriver<S> {
                     .sessions
                     .insert(connection.key(), session.clone());
                 session.mark_dirty();
+            } else if session.saved.borrow().membership == Membership::Joining {
+                // A takeover has interrupted the load, which the group's timer starts again.
+                self.joining_sessions.push(session.clone());
             }
         });
         self.context.request_poll();

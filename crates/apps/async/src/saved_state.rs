@@ -72,3 +72,21 @@ pub(crate) fn restore_session<State: DeserializeOwned>(
     })?;
     Ok((state, saved))
 }
+
+/// Like [`save_session`], with only the output that is new since the previous call. Each acknowledgment
+/// of a long reply changes the session, and would otherwise send the standby the whole rest.
+pub(crate) fn save_session_changes<S: Server>(session: &Session<S>, output: &mut Vec<u8>) {
+    encode_head(session, output);
+    session.saved.borrow_mut().streams.append_changes(output);
+}
+
+pub(crate) fn apply_session_changes<S: Server>(
+    session: &Session<S>,
+    mut bytes: &[u8],
+) -> Result<(), RestoreError> {
+    session.state.replace(decode_part(&mut bytes)?);
+    let previous = session.saved.replace(decode_part(&mut bytes)?);
+    let streams = &mut session.saved.borrow_mut().streams;
+    Ok((streams.apply_changes(previous.streams, bytes))
+        .ok_or("the changes do not fit the saved output")?)
+}

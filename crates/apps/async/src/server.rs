@@ -27,6 +27,9 @@ pub mod error_code {
     /// The client has exceeded [`max_push_backlog`](crate::Limits::max_push_backlog), and the
     /// connection is closed.
     pub const SLOW_CLIENT: u64 = 5;
+    /// A standby has taken over while a stream's handler, or [`accept`](crate::Server::accept), was
+    /// running. Any of its effects outside the node may have happened.
+    pub const INTERRUPTED: u64 = 6;
 }
 
 /// A server whose handlers are asynchronous. Each worker thread has its own instance.

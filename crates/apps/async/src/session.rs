@@ -1,6 +1,7 @@
 //! A connection, as its handlers see it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -23,6 +24,10 @@ pub struct Session<S: Server> {
     pub(crate) group: RefCell<Weak<GroupHandle<S>>>,
     /// The running handlers, the oldest first.
     pub(crate) task_ids: RefCell<Vec<TaskId>>,
+    /// Those of them that start once the standby knows of them, in the order of their commits.
+    pub(crate) uncommitted_tasks: RefCell<VecDeque<(TaskId, StartTask<S>)>>,
+    /// Whether the standby has to get the state of the session's group.
+    pub(crate) is_group_changed: Cell<bool>,
     pub(crate) pause: SessionPause,
     /// Whether the session is in [`Context::dirty_keys`], or is being advanced.
     pub(crate) is_dirty: Cell<bool>,
@@ -32,6 +37,8 @@ pub struct Session<S: Server> {
     /// A handler's panic, which is resumed inside the connection's next callback.
     pub(crate) panic: Cell<Option<PanicPayload>>,
 }
+
+pub(crate) type StartTask<S> = Box<dyn FnOnce(&Rc<Session<S>>, TaskId)>;
 
 /// The part of a session that moves, beside the server's state.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,6 +50,22 @@ pub(crate) struct SavedSession {
     pub(crate) requested_group: Option<String>,
     /// The connection's age at which [`Server::handle_timer`] is due.
     pub(crate) timer: Option<Duration>,
+    pub(crate) is_accepting: bool,
+    pub(crate) running_timer_count: usize,
+}
+
+impl SavedSession {
+    /// Handles the loss of the running handlers. Only the state of a takeover has any.
+    pub(crate) fn interrupt_handlers(&mut self) {
+        self.streams.interrupt_requests();
+        if std::mem::take(&mut self.running_timer_count) > 0 {
+            self.timer.get_or_insert_default();
+        }
+        if std::mem::take(&mut self.is_accepting) {
+            let reason = "the connection's node has failed".to_owned();
+            self.commands = vec![Command::Close(error_code::INTERRUPTED, reason)];
+        }
+    }
 }
 
 /// A call that waits for access to the connection.
@@ -84,6 +107,8 @@ impl<S: Server> Session<S> {
             }),
             group: RefCell::default(),
             task_ids: RefCell::default(),
+            uncommitted_tasks: RefCell::default(),
+            is_group_changed: Cell::default(),
             pause: SessionPause::default(),
             // Its first callback advances it.
             is_dirty: Cell::new(true),
@@ -113,6 +138,9 @@ impl<S: Server> Session<S> {
     /// # Panics
     /// If it is called inside another `with_state` of this session.
     pub fn with_state<T>(&self, action: impl FnOnce(&mut S::State) -> T) -> T {
+        if self.context.has_standby.get() {
+            self.mark_dirty();
+        }
         action(&mut self.state.borrow_mut())
     }
 
@@ -121,6 +149,10 @@ impl<S: Server> Session<S> {
     /// # Panics
     /// If it is called inside another `with_group`, or inside a synchronous method of the group.
     pub fn with_group<T>(&self, action: impl FnOnce(&mut S::Group, &Members<S>) -> T) -> Result<T> {
+        if self.context.has_standby.get() {
+            self.is_group_changed.set(true);
+            self.mark_dirty();
+        }
         let group = self.group.borrow().upgrade();
         Ok(group
             .ok_or("the connection is in no group")?

@@ -8,7 +8,7 @@ use quic_handoff_application::{Bytes, Connection, StreamId};
 use crate::error_code::{HANDLER_TIMEOUT, REFUSED, REQUEST_FAILED};
 use crate::pause::round_up;
 use crate::session::{Command, ConnectionInfo, Membership};
-use crate::tasks::Failure;
+use crate::tasks::{Failure, TaskId};
 use crate::{ClientInfo, Result, Server, Session};
 
 impl<S: Server> Session<S> {
@@ -24,6 +24,7 @@ impl<S: Server> Session<S> {
             client_address: connection.client_address(),
             round_trip_time: connection.round_trip_time(),
         });
+        self.context.has_standby.set(connection.has_standby());
         action(connection);
         while self.flush(connection) && self.start_next(connection) {}
         self.is_dirty.set(false);
@@ -33,6 +34,10 @@ impl<S: Server> Session<S> {
     fn flush(&self, connection: &mut dyn Connection) -> bool {
         if let Some(payload) = self.panic.take() {
             resume_unwind(payload);
+        }
+        if self.is_group_changed.take() {
+            // Only a callback of the group makes the node checkpoint it.
+            connection.send_to_group(&[]);
         }
         let saved = &mut *self.saved.borrow_mut();
         for command in saved.commands.drain(..) {
@@ -68,10 +73,9 @@ impl<S: Server> Session<S> {
         let can_start = self.can_start_handler(connection);
         let mut saved = self.saved.borrow_mut();
         if can_start && saved.timer.take_if(|deadline| *deadline <= age).is_some() {
+            saved.running_timer_count += 1;
             drop(saved);
-            let session = self.clone();
-            let future = async move { session.context.server.handle_timer(&session).await };
-            self.spawn(future, |_, _| {});
+            self.start_task(Self::run_timer_handler);
             return true;
         }
         let (server, limits) = (&self.context.server, &self.context.limits);
@@ -84,7 +88,9 @@ impl<S: Server> Session<S> {
             let request = streams.poll_request(connection, limits.max_request_length, &measure);
             drop(saved);
             if let Some((stream, request)) = request {
-                self.start_request(stream, request);
+                self.start_task_once(connection, move |it, id| {
+                    it.run_request_handler(id, stream, request)
+                });
             }
             return true;
         }
@@ -140,28 +146,10 @@ impl<S: Server> Session<S> {
 
     pub(crate) fn start_accept(self: &Rc<Self>, connection: &mut dyn Connection) {
         connection.hold_input();
-        let (session, client) = (self.clone(), ClientInfo::new(connection));
-        let future = async move { session.context.server.accept(&session, client).await };
-        self.spawn(future, |session, result| match result {
-            // It precedes what the handler has sent.
-            Ok(()) => session.update(|saved| {
-                let is_close = |command: &Command| matches!(command, Command::Close(..));
-                if !saved.commands.iter().any(is_close) {
-                    saved.commands.insert(0, Command::Admit);
-                }
-            }),
-            Err(_) => session.close(REFUSED, "the server refused the connection"),
-        });
-    }
-
-    fn start_request(self: &Rc<Self>, stream: StreamId, request: Bytes) {
-        let session = self.clone();
-        let future = async move {
-            let server = &session.context.server;
-            server.handle_request(&session, request).await
-        };
-        self.spawn(future, move |session, result| {
-            session.update(|saved| saved.streams.finish_request(stream, result));
+        self.saved.borrow_mut().is_accepting = true;
+        let client = ClientInfo::new(connection);
+        self.start_task_once(connection, |session, id| {
+            session.run_accept_handler(id, client)
         });
     }
 
@@ -170,18 +158,90 @@ impl<S: Server> Session<S> {
         if self.task_ids.borrow().is_empty() && self.needs_close_handler.take() {
             let session = self.clone();
             let future = async move { session.context.server.handle_close(&session).await };
-            self.spawn(future, |_, _| {});
+            self.start_task(|session, id| session.spawn(id, future, |_, _| {}));
         }
+    }
+
+    fn register_task(&self) -> TaskId {
+        let id = self.context.tasks.allocate_id();
+        self.task_ids.borrow_mut().push(id);
+        id
+    }
+
+    fn start_task(self: &Rc<Self>, start: impl FnOnce(&Rc<Self>, TaskId)) {
+        start(self, self.register_task());
+    }
+
+    /// A standby would handle the same input again, unless it knows that the handler has started.
+    fn start_task_once(
+        self: &Rc<Self>,
+        connection: &mut dyn Connection,
+        start: impl FnOnce(&Rc<Self>, TaskId) + 'static,
+    ) {
+        if !self.context.has_standby.get() && self.uncommitted_tasks.borrow().is_empty() {
+            return self.start_task(start);
+        }
+        (self.uncommitted_tasks.borrow_mut()).push_back((self.register_task(), Box::new(start)));
+        connection.request_commit();
+    }
+
+    pub(crate) fn handle_commit(self: &Rc<Self>) {
+        let task = (self.uncommitted_tasks.borrow_mut()).pop_front_if(|_| !self.is_removed.get());
+        if let Some((id, start)) = task {
+            start(self, id);
+        }
+    }
+
+    pub(crate) fn drop_uncommitted_tasks(&self) {
+        for (id, _) in self.uncommitted_tasks.take() {
+            self.task_ids.borrow_mut().retain(|&other| other != id);
+        }
+    }
+
+    fn run_accept_handler(self: &Rc<Self>, id: TaskId, client: ClientInfo) {
+        let session = self.clone();
+        let future = async move { session.context.server.accept(&session, client).await };
+        self.spawn(id, future, |session, result| {
+            if result.is_err() {
+                session.close(REFUSED, "the server refused the connection");
+            }
+            session.update(|saved| {
+                saved.is_accepting = false;
+                // It precedes what the handler has sent.
+                if !(saved.commands.iter()).any(|command| matches!(command, Command::Close(..))) {
+                    saved.commands.insert(0, Command::Admit);
+                }
+            });
+        });
+    }
+
+    fn run_request_handler(self: &Rc<Self>, id: TaskId, stream: StreamId, request: Bytes) {
+        let session = self.clone();
+        let future = async move {
+            let server = &session.context.server;
+            server.handle_request(&session, request).await
+        };
+        self.spawn(id, future, move |session, result| {
+            session.update(|saved| saved.streams.finish_request(stream, result));
+        });
+    }
+
+    fn run_timer_handler(self: &Rc<Self>, id: TaskId) {
+        let session = self.clone();
+        let future = async move { session.context.server.handle_timer(&session).await };
+        self.spawn(id, future, |session, _| {
+            session.update(|saved| saved.running_timer_count -= 1);
+        });
     }
 
     /// `finish` gets the value of `future`, or an error code.
     fn spawn<T: 'static>(
         self: &Rc<Self>,
+        id: TaskId,
         future: impl Future<Output = Result<T>> + 'static,
         finish: impl FnOnce(&Self, Result<T, u64>) + 'static,
     ) {
-        let (session, id) = (self.clone(), self.context.tasks.allocate_id());
-        self.task_ids.borrow_mut().push(id);
+        let session = self.clone();
         (self.context.tasks).spawn(id, future, move |result, duration| {
             session.task_ids.borrow_mut().retain(|&other| other != id);
             if !matches!(result, Err(Failure::Timeout))

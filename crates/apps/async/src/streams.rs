@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use quic_handoff_application::{Bytes, Connection, Direction, Incoming, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::error_code::{REQUEST_FAILED, REQUEST_TOO_LONG};
+use crate::error_code::{INTERRUPTED, REQUEST_FAILED, REQUEST_TOO_LONG};
 use crate::output::Output;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -127,6 +127,12 @@ impl Streams {
         self.mark_writable(stream);
     }
 
+    pub(crate) fn interrupt_requests(&mut self) {
+        (self.requests.values_mut())
+            .filter(|entry| entry.turn == Turn::Running)
+            .for_each(|entry| entry.end(Some(INTERRUPTED)));
+    }
+
     /// Queues a new stream that ends after `bytes`.
     pub(crate) fn push_stream(&mut self, bytes: Bytes) {
         let mut output = Output::default();
@@ -154,8 +160,9 @@ impl Streams {
     pub(crate) fn flush(&mut self, connection: &mut dyn Connection) {
         while !self.unopened_pushes.is_empty()
             && let Some(StreamId(id)) = connection.open_stream(Direction::Unidirectional)
-            && let Some(output) = self.unopened_pushes.pop_front()
+            && let Some(mut output) = self.unopened_pushes.pop_front()
         {
+            output.mark_all_changed();
             self.push_backlog -= size_of::<Output>();
             if !output.is_finished {
                 self.ordered_stream = Some(id);
@@ -194,18 +201,46 @@ impl Streams {
             .flat_map(Output::iter_pages)
     }
 
+    /// Each output, with its stream unless that is unopened.
+    fn iter_outputs(&mut self) -> impl Iterator<Item = (Option<u64>, &mut Output)> {
+        (self
+            .requests
+            .iter_mut()
+            .map(|(id, entry)| (id, &mut entry.output)))
+        .chain(&mut self.pushes)
+        .map(|(id, output)| (Some(*id), output))
+        .chain(self.unopened_pushes.iter_mut().map(|output| (None, output)))
+    }
+
     /// Gives the decoded outputs their pages. Returns `None` unless `bytes` has their total length.
     pub(crate) fn restore_pages(&mut self, mut bytes: Bytes) -> Option<()> {
-        for entry in self.requests.values_mut() {
-            entry.output.restore_pages(&mut bytes)?;
-            self.reply_backlog += entry.output.measure_memory();
-        }
-        for output in self.pushes.values_mut().chain(&mut self.unopened_pushes) {
-            output.restore_pages(&mut bytes)?;
-            self.push_backlog += output.measure_memory();
-        }
-        self.push_backlog += self.unopened_pushes.len() * size_of::<Output>();
+        (self.iter_outputs()).try_for_each(|(_, output)| output.restore_pages(&mut bytes))?;
+        self.measure_backlogs();
         bytes.is_empty().then_some(())
+    }
+
+    /// Appends the bytes that the outputs have got since the previous call.
+    pub(crate) fn append_changes(&mut self, changes: &mut Vec<u8>) {
+        (self.unopened_pushes.iter_mut()).for_each(Output::mark_all_changed);
+        (self.iter_outputs()).for_each(|(_, output)| output.append_changes(changes));
+    }
+
+    /// Like [`Self::restore_pages`], from the outputs of `previous` and the `changes` since.
+    pub(crate) fn apply_changes(&mut self, mut previous: Self, mut changes: &[u8]) -> Option<()> {
+        let outputs = previous.iter_outputs();
+        let mut outputs = BTreeMap::from_iter(outputs.map(|(id, it)| (id, std::mem::take(it))));
+        (self.iter_outputs())
+            .try_for_each(|(id, output)| output.apply_changes(outputs.remove(&id), &mut changes))?;
+        self.measure_backlogs();
+        changes.is_empty().then_some(())
+    }
+
+    fn measure_backlogs(&mut self) {
+        let replies = self.requests.values().map(|entry| &entry.output);
+        self.reply_backlog = replies.map(Output::measure_memory).sum();
+        let pushes = self.pushes.values().chain(&self.unopened_pushes);
+        self.push_backlog = pushes.map(Output::measure_memory).sum::<usize>()
+            + self.unopened_pushes.len() * size_of::<Output>();
     }
 }
 

@@ -83,6 +83,10 @@ impl Connection for SessionHandle<'_, '_> {
         self.connection.mark_stateless();
     }
 
+    fn has_standby(&self) -> bool {
+        self.connection.has_standby()
+    }
+
     fn request_commit(&mut self) {
         self.connection.request_commit();
     }

@@ -210,6 +210,11 @@ pub trait Connection {
     /// so ask again there, and make the effect idempotent.
     fn request_commit(&mut self) {}
 
+    /// Whether the worker has a standby, so that [`request_commit`](Self::request_commit) has to wait.
+    fn has_standby(&self) -> bool {
+        false
+    }
+
     /// For a protocol layer: closes the connection in the way that `shutdown` says. It counts as
     /// [closed](Self::is_closed) at once, but packets and events go on until then.
     fn shut_down(&mut self, _shutdown: Shutdown, error_code: u64, reason: &str) {

@@ -94,6 +94,10 @@ impl application::Connection for ConnectionHandle<'_> {
         self.is_stateless = true;
     }
 
+    fn has_standby(&self) -> bool {
+        self.log.is_open()
+    }
+
     fn request_commit(&mut self) {
         if let Some(protection) = &mut self.metadata.protection {
             self.log.record_state_change(self.metadata.key, protection);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -73,15 +74,15 @@ impl MockDatabase {
             .or_default() += 1;
     }
 
-    pub fn check_effects(&self, expected_count: usize) -> Result<()> {
+    pub fn check_effects(&self, expected_counts: RangeInclusive<usize>) -> Result<()> {
         let counts = self.effect_counts.lock().unwrap();
         for (effect, &count) in counts.iter() {
             ensure!(count == 1, "{effect:?} has run {count} times");
         }
         let count = counts.len();
         ensure!(
-            count == expected_count,
-            "{count} effects have run, not {expected_count}"
+            expected_counts.contains(&count),
+            "{count} effects have run, not {expected_counts:?}"
         );
         Ok(())
     }

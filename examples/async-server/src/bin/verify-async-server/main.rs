@@ -47,6 +47,9 @@ struct Arguments {
     /// The time of play before, between and after the drain and the upgrade
     #[arg(long, default_value_t = 700)]
     phase_duration_ms: u64,
+    /// Replicate, and kill a node without a drain instead. Requests may then be interrupted
+    #[arg(long)]
+    crash: bool,
     /// Play for one phase on a server that is already running, and move nothing
     #[arg(long, requires_all = ["ca_certificate", "database_port"])]
     server_address: Option<SocketAddr>,
@@ -87,7 +90,8 @@ async fn main() -> Result<()> {
         match arguments.server_address.zip(arguments.ca_certificate) {
             Some(server) => (None, server),
             None => {
-                let (site, it) = block_in_place(|| Site::start(database_address.to_string()))?;
+                let (site, it) =
+                    block_in_place(|| Site::start(database_address.to_string(), arguments.crash))?;
                 (Some(site), (it.service_address, it.ca_certificate))
             }
         };
@@ -104,6 +108,7 @@ async fn main() -> Result<()> {
                 request_interval: Duration::from_millis(arguments.request_interval_ms),
                 database: database.clone(),
                 is_stopped: is_stopped.clone(),
+                allows_interruptions: arguments.crash,
             };
             let match_name = format!("match-{match_index}");
             logins.spawn(async { player.log_in(match_name).await.map(|()| Arc::new(player)) });
@@ -119,7 +124,11 @@ async fn main() -> Result<()> {
     let phase_duration = Duration::from_millis(arguments.phase_duration_ms);
     sleep(phase_duration).await;
     if let Some(site) = &mut site {
-        for step in [Site::drain_node, Site::upgrade_node] {
+        let steps: &[fn(&mut Site) -> Result<()>] = match arguments.crash {
+            true => &[Site::kill_node],
+            false => &[Site::drain_node, Site::upgrade_node],
+        };
+        for step in steps {
             block_in_place(|| step(site))?;
             sleep(phase_duration).await;
         }
@@ -133,17 +142,19 @@ async fn main() -> Result<()> {
     {
         let report = report?;
         total.purchase_count += report.purchase_count;
+        total.interrupted_count += report.interrupted_count;
         total.chat_line_count += report.chat_line_count;
         total.tick_count += report.tick_count;
         total.missed_tick_count += report.missed_tick_count;
         total.max_tick_gap = total.max_tick_gap.max(report.max_tick_gap);
     }
-    database
-        .check_effects(players.len() + arguments.match_count as usize + total.purchase_count)?;
+    let effect_count = players.len() + arguments.match_count as usize + total.purchase_count;
+    database.check_effects(effect_count..=effect_count + total.interrupted_count)?;
     println!(
-        "verified: {} players, {} purchases that each ran once, {} chat lines; {} ticks, {} missed, longest gap {:.0?}",
+        "verified: {} players, {} purchases that each ran once, {} interrupted, {} chat lines; {} ticks, {} missed, longest gap {:.0?}",
         players.len(),
         total.purchase_count,
+        total.interrupted_count,
         total.chat_line_count,
         total.tick_count,
         total.missed_tick_count,

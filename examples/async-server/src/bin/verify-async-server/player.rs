@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use async_server::{Request, TICK_INTERVAL};
-use quinn::Connection;
+use quic_handoff_async::error_code::INTERRUPTED;
+use quinn::{Connection, ReadError, ReadToEndError};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::watch;
 use tokio::time::{interval, sleep};
@@ -22,11 +23,14 @@ pub struct Player {
     pub request_interval: Duration,
     pub database: Arc<MockDatabase>,
     pub is_stopped: watch::Receiver<bool>,
+    pub allows_interruptions: bool,
 }
 
 #[derive(Default)]
 pub struct Report {
     pub purchase_count: usize,
+    /// The purchases that a crash has left without a reply.
+    pub interrupted_count: usize,
     pub chat_line_count: usize,
     pub tick_count: u64,
     pub missed_tick_count: u64,
@@ -46,43 +50,63 @@ impl Player {
     /// Plays until `is_stopped`, and until each member's last chat line has arrived.
     pub async fn play(&self) -> Result<Report> {
         let requests = async { tokio::try_join!(self.send_requests(), self.read_chat()) };
-        let ((purchase_count, chat_line_count), report) = tokio::select! {
+        let (((purchase_count, interrupted_count), chat_line_count), report) = tokio::select! {
             result = async { tokio::try_join!(requests, self.read_ticks()) } => result?,
             error = self.send_inputs() => return Err(error),
         };
         Ok(Report {
             purchase_count,
+            interrupted_count,
             chat_line_count,
             ..report
         })
     }
 
-    async fn send_request(&self, request: Request) -> Result<Vec<u8>> {
+    /// Returns `None` for a request that a crash has interrupted.
+    async fn send_request(&self, request: Request) -> Result<Option<Vec<u8>>> {
         let (mut send, mut receive) = self.connection.open_bi().await?;
         send.write_all(&serde_json::to_vec(&request)?).await?;
         send.finish()?;
-        Ok(receive.read_to_end(usize::MAX).await?)
+        match receive.read_to_end(usize::MAX).await {
+            Err(ReadToEndError::Read(ReadError::Reset(code)))
+                if self.allows_interruptions && code.into_inner() == INTERRUPTED =>
+            {
+                Ok(None)
+            }
+            reply => Ok(Some(reply?)),
+        }
     }
 
-    /// Returns the number of purchases.
-    async fn send_requests(&self) -> Result<usize> {
+    /// Its handler awaits nothing, so an interrupted one has had no effect.
+    async fn send_chat(&self, text: String) -> Result<()> {
+        while self
+            .send_request(Request::Chat(text.clone()))
+            .await?
+            .is_none()
+        {}
+        Ok(())
+    }
+
+    /// Returns the numbers of answered and of interrupted purchases.
+    async fn send_requests(&self) -> Result<(usize, usize)> {
         sleep(self.request_interval * (self.player_id % 7) / 7).await;
-        let mut count = 0;
+        let (mut index, mut answered_count) = (0, 0);
         while !*self.is_stopped.borrow() {
-            let item = format!("item-{count}");
+            let item = format!("item-{index}");
             let receipt = self.database.create_receipt(self.player_id, &item);
-            let (reply, _) = tokio::try_join!(
-                self.send_request(Request::Purchase(item)),
-                self.send_request(Request::Chat(count.to_string()))
-            )?;
-            count += 1;
-            let expected = [&(count as u64).to_be_bytes(), &receipt[..]].concat();
-            ensure!(reply == expected, "the reply to purchase {count} differs");
+            let purchase = self.send_request(Request::Purchase(item));
+            if let (Some(reply), ()) =
+                tokio::try_join!(purchase, self.send_chat(index.to_string()))?
+            {
+                answered_count += 1;
+                let expected = [&(answered_count as u64).to_be_bytes(), &receipt[..]].concat();
+                ensure!(reply == expected, "the reply to purchase {index} differs");
+            }
+            index += 1;
             sleep(self.request_interval).await;
         }
-        self.send_request(Request::Chat(LAST_CHAT_TEXT.into()))
-            .await?;
-        Ok(count)
+        self.send_chat(LAST_CHAT_TEXT.into()).await?;
+        Ok((answered_count, index - answered_count))
     }
 
     /// Returns the number of lines.

@@ -48,7 +48,7 @@ fn send_signal(pid: i32, signal: Signal) -> Result<()> {
 }
 
 impl Site {
-    pub fn start(database_address: String) -> Result<(Self, Description)> {
+    pub fn start(database_address: String, is_replicated: bool) -> Result<(Self, Description)> {
         let directory = tempfile::tempdir()?;
         let description_path = directory.path().join("cluster.json");
         let supervisor = Command::new(find_program("quic-handoff")?)
@@ -62,6 +62,7 @@ impl Site {
                 "--router-workers",
                 "1",
             ])
+            .args(is_replicated.then_some("--replication"))
             .arg("--dir")
             .arg(directory.path())
             .arg("--program")
@@ -130,6 +131,25 @@ impl Site {
             report["moved"], report["safe_to_stop_ms"], report["max_freeze_ms"]
         );
         send_signal(node.pid, Signal::KILL)
+    }
+
+    /// Kills the node with the most connections, once each has a standby.
+    pub fn kill_node(&mut self) -> Result<()> {
+        let (node, deadline) = (self.take_busiest_node()?, Instant::now() + START_TIMEOUT);
+        loop {
+            let status = self.get_status(&node)?;
+            if status["protected_connections"] == status["connections"] {
+                println!(
+                    "crash: killing a node with {} connections",
+                    status["connections"]
+                );
+                return send_signal(node.pid, Signal::KILL);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "some connections have no standby"
+            );
+        }
     }
 
     /// Replaces the process of the node with the most connections.
