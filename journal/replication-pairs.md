@@ -14,6 +14,7 @@ from that design, and why. The state machines are in `crates/protocol/replicatio
 | A late standby | Dropped and replaced | It loses its eligibility, and regains it if it catches up within 100 ms | A hiccup of 25 ms is common on a shared host, and would copy every connection each time |
 | A standby's nonce | Drawn for each pair | Replica IDs rise, and a standby remembers the highest | No round trip |
 | The witness's memory | Every vote | The latest of each owner worker; earlier ballots are refused | Bounded. A refusal is always safe |
+| Placement | Not specified. The first version kept a standby for as long as it was suitable | One ring of the nodes for each worker index, and a worker always returns to its successor there | Nodes start one after another, so the first two got all replicas: 70,821 of 90,000 on one of six nodes |
 | The fence | By pair | By a range of tunnel session IDs, which the owner leaves when it resigns | No byte more in a reply, and no message that lifts it. The 20-bit sender tag alone would have fenced an unrelated worker in 1 of 440 takeovers at 2,400 workers |
 | `direct` mode | An egress deadline in BPF | A takeover needs a proof of death | The deadline misses `AF_XDP`, the qdisc and a paused virtual machine. Not built, so not measured |
 

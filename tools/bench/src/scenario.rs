@@ -503,7 +503,12 @@ impl ScenarioReport {
 
     /// Fails if a connection was lost or a byte was wrong.
     pub fn check_delivery(&self) -> Result<()> {
-        self.merge_clients().check_connections()
+        let mut clients = self.merge_clients();
+        // An open handshake has no standby.
+        if self.failover.is_some() {
+            clients.connect_failure_count = 0;
+        }
+        clients.check_connections()
     }
 
     /// Fails if the stall passed 300 ms or the drain 10 s. A busy machine can cause either.
@@ -556,10 +561,12 @@ impl fmt::Display for ScenarioReport {
                 .map_or("no".to_owned(), |time| format!("after {time:.0} ms"));
             write_row("protected again", &protection)?;
         }
-        write_row(
-            "connections lost",
-            &(all.lost_count + all.connect_failure_count),
-        )?;
+        let mut lost_count = all.lost_count;
+        match self.failover {
+            Some(_) => write_row("handshakes lost", &all.connect_failure_count)?,
+            None => lost_count += all.connect_failure_count,
+        }
+        write_row("connections lost", &lost_count)?;
         let megabytes = all.counters.bytes_verified as f64 / 1e6;
         let bytes = match all.violation_count {
             0 => format!("every byte right ({megabytes:.0} MB verified)"),

@@ -1,7 +1,8 @@
 //! Chooses each worker's standbys and witnesses, and sets up the links to them.
 //!
-//! A worker has a fixed number of each, whatever the site's size. It keeps a partner for as long as no
-//! other is in a better failure domain, because each change of standby copies all its connections.
+//! A worker has a fixed number of each, whatever the site's size. The nodes form one ring for each worker
+//! index, and a worker's standby is the next suitable node in its ring. So each node is a standby for about
+//! as many workers as it has, and a node that joins or leaves changes only that many pairs.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
@@ -36,8 +37,6 @@ struct Candidate {
 pub(crate) struct PartnerSelector {
     /// What each worker has been told.
     announced: Vec<Option<Partners>>,
-    /// The standbys of each worker, also those that have no link yet.
-    standbys: Vec<Vec<Endpoint>>,
     next_selection: Instant,
 }
 
@@ -45,7 +44,6 @@ impl PartnerSelector {
     pub(crate) fn new(worker_count: usize) -> Self {
         Self {
             announced: vec![None; worker_count],
-            standbys: vec![Vec::new(); worker_count],
             next_selection: Instant::default(),
         }
     }
@@ -61,13 +59,26 @@ impl PartnerSelector {
         }
         self.next_selection = now + timing::LOAD_WINDOW;
         let (nodes, routers) = list_candidates(site);
+        let mut usable = nodes.clone();
+        usable.retain(|it| it.get_link_state(now, site) != Some(false));
+        // A drained node has no connections, and may stop at any time.
+        usable.retain(|_| site.state() != MemberState::Drained);
+        // The best standby of each earlier worker.
+        let mut chosen = Vec::new();
         for index in 0..self.announced.len() {
-            let standbys = self.select_standbys(now, site, &nodes, index);
+            let ranked = rank_standbys(site.server_id, index, &usable, &chosen);
+            let standbys = self.link_standbys(now, site, &ranked, index);
+            let workers_of_standbys = standbys
+                .iter()
+                .filter_map(|it| it.select_worker(index, &chosen));
+            let standby_workers = workers_of_standbys.collect();
+            let best = ranked
+                .first()
+                .and_then(|it| it.select_worker(index, &chosen));
+            chosen.extend(best.map(|it| it.id));
             let partners = Partners {
                 witnesses: self.select_witnesses(site, (&nodes, &routers), &standbys, index),
-                standbys: (standbys.iter())
-                    .filter_map(|standby| standby.to_worker(index))
-                    .collect(),
+                standbys: standby_workers,
                 needs_proof_of_death: site.reply_mode == ReplyMode::Direct,
             };
             if self.announced[index].as_ref() != Some(&partners) {
@@ -77,38 +88,31 @@ impl PartnerSelector {
         }
     }
 
-    /// Dials the standbys of worker `index`, and returns those that have a link.
-    fn select_standbys(
-        &mut self,
+    /// Dials the best of the `ranked` standbys of worker `index`, and returns those that have a link.
+    /// Until one has, an earlier standby stays.
+    fn link_standbys(
+        &self,
         now: Instant,
         site: &mut SiteView,
-        nodes: &[Candidate],
+        ranked: &[Candidate],
         index: usize,
     ) -> Vec<Candidate> {
-        let mut ranked = rank_candidates(nodes, index, &self.standbys[index]);
-        ranked.retain(|it| it.get_link_state(now, site) != Some(false));
         let previous = self.announced[index].iter().flat_map(|it| &it.standbys);
         let previous: Vec<_> = previous.map(|it| it.incarnation).collect();
         let mut linked = Vec::new();
-        self.standbys[index].clear();
         for (position, candidate) in ranked.iter().enumerate() {
+            let is_best = position < STANDBY_COUNT && candidate.rank == ranked[0].rank;
             // A link that works stays in use while it is dialled again.
             let was_linked = previous.contains(&candidate.endpoint.incarnation);
-            let is_linked = was_linked || candidate.get_link_state(now, site) == Some(true);
-            if position < STANDBY_COUNT && candidate.rank == ranked[0].rank {
-                self.standbys[index].push(candidate.endpoint);
-                // A worker keeps the first standby that it gets, so a faster dial must not decide.
-                if is_linked && (linked.len() == position || was_linked) {
-                    linked.push(*candidate);
-                }
-                if let Role::Node(peer) = candidate.role
-                    && (site.links.get_dial_state(now, peer, &candidate.endpoint)).is_none()
-                    && !was_linked
-                {
-                    site.links.dial(peer, candidate.endpoint);
-                }
-            } else if linked.is_empty() && was_linked {
+            if is_best && (was_linked || candidate.get_link_state(now, site) == Some(true))
+                || was_linked && linked.is_empty()
+            {
                 linked.push(*candidate);
+            } else if let Role::Node(peer) = candidate.role
+                && is_best
+                && (site.links.get_dial_state(now, peer, &candidate.endpoint)).is_none()
+            {
+                site.links.dial(peer, candidate.endpoint);
             }
         }
         linked
@@ -133,10 +137,15 @@ impl PartnerSelector {
             ],
             ..*candidate
         });
-        let previous = self.announced[index].as_ref();
-        let previous = previous.map_or(&[][..], |it| &it.witnesses);
-        let offset = usize::from(site.server_id.0) + index;
-        let ranked = rank_candidates(&candidates.collect::<Vec<_>>(), offset, previous);
+        // Each change costs the standby's acknowledgment, so an equal witness does not replace another.
+        let previous = self.announced[index].iter().flat_map(|it| &it.witnesses);
+        let salt = u64::from(site.server_id.0) << 8 | index as u64;
+        let mut ranked = Vec::from_iter(candidates);
+        ranked.sort_by_cached_key(|candidate| {
+            let position = previous.clone().position(|it| *it == candidate.endpoint);
+            let hash = mix_bits(candidate.endpoint.incarnation.0 ^ salt);
+            (candidate.rank, position.unwrap_or(usize::MAX), hash)
+        });
         let witnesses = ranked.iter().take(WITNESS_COUNT);
         witnesses.map(|it| it.endpoint).collect()
     }
@@ -175,17 +184,25 @@ impl Candidate {
         }
     }
 
-    fn to_worker(self, owner_index: usize) -> Option<WorkerProcess> {
-        let id = WorkerId {
-            server_id: self.role.server_id()?,
-            index: (owner_index % usize::from(self.endpoint.worker_count.max(1))) as u8,
-        };
-        let incarnation = self.endpoint.incarnation;
-        Some(WorkerProcess { id, incarnation })
+    /// Its worker for the owner `owner_index`. The workers `chosen` for other owners come last, because
+    /// they would take over at the same time.
+    fn select_worker(&self, owner_index: usize, chosen: &[WorkerId]) -> Option<WorkerProcess> {
+        let (server_id, count) = (
+            self.role.server_id()?,
+            usize::from(self.endpoint.worker_count),
+        );
+        let workers = (owner_index..owner_index + count).map(|index| WorkerId {
+            server_id,
+            index: (index % count) as u8,
+        });
+        Some(WorkerProcess {
+            id: workers.min_by_key(|id| chosen.iter().filter(|it| *it == id).count())?,
+            incarnation: self.endpoint.incarnation,
+        })
     }
 }
 
-/// The other nodes in the order of a ring that starts at this one, and the routers.
+/// The other nodes, and the routers.
 fn list_candidates(site: &SiteView) -> (Vec<Candidate>, Vec<Candidate>) {
     let (local, table) = (site.membership.local(), site.membership.table());
     let is_usable = |member: &&MemberInfo| {
@@ -220,30 +237,24 @@ fn list_candidates(site: &SiteView) -> (Vec<Candidate>, Vec<Candidate>) {
         ];
         Candidate { rank, ..candidate }
     });
-    let (mut routers, mut nodes): (Vec<_>, Vec<_>) =
-        candidates.partition(|it| it.role == Role::Router);
-    let hash = |id: ServerId| mix_bits(id.0.into());
-    let start = hash(site.server_id);
-    nodes.sort_by_key(|it| (it.role.server_id()).map(|id| hash(id).wrapping_sub(start)));
-    routers.sort_by_key(|it| it.endpoint.site_address);
-    (nodes, routers)
+    candidates.partition(|it| it.role != Role::Router)
 }
 
-/// Orders `candidates` by rank. Within one rank `previous` comes first, and the others follow from
-/// position `offset` on, which spreads a node's workers and gives each node an equal share.
-fn rank_candidates(
-    candidates: &[Candidate],
-    offset: usize,
-    previous: &[Endpoint],
+/// Orders `nodes` for worker `index` of the node `owner`: by rank, by how many of the owner's other
+/// workers have `chosen` them, and along that worker's ring.
+fn rank_standbys(
+    owner: ServerId,
+    index: usize,
+    nodes: &[Candidate],
+    chosen: &[WorkerId],
 ) -> Vec<Candidate> {
-    let mut ranked = candidates.to_vec();
-    ranked.sort_by_key(|it| it.rank);
-    for class in ranked.chunk_by_mut(|left, right| left.rank == right.rank) {
-        class.rotate_left(offset % class.len());
-        class.sort_by_key(|candidate| {
-            let position = previous.iter().position(|it| *it == candidate.endpoint);
-            position.unwrap_or(usize::MAX)
-        });
-    }
+    let get_position = |id: ServerId| mix_bits(u64::from(id.0) << 8 | index as u64);
+    let mut ranked = nodes.to_vec();
+    ranked.sort_by_cached_key(|node| {
+        let id = node.role.server_id().unwrap_or(owner);
+        let use_count = chosen.iter().filter(|it| it.server_id == id).count();
+        let distance = get_position(id).wrapping_sub(get_position(owner));
+        (node.rank, use_count, distance)
+    });
     ranked
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quic_handoff_peer::{Priority, RetryTimer, StreamAck};
+use quic_handoff_peer::{Peer, Priority, RetryTimer, StreamAck};
 use quic_handoff_routing::{Endpoint, Incarnation, MemberTable};
 use quic_handoff_types::{Instant, SecretBytes, WorkerId, timing};
 
@@ -17,8 +17,8 @@ use crate::item::{Item, ItemHeader, Notice, Start, build_stream_id, set_item_len
 use crate::log_sender::LogSender;
 use crate::machine::{Contender, OwnerMachine, ReplicaId, WorkerProcess};
 use crate::timing::{
-    HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT, MIN_STANDBY_TIMEOUT,
-    PeakSilence,
+    HALF_LIFE, HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT,
+    MIN_STANDBY_TIMEOUT, PeakSilence,
 };
 
 /// The least time between two entries. It trades the added delay against the cost of each entry.
@@ -59,7 +59,11 @@ pub(crate) struct Owner {
     pub pauses: PeakSilence,
     machine: OwnerMachine,
     replicas: Vec<Replica>,
+    /// The standby that should be the only eligible one.
+    preferred: Option<WorkerProcess>,
     is_log_open: bool,
+    /// Whether a replica that might take over is late.
+    is_blocked: bool,
     /// The item index and the number of each uncommitted entry.
     entries: VecDeque<(u64, u64)>,
     buffer: SecretBytes,
@@ -131,15 +135,23 @@ impl Owner {
         }
         match verdict {
             Verdict::Granted => self.machine.handle_grant(request.ballot.number),
-            _ => self.lost_ballot_number = request.ballot.number,
+            _ => {
+                tracing::warn!("the witness has given the vote to this worker's standby");
+                self.lost_ballot_number = request.ballot.number;
+            }
         }
         self.commit_entries(context);
     }
 
-    /// Tells a witness that the owner still runs the connections of the replica that suspects it.
+    /// Tells a witness that the owner waits for the vote, or still runs the connections of the replica
+    /// that suspects it.
     pub fn answer_probe(&self, context: &mut Context<'_, impl Host>, request: VoteRequest) {
         let mut replicas = self.replicas.iter();
-        if replicas.any(|it| request.contender == Contender::Replica(it.id)) {
+        if self
+            .vote_request
+            .is_some_and(|(pending, _)| pending == request)
+            || replicas.any(|it| request.contender == Contender::Replica(it.id))
+        {
             let witness = Address::from_ballot(request.owner, request.ballot);
             witness.send(&ControlMessage::ProbeAnswer(request), context.host);
         }
@@ -149,12 +161,16 @@ impl Owner {
         for replica in &mut self.replicas {
             replica.sender.poll(context);
         }
+        self.preferred = self.select_standby(context);
         self.handle_late_replicas(context);
         self.invite_standby(context);
         self.reconfigure(context);
         let is_due =
             context.now >= self.next_entry_at || context.host.handoff_gate().is_entry_awaited();
-        if is_due && self.has_entry(context.host) {
+        if self.is_blocked {
+            // An owner that hears nothing must fall silent, so that its standby takes over.
+            self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
+        } else if is_due && self.has_entry(context.host) {
             self.append_entry(context);
         } else if context.now >= self.next_heartbeat_at {
             let index = self.machine.append_item();
@@ -170,7 +186,7 @@ impl Owner {
 
     pub fn next_timeout(&self, context: &Context<'_, impl Host>) -> Instant {
         let mut timeout = self.next_heartbeat_at;
-        if self.has_entry(context.host) {
+        if !self.is_blocked && self.has_entry(context.host) {
             timeout = timeout.min(self.next_entry_at);
         }
         if let Some((_, timer)) = &self.vote_request {
@@ -195,9 +211,7 @@ impl Owner {
     fn compute_enrollment_budget(&self) -> usize {
         let backlogs = self.replicas.iter().map(|it| it.sender.pending_bytes());
         let room = MAX_ENROLLMENT_BACKLOG.saturating_sub(backlogs.max().unwrap_or(0));
-        // While the owner waits for a vote, a connection is better off outside the log.
-        let is_blocked = self.vote_request.is_some() || self.has_lost_ballot();
-        room.min(MAX_ENROLLMENT_BYTES_PER_ENTRY) * usize::from(!is_blocked)
+        room.min(MAX_ENROLLMENT_BYTES_PER_ENTRY)
     }
 
     fn has_lost_ballot(&self) -> bool {
@@ -270,10 +284,11 @@ impl Owner {
             let overrun = (silence.checked_sub(timeout)).max(lag.checked_sub(timeout + MAX_LAG));
             if self.machine.may_take_over(replica.id) {
                 blocking = blocking.max(overrun.map(|overrun| (overrun, replica.id)));
-            } else if overrun >= Some(REMOVAL_DELAY) || !self.is_partner(replica) {
+            } else if overrun >= Some(REMOVAL_DELAY) || !self.is_preferred(replica) {
                 self.remove_replica(context, position, overrun.is_some());
             }
         }
+        self.is_blocked = blocking.is_some();
         let contested = self.machine.get_contested_ballot();
         (self.vote_request).take_if(|(request, _)| Some(request.ballot) != contested);
         // If both partners are lost, new connections are better off outside the log.
@@ -344,7 +359,7 @@ impl Owner {
         self.machine.resign();
         self.replicas.clear();
         self.entries.clear();
-        (self.is_log_open, self.vote_request) = (false, None);
+        (self.is_log_open, self.is_blocked, self.vote_request) = (false, false, None);
     }
 
     fn remove_replica(
@@ -360,10 +375,12 @@ impl Owner {
         if has_failed {
             tracing::info!(%standby, "a standby has failed or left");
             // A standby that fails again soon after each copy waits twice as long each time.
-            (self.failures).retain(|_, (until, delay)| context.now < *until + 4 * *delay);
+            (self.failures)
+                .retain(|_, (until, delay)| context.now < *until + HALF_LIFE.max(4 * *delay));
             let delay = (self.failures.get(&standby))
                 .map_or(timing::MAX_STALL, |it| (2 * it.1).min(ISOLATION_TIMEOUT));
             self.failures.insert(standby, (context.now + delay, delay));
+            self.preferred.take_if(|it| it.id == standby);
         }
         self.commit_entries(context);
         if self.replicas.iter().all(|it| it.copy == Copy::Invited) && self.is_log_open {
@@ -378,24 +395,34 @@ impl Owner {
         }
     }
 
-    fn is_partner(&self, replica: &Replica) -> bool {
-        self.partners.standbys.contains(&replica.standby)
+    fn is_preferred(&self, replica: &Replica) -> bool {
+        self.preferred == Some(replica.standby)
     }
 
-    /// Starts a replica on the best partner, unless one has a replica.
+    /// The best partner that has a replica or can get one. A worker that has a standby returns to a
+    /// better one only long after its latest failure, because each change copies every connection.
+    fn select_standby(&self, context: &Context<'_, impl Host>) -> Option<WorkerProcess> {
+        let has_replica = |standby| self.replicas.iter().any(|it| it.standby == standby);
+        let mut standbys = self.partners.standbys.iter().copied();
+        let delay = HALF_LIFE * u32::from(standbys.clone().any(has_replica));
+        standbys.find(|&standby| {
+            has_replica(standby)
+                || (self.failures.get(&standby.id)).is_none_or(|it| it.0 + delay <= context.now)
+                    && self
+                        .select_witness(context, &[standby.incarnation])
+                        .is_some()
+                    && find_link(context, standby).is_some()
+        })
+    }
+
+    /// Starts a replica on the preferred standby, unless it has one.
     fn invite_standby(&mut self, context: &mut Context<'_, impl Host>) {
-        if self.replicas.iter().any(|it| self.is_partner(it)) {
+        let is_new = |standby: &_| self.replicas.iter().all(|it| it.standby != *standby);
+        let Some(standby) = self.preferred.filter(is_new) else {
             return;
-        }
-        let invitation = self.partners.standbys.iter().find_map(|standby| {
-            let retry_time = self.failures.get(&standby.id).map(|it| it.0);
-            (retry_time <= Some(context.now)).then_some(())?;
-            self.select_witness(context, &[standby.incarnation])?;
-            let endpoint = context.find_address(standby.id)?.endpoint;
-            (endpoint.incarnation == standby.incarnation).then_some(())?;
-            Some((*standby, endpoint, context.channel.get_peer(standby.id)?))
-        });
-        let (Some((standby, endpoint, peer)), Some(address)) = (invitation, context.get_address())
+        };
+        let (Some((endpoint, peer)), Some(address)) =
+            (find_link(context, standby), context.get_address())
         else {
             return;
         };
@@ -470,7 +497,7 @@ impl Owner {
         let successor = candidates.find(|it| {
             let acknowledged_index = self.machine.get_acknowledged_index(it.id);
             matches!(it.copy, Copy::Whole(index) if acknowledged_index >= Some(index))
-                && !self.is_partner(eligible)
+                && !self.is_preferred(eligible)
         });
         let standbys = [eligible, successor.unwrap_or(eligible)];
         let witness = self.select_witness(context, &standbys.map(|it| it.standby.incarnation));
@@ -484,6 +511,13 @@ impl Owner {
             successor.map(|successor| (vec![eligible.id, successor.id], None))
         }
     }
+}
+
+/// The endpoint of `standby` and the link to it, if that process is live.
+fn find_link(context: &Context<'_, impl Host>, standby: WorkerProcess) -> Option<(Endpoint, Peer)> {
+    let endpoint = context.find_address(standby.id)?.endpoint;
+    (endpoint.incarnation == standby.incarnation).then_some(())?;
+    Some((endpoint, context.channel.get_peer(standby.id)?))
 }
 
 /// Whether `process` is proven dead, or another process has its address.

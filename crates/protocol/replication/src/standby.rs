@@ -26,7 +26,7 @@ struct Replica<Store> {
     log: LogReader<Store>,
     /// When the owner was last known to run, in running time.
     heard_at: Instant,
-    /// When its latest segment arrived, in running time.
+    /// When its log last grew, in running time.
     received_at: Instant,
     gaps: PeakSilence,
     vote_request: Option<(VoteRequest, RetryTimer)>,
@@ -94,15 +94,18 @@ impl<Store> Standby<Store> {
         let Some(replica) = self.replicas.get_mut(&owner) else {
             return;
         };
-        let gap = context.running_time - replica.received_at;
-        replica.gaps.record_silence(context.now, gap);
-        (replica.heard_at, replica.received_at) = (context.running_time, context.running_time);
-        let mut result = Ok(());
+        let (mut result, previous_count) = (Ok(()), replica.receiver.first_missing());
         replica.receiver.receive(segment, |data| {
             if result.is_ok() {
                 result = replica.log.read_segment(context, machine, id, data);
             }
         });
+        // An owner that hears nothing only repeats its segments.
+        if replica.receiver.first_missing() > previous_count {
+            let gap = context.running_time - replica.received_at;
+            replica.gaps.record_silence(context.now, gap);
+            (replica.heard_at, replica.received_at) = (context.running_time, context.running_time);
+        }
         if let Err(reason) = result {
             tracing::warn!(owner = %owner.id, reason, "this worker cannot be a standby");
             self.depart(context, owner);
@@ -137,6 +140,7 @@ impl<Store> Standby<Store> {
         match verdict {
             Verdict::OwnerAlive => replica.heard_at = context.running_time,
             Verdict::Refused => {
+                tracing::warn!(owner = %owner.id, "cannot take over from a silent worker, which has the vote");
                 replica.lost_ballot_number = replica.lost_ballot_number.max(ballot_number)
             }
             Verdict::Granted if machine.handle_grant(replica.id, ballot_number) => {
@@ -244,6 +248,11 @@ impl<Store> Replica<Store> {
             return (silence < LOSER_TIMEOUT).then_some(Instant::NEVER);
         };
         if silence >= ISOLATION_TIMEOUT {
+            let missing = match self.vote_request {
+                Some(_) => "answer of the witness",
+                None => "proof of its death",
+            };
+            tracing::error!(owner = %owner.id, "discarding the replicas of a silent worker, after {silence:?} without any {missing}");
             return None;
         }
         if let Some((request, timer)) = &mut self.vote_request {

@@ -1,4 +1,5 @@
-//! A witness: it grants an owner's request at once, and a replica's only if the owner does not answer.
+//! A witness: it probes the owner before each vote. An owner gets the vote if it answers, and a replica if
+//! it does not. So an owner that can send but not receive never wastes the vote.
 
 use std::collections::BTreeMap;
 
@@ -44,8 +45,11 @@ impl Witness {
         output: &mut impl ControlOutput,
     ) {
         let VoteRequest { owner, ballot, .. } = request;
-        if request.contender == Contender::Owner || !self.machine.is_open(owner, ballot) {
+        if !self.machine.is_open(owner, ballot) {
             return self.cast_vote(request, output);
+        }
+        if request.contender == Contender::Owner {
+            return (request.reply_to).send(&ControlMessage::Probe(request), output);
         }
         // A takeover adds load to its successor. If that is why the next node is silent, the site
         // needs time more than another takeover.
@@ -63,7 +67,9 @@ impl Witness {
     }
 
     pub fn handle_probe_answer(&mut self, request: VoteRequest, output: &mut impl ControlOutput) {
-        if (self.suspicions.get(&request.owner)).is_some_and(|it| it.request == request) {
+        if request.contender == Contender::Owner {
+            self.cast_vote(request, output);
+        } else if (self.suspicions.get(&request.owner)).is_some_and(|it| it.request == request) {
             self.suspicions.remove(&request.owner);
             let vote = ControlMessage::Vote(request, Verdict::OwnerAlive);
             request.reply_to.send(&vote, output);

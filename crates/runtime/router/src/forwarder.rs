@@ -229,6 +229,8 @@ impl Forwarder {
                 table.route_foreign_id(read_destination_id(datagram, self.id_keyring.id_length())?)
             }
         }?;
+        // A hash can select a replaced worker too, until the table has lost its node.
+        let worker = (self.takeovers.find_successor(worker, table)).unwrap_or(worker);
         (self
             .sender
             .push_to_worker(table, worker, Channel::Tunnel, kind, datagram))

@@ -75,6 +75,7 @@ fn clients_survive_each_kind_of_loss_of_their_owner_within_250_ms() {
         pause(Member::Node(1), 3_000),
         isolate(1, Direction::Both, 3_000),
         isolate(1, Direction::Outbound, 3_000),
+        isolate(1, Direction::Inbound, 3_000),
     ] {
         for node_count in [2, 4] {
             let mut scenario = create_site(node_count);
@@ -83,6 +84,26 @@ fn clients_survive_each_kind_of_loss_of_their_owner_within_250_ms() {
             let outcome = run_with_max_stall(&scenario, 250);
             assert_eq!(outcome.totals.takeover_count, CLIENT_COUNT as u64);
         }
+    }
+}
+
+#[test]
+fn owner_that_stops_receiving_before_it_dies_does_not_waste_the_vote() {
+    let mut scenario = create_site(3);
+    scenario
+        .add_action(at_time(100), isolate(1, Direction::Inbound, 100))
+        .add_action(at_time(150), Action::kill(1));
+    run_with_max_stall(&scenario, 250);
+}
+
+#[test]
+fn takeover_spreads_over_the_peers() {
+    let mut scenario = create_site(4);
+    (scenario.worker_count, scenario.client_count) = (3, 30);
+    scenario.add_action(at_time(100), Action::kill(1));
+    let clients = run_lossless(&scenario).clients;
+    for node in 2..=4 {
+        assert!(clients.iter().any(|it| it.owners.last() == Some(&node)));
     }
 }
 
