@@ -60,6 +60,8 @@ pub(crate) struct Recorder {
     application_receiver: Receiver<ApplicationRecord>,
     pub faults: Vec<Fault>,
     pub fences: Fences,
+    /// With replication: the highest epoch at which each group has run.
+    pub group_epochs: FxHashMap<u64, u64>,
     records_packets: bool,
     wire: Vec<WireEntry>,
     wire_bytes: Vec<u8>,
@@ -88,6 +90,7 @@ impl Recorder {
             application_receiver,
             faults: Vec::new(),
             fences: Fences::default(),
+            group_epochs: FxHashMap::default(),
             records_packets,
             wire: Vec::new(),
             wire_bytes: Vec::new(),

@@ -118,11 +118,21 @@ impl Simulation<'_> {
     pub(crate) fn check_groups(&mut self) {
         let simulation = &mut self.simulation;
         let mut owners = BTreeMap::new();
-        for (&server_id, node) in &self.nodes {
+        let groups = Vec::from_iter(self.nodes.iter().flat_map(|(&server_id, node)| {
             let now = node.get_local_time(simulation);
-            let threads =
-                (node.workers.iter()).filter(|it| !it.is_killed() && it.worker.may_run_groups(now));
-            for group in threads.flat_map(|thread| thread.worker.list_groups()) {
+            let threads = (node.workers.iter())
+                .filter(move |it| !it.is_killed() && it.worker.may_run_groups(now));
+            let groups = threads.flat_map(|thread| thread.worker.list_groups());
+            groups.map(move |group| (server_id, group))
+        }));
+        let epochs = &mut simulation.recorder.group_epochs;
+        for (_, group) in groups.iter().filter(|_| simulation.scenario.has_replication) {
+            let epoch = epochs.entry(group.id).or_default();
+            *epoch = group.epoch.max(*epoch);
+        }
+        for (server_id, group) in groups {
+            // A replaced owner runs until it hears of that, and none of its output leaves.
+            if simulation.recorder.group_epochs.get(&group.id) <= Some(&group.epoch) {
                 let name = group.name;
                 if let Some(other) = owners.insert(name, server_id) {
                     let text = format_args!("G1: {name} runs on nodes {other} and {server_id}");

@@ -152,6 +152,8 @@ impl<A: Application> Groups<A> {
         let running = self.entries.values().filter(|entry| entry.group.is_some());
         running.map(move |entry| GroupSummary {
             name: &entry.name,
+            id: entry.id.nonce,
+            epoch: entry.metadata.epoch,
             absent_member_count: entry.members.iter().filter(is_absent).count(),
         })
     }
@@ -245,6 +247,10 @@ impl<State> GroupEntry<State> {
 pub struct GroupSummary<'a> {
     /// Its name.
     pub name: &'a str,
+    /// See [`Members::id`].
+    pub id: u64,
+    /// Its ownership epoch.
+    pub epoch: u64,
     /// Its members that the worker does not run, which only a bug can cause.
     pub absent_member_count: usize,
 }
