@@ -66,6 +66,11 @@ impl Matches {
         self.rooms.save(client, output);
     }
 
+    pub(crate) fn checkpoint(&self, client: &Client, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.padding.bytes);
+        self.rooms.checkpoint(client, output);
+    }
+
     pub(crate) fn save_pages(&self, client: &Client) -> Option<Vec<Bytes>> {
         self.padding.settings.has_pages.then(|| {
             let mut bytes = Vec::new();
@@ -175,6 +180,17 @@ impl<State: AsMut<Client>> Group<State> for Match {
     fn checkpoint(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.padding.bytes);
         Group::<State>::checkpoint(&self.room, output);
+    }
+
+    /// The padding never changes.
+    fn save_changes(&mut self, output: &mut Vec<u8>) -> bool {
+        Group::<State>::checkpoint(&self.room, output);
+        true
+    }
+
+    fn apply_changes(&mut self, _version: u32, bytes: &[u8]) -> Result<(), RestoreError> {
+        self.room = Room::restore(bytes)?;
+        Ok(())
     }
 
     fn estimate_state_size(&self) -> usize {

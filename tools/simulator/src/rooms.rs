@@ -126,7 +126,10 @@ impl Simulation<'_> {
             groups.map(move |group| (server_id, group))
         }));
         let epochs = &mut simulation.recorder.group_epochs;
-        for (_, group) in groups.iter().filter(|_| simulation.scenario.has_replication) {
+        for (_, group) in groups
+            .iter()
+            .filter(|_| simulation.scenario.has_replication)
+        {
             let epoch = epochs.entry(group.id).or_default();
             *epoch = group.epoch.max(*epoch);
         }

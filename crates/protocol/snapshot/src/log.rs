@@ -129,7 +129,14 @@ impl ReplicaStore {
         let (mut unchecked, mut size) = (records, self.size + records.len());
         while !unchecked.is_empty() {
             let offset = entry.len() - unchecked.len();
-            let (kind, ..) = read_record(&mut unchecked).ok_or(ReplicaError::Malformed(offset))?;
+            let (kind, key, _) =
+                read_record(&mut unchecked).ok_or(ReplicaError::Malformed(offset))?;
+            // These loads are independent, so the cache misses of the appends overlap.
+            std::hint::black_box(
+                self.replicas
+                    .get(&key)
+                    .and_then(|it| it.deltas.last().copied()),
+            );
             size += usize::from(kind == RecordKind::Start) * REPLICA_OVERHEAD;
         }
         if size > self.max_size {

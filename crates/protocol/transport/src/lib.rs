@@ -41,7 +41,7 @@ pub use context::{ConnectionIdIssuer, Context};
 pub use crypto::{DerivedKeys, SiteKey};
 pub use error::{ErrorCode, TransportError};
 pub use packet::{DatagramHeader, PacketKind};
-pub use prefetch::prefetch_value;
+pub use prefetch::{prefetch_prefix, prefetch_value};
 pub use quic_handoff_types::{DatagramError, Incoming, StreamError};
 pub use recovery::{CongestionController, PacketNumbers, RecoveryConfig};
 pub use streams::{CopyProgress, RetainedStreams, StreamConfig, StreamCopy};

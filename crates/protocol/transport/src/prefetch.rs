@@ -29,7 +29,7 @@ pub(crate) fn prefetch_ends<T>(queue: &VecDeque<T>) {
 
 /// Starts to load the first `length` bytes of `value` into the cache.
 #[inline(always)]
-pub(crate) fn prefetch_prefix<T: ?Sized>(value: &T, length: usize) {
+pub fn prefetch_prefix<T: ?Sized>(value: &T, length: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     // The last byte may be on a further line, because `value` need not start on a line boundary.
     for offset in (0..length)

@@ -12,7 +12,6 @@ use quic_handoff_snapshot::{
 use quic_handoff_types::Instant;
 
 use super::Connection;
-use crate::prefetch::prefetch_value;
 use crate::recovery::{self, PacketNumbers, RESERVED_SENT_COUNT, RecoveryFields};
 use crate::streams::{CopyProgress, LoggedStreams, ReplayedStreams};
 
@@ -21,6 +20,7 @@ const RESERVED_FAILURE_COUNT: u64 = 1 << 16;
 
 /// What a log has of a connection. The default is that of a log that has nothing.
 #[derive(Default)]
+#[repr(C)]
 pub struct LoggedState {
     /// See [`OneRttKeys::get_version`](crate::crypto::OneRttKeys::get_version).
     key_version: u64,
@@ -31,11 +31,8 @@ pub struct LoggedState {
 }
 
 impl LoggedState {
-    /// Starts to load the state into the cache, for [`Connection::write_delta`].
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch_value(self);
-    }
+    /// The bytes at its start that [`Connection::has_durable_change`] reads.
+    pub const HOT_LENGTH: usize = std::mem::offset_of!(Self, sealed_count);
 }
 
 impl Connection {

@@ -45,6 +45,11 @@ impl<State> ConnectionTable<State> {
             && let Phase::Running(connection, _) = &entry.phase
         {
             connection.prefetch();
+            entry
+                .metadata
+                .protection
+                .iter()
+                .for_each(|it| it.prefetch());
         }
     }
 
@@ -65,6 +70,10 @@ impl<State> ConnectionTable<State> {
                 Phase::Suspended(_) => None,
             });
         connections.clone().for_each(Connection::prefetch);
+        let protections = slots
+            .iter()
+            .filter_map(|&slot| self.get(slot)?.metadata.protection.as_ref());
+        protections.for_each(|protection| protection.prefetch());
         for connection in connections.clone() {
             connection.prefetch_allocations(is_receiving);
         }

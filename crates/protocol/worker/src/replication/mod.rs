@@ -9,7 +9,7 @@ mod gate;
 mod protection;
 
 use quic_handoff_application::CommitProgress;
-use quic_handoff_transport::Connection;
+use quic_handoff_transport::{Connection, prefetch_value};
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -266,7 +266,7 @@ impl Log {
         protection: &mut Protection,
     ) -> EntryNumber {
         if !std::mem::replace(&mut protection.is_listed, true) {
-            protection.transport.prefetch();
+            prefetch_value(protection);
             self.changed_keys.push(key);
         }
         self.get_next_entry()

@@ -1,6 +1,6 @@
 //! What the log has of one connection or group.
 
-use quic_handoff_transport::{LoggedState, PacketNumbers};
+use quic_handoff_transport::{LoggedState, PacketNumbers, prefetch_prefix};
 
 use super::EntryNumber;
 
@@ -8,7 +8,9 @@ use super::EntryNumber;
 /// standby's memory and the time of a takeover are bounded, and a quarter is added to the log.
 const MAX_DELTA_RATIO: usize = 4;
 
+/// The fields that each packet needs come first.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct Protection {
     /// The entry with the latest durable change. The unit's output waits for its commit.
     pub(crate) required_entry: EntryNumber,
@@ -28,11 +30,20 @@ pub(crate) struct Protection {
     pub(crate) is_membership_changed: bool,
     /// The bytes of deltas until the replica starts again, or `None` if the next entry starts it.
     delta_allowance: Option<u32>,
-    pub(crate) fields: [u64; 5],
     pub(crate) transport: LoggedState,
+    pub(crate) fields: [u64; 5],
 }
 
 impl Protection {
+    /// Starts to load what a packet or a callback needs.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        prefetch_prefix(
+            self,
+            std::mem::offset_of!(Self, transport) + LoggedState::HOT_LENGTH,
+        );
+    }
+
     pub(crate) fn request_start(&mut self) {
         self.delta_allowance = None;
     }
