@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of new connection IDs after a handoff](id-rotation-cost.md)
 - [Moving idle connections without a packet](idle-handoffs.md)
 - [Finishing an application's calls before a freeze](prepare-freeze.md)
+- [Replication's data path](replication-data-path.md)
 
 ## Replication
 

@@ -2,6 +2,7 @@
 //!
 //! Input that crashes an owner was not acknowledged, so its client sends it to the successor. A unit
 //! that was taken over therefore stays unprotected for a probation, in which such input ends it.
+//! A member shares its group's protection. A standby promotes whatever was enrolled.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 /// A client repeats its unacknowledged input within about three round trips of a takeover.
 const PROBATION: Duration = Duration::from_millis(500);
-/// No unit has a third takeover within this time.
+/// After two takeovers, the probation lasts until this long after the first.
 const TAKEOVER_WINDOW: Duration = Duration::from_secs(60);
 
 /// A unit's ages at its two latest takeovers, the latest first.
@@ -20,7 +21,7 @@ pub(crate) struct TakeoverAges(pub(crate) [Option<Duration>; 2]);
 
 impl TakeoverAges {
     /// The earliest age at which the unit may be taken over again.
-    pub(crate) fn get_min_age(self) -> Duration {
+    fn get_min_age(self) -> Duration {
         self.0[1].map_or(Duration::ZERO, |age| age.saturating_add(TAKEOVER_WINDOW))
     }
 }
@@ -118,7 +119,6 @@ impl Enrollment {
             }
         }
         let ages = TakeoverAges([Some(age), previous.0[0]]);
-        // A replica that no standby may promote would only turn a false takeover into a loss.
         let probation_end = now + PROBATION.max(ages.get_min_age().saturating_sub(age));
         let takeover = Takeover {
             ages,

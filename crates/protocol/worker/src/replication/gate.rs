@@ -27,7 +27,6 @@ pub(crate) enum Effect {
     /// `Notice::Committed` for this connection, or `Group::handle_commit` for this group.
     Notice(ConnectionKey),
     /// A message of the application's message queue, or an answer to one.
-    #[allow(dead_code, reason = "messages between workers are not held yet")]
     Message(WorkerId, Vec<u8>),
 }
 

@@ -76,9 +76,6 @@ impl<'a> Successor<'a> {
         let mut unit = ReplayedUnit::replay_deltas(&replica.deltas, transport)
             .ok_or("the replica's deltas are malformed")?;
         unit.age = unit.age.saturating_add(now - replica.updated_at);
-        if unit.age < unit.takeovers.get_min_age() {
-            return Err("it would be its third takeover within a minute".into());
-        }
         let application = application.ok_or("the replica's base has no application")?;
         application.state = unit.state.to_vec();
         application.connection_age_micros = unit.age.as_micros() as u64;

@@ -1,0 +1,40 @@
+# Replication's data path
+
+How a worker finds its changes, what waits for the standby, and what that costs. [snapshot-format.md](../docs/snapshot-format.md#the-replication-log) has the records.
+
+## Decisions
+
+- **An entry is a consistent cut of the worker.** It has every changed connection and group, and is written after the groups' requests are handled.
+  So a group, its members, their timers and the order of events need no record of their own, and one number gates all output.
+- **Deltas are differences, not a journal of operations.** `LoggedState` has the logged value of about 50 fields, and a delta has those that differ.
+  The transport's other code only sets one flag, and a change that it misses is still in the next delta. The price is that a delta visits every open stream.
+- **Rare changes use the handoff's snapshot,** without its streams and sent packets. A takeover builds an ordinary snapshot, and activates it like that of a handoff.
+- **The standby only appends bytes.** It decodes nothing before a takeover, so a state that crashes its owner cannot crash it. The owner starts a replica
+  again when the deltas are four times as long as its first records.
+- **Datagrams write nothing.** A record reserves 1,024 server packet numbers and 96 of the client's. A successor sends above the first range, and counts it against the AEAD limit.
+  The second is small because a successor must be able to expand the client's truncated numbers.
+- **Every callback passes `ConnectionHandle::run_callback`,** and every packet `Log::check_connection`. The design's `ConnectionTable::modify` would have marked each read too.
+- **A successor is unprotected for 500 ms,** in which its client repeats the input that may have crashed the owner. After two takeovers, that lasts until a minute after the first.
+  With the design's one takeover a minute, two failures of different machines would have lost every connection. The count does not move with a handoff.
+- **The gateway uses the same log.** Its link's frames wait for the commit. The connector as the standby would save a copy of each byte, and was not built.
+
+## What the tests found
+
+`takeovers_at_random_steps_are_invisible` runs quinn with loss and a crash at random steps. `TAKEOVER_TEST_SEEDS` sets its number of seeds.
+
+| stall | cause |
+|---|---|
+| a sender stayed blocked | a window update was due but not sent, and the successor knew only the raised limit |
+| the client was never heard again | [KB565](bugs/kb565-skipped-key-generation.md) |
+| the client waited for its probe timeout | nothing prompted the ACK from which it learns of its losses |
+
+1,991 of 2,000 seeds pass. In the others quinn 0.11.19 closes with FLOW_CONTROL_ERROR: it counts a repeated RESET_STREAM against the connection's limit again.
+Loss can cause that without a takeover. A successor makes it likelier, because it must assume that all logged bytes were sent.
+
+## Limits
+
+- A client whose congestion window is full at the crash sends nothing before its own probe timeout, unless the successor's first packet can acknowledge something.
+- HTTP/3 and WebTransport sessions write their whole state after each callback.
+- A successor does not know which packets with only datagrams its owner has read. If one reaches both, the application gets its datagrams twice.
+  Seeds 466 and 554 of 600 of `simulate --replication --application matches` showed that, both after a pause of the owner. The likely source is a forwarded packet that was repeated.
+  Ignoring the reserved numbers instead would lose up to 96 packets' datagrams in every takeover.
