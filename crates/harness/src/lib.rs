@@ -49,15 +49,48 @@ pub fn compare_handoffs<A: Application>(
     mut create_application: impl FnMut(WorkerContext) -> A,
     mut script: impl FnMut(&mut Session<A>),
 ) -> Transcript {
-    let [expected, mut actual] = [Handoffs::Never, Handoffs::EveryStep].map(|handoffs| {
-        let mut session = Session::connect(&mut create_application, handoffs);
-        script(&mut session);
-        session.step();
-        let clients = session.clients.into_iter();
-        clients.map(|client| client.transcript).collect::<Vec<_>>()
-    });
+    let [expected, mut actual] = [Handoffs::Never, Handoffs::EveryStep]
+        .map(|handoffs| run_script(&mut create_application, handoffs, &mut script).0);
     assert_eq!(expected, actual, "the run with handoffs (right) differs");
     actual.swap_remove(0)
+}
+
+/// Runs `script` with replication: once without a crash, and then once for each of its steps, with a
+/// crash in that step. Returns what the first client got. It shows state that a checkpoint omits,
+/// or that a stateless callback changes.
+///
+/// # Panics
+/// If any client gets different results in two runs.
+pub fn compare_takeovers<A: Application>(
+    mut create_application: impl FnMut(WorkerContext) -> A,
+    mut script: impl FnMut(&mut Session<A>),
+) -> Transcript {
+    let mut run_with_crash = |step| {
+        let handoffs = Handoffs::CrashInStep(step);
+        run_script(&mut create_application, handoffs, &mut script)
+    };
+    let (mut expected, step_count) = run_with_crash(usize::MAX);
+    for step in 1..step_count {
+        let actual = run_with_crash(step).0;
+        assert_eq!(
+            expected, actual,
+            "the run with a crash in step {step} (right) differs"
+        );
+    }
+    expected.swap_remove(0)
+}
+
+/// Returns what each client got, and the number of steps.
+fn run_script<A: Application>(
+    create_application: impl FnMut(WorkerContext) -> A,
+    handoffs: Handoffs,
+    script: impl FnOnce(&mut Session<A>),
+) -> (Vec<Transcript>, usize) {
+    let mut session = Session::connect(create_application, handoffs);
+    script(&mut session);
+    session.step();
+    let transcripts = session.clients.into_iter().map(|client| client.transcript);
+    (transcripts.collect(), session.step_count)
 }
 
 /// When a [`Session`] moves its connection.
@@ -67,6 +100,15 @@ pub enum Handoffs {
     Never,
     /// The connection changes node at the end of each step, unless the application delays that.
     EveryStep,
+    /// The nodes replicate. In the middle of this step the node with the connections crashes, and the
+    /// other takes over. The first handshake is step 1.
+    CrashInStep(usize),
+}
+
+impl Handoffs {
+    fn has_replication(self) -> bool {
+        matches!(self, Self::CrashInStep(_))
+    }
 }
 
 /// One or more quinn clients that are connected to a site of two nodes. Each action takes one step.
@@ -79,6 +121,7 @@ pub struct Session<A: Application> {
     /// The index of the client that acts.
     selected: usize,
     handoffs: Handoffs,
+    step_count: usize,
     /// Set during [`Self::run_in_one_step`].
     is_step_deferred: bool,
     /// The number of further steps in which the nodes' packets do not reach the clients.
@@ -88,7 +131,7 @@ pub struct Session<A: Application> {
 impl<A: Application> Session<A> {
     /// Connects with the application's first ALPN protocol.
     pub fn connect(create_application: impl FnMut(WorkerContext) -> A, handoffs: Handoffs) -> Self {
-        let site = Site::new(create_application);
+        let site = Site::new(create_application, handoffs.has_replication());
         let protocol = site.get_application(0).describe().protocols.swap_remove(0);
         Self::start(site, handoffs, protocol)
     }
@@ -99,7 +142,11 @@ impl<A: Application> Session<A> {
         handoffs: Handoffs,
         protocol: &[u8],
     ) -> Self {
-        Self::start(Site::new(create_application), handoffs, protocol.to_vec())
+        Self::start(
+            Site::new(create_application, handoffs.has_replication()),
+            handoffs,
+            protocol.to_vec(),
+        )
     }
 
     fn start(site: Site<A>, handoffs: Handoffs, protocol: Vec<u8>) -> Self {
@@ -109,6 +156,7 @@ impl<A: Application> Session<A> {
             clients: Vec::new(),
             selected: 0,
             handoffs,
+            step_count: 0,
             is_step_deferred: false,
             outage_step_count: 0,
         };
@@ -148,7 +196,15 @@ impl<A: Application> Session<A> {
         }
         let is_path_open = self.outage_step_count == 0;
         self.outage_step_count = self.outage_step_count.saturating_sub(1);
-        for _ in 0..STEP_DURATION.as_millis() / EXCHANGE_INTERVAL.as_millis() {
+        self.step_count += 1;
+        let exchange_count = STEP_DURATION.as_millis() / EXCHANGE_INTERVAL.as_millis();
+        for index in 0..exchange_count {
+            // The takeover ends within the step, so the client's next datagram is not lost.
+            if index == exchange_count / 2
+                && self.handoffs == Handoffs::CrashInStep(self.step_count)
+            {
+                self.site.crash_owner();
+            }
             self.site.advance_clock(EXCHANGE_INTERVAL);
             for (index, client) in self.clients.iter_mut().enumerate() {
                 client.advance_clock(EXCHANGE_INTERVAL);
@@ -245,7 +301,8 @@ impl<A: Application> Session<A> {
         self.get_client().is_reading = is_reading;
     }
 
-    /// Delays each message between the nodes, so that a join takes time. It needs [`Handoffs::Never`].
+    /// Delays each message between the nodes, so that a join or a commit takes time. It excludes
+    /// [`Handoffs::EveryStep`].
     pub fn set_peer_delay(&mut self, delay: Duration) {
         self.site.set_peer_delay(delay);
     }
@@ -291,6 +348,11 @@ impl<A: Application> Session<A> {
     /// The number of completed handoffs.
     pub fn count_handoffs(&self) -> u64 {
         self.site.count_handoffs()
+    }
+
+    /// The number of connections that a standby has taken over.
+    pub fn count_takeovers(&self) -> u64 {
+        self.site.count_takeovers()
     }
 
     /// The number of connections that handoffs have lost.

@@ -9,9 +9,10 @@ use std::time::Duration;
 use quic_handoff_application::{Application, WorkerContext};
 use quic_handoff_directory::{Process, SiteNode};
 use quic_handoff_handoff::Step;
+use quic_handoff_replication::{Partners, machine::WorkerProcess};
 use quic_handoff_routing::{
-    Channel, DEFAULT_SITE_MTU, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation, MemberState,
-    MemberTable, NodeEntry, SiteKey, SiteKeyring,
+    Channel, DEFAULT_SITE_MTU, DeathTable, Endpoint, IdConfig, IdFormat, IdKeyring, Incarnation,
+    MemberState, MemberTable, NodeEntry, SiteKey, SiteKeyring,
 };
 use quic_handoff_transport::{Identity, ServerConfig, TlsSettings};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, Random, ReplyMode, ServerId, WorkerId};
@@ -36,8 +37,12 @@ const LATE_PERIOD: Duration = Duration::from_millis(105);
 const FOUNDING_STEP: Duration = Duration::from_millis(10);
 const FOUNDING_STEP_COUNT: usize = 120;
 
+const WITNESS_ID: u16 = 3;
+
 pub(crate) struct Site<A: Application> {
-    workers: [Worker<A>; 2],
+    /// With replication, a third node is the witness of the other two.
+    workers: Vec<Worker<A>>,
+    crashed_index: Option<usize>,
     network: Network,
     certificate: CertificateDer<'static>,
 }
@@ -60,12 +65,15 @@ struct Network {
 }
 
 impl<A: Application> Site<A> {
-    pub(crate) fn new(mut create_application: impl FnMut(WorkerContext) -> A) -> Self {
+    pub(crate) fn new(
+        mut create_application: impl FnMut(WorkerContext) -> A,
+        has_replication: bool,
+    ) -> Self {
         let identity = rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()])
             .expect("a certificate can be generated");
         let nodes = [1, 2].map(describe_node);
-        let members = Arc::new(MemberTable::new(nodes.to_vec(), Vec::new()));
-        let workers = nodes.map(|node| {
+        let members = Arc::new(build_member_table(has_replication));
+        let mut create_worker = |node: NodeEntry| {
             let worker_id = WorkerId {
                 server_id: node.server_id,
                 index: 0,
@@ -85,17 +93,21 @@ impl<A: Application> Site<A> {
             let config = build_config(worker_id, node.endpoint.incarnation, tls);
             let random = Random::seed_from_u64(node.server_id.0.into());
             let mut worker = Worker::new(Instant::default(), config, application, random);
+            worker.handle_command(Instant::default(), SiteCommand::SetMembers(members.clone()));
+            worker
+        };
+        let mut workers = Vec::from(nodes.map(|node| {
+            let (mut worker, peer) = (create_worker(node), describe_node(3 - node.server_id.0));
             for command in [
-                Command::Site(SiteCommand::SetMembers(members.clone())),
                 Command::Connection(ConnectionCommand::SetAccepting {
                     new_connections: true,
                     handoffs: true,
                 }),
                 Command::Site(SiteCommand::AddLink {
                     protocol_version: quic_handoff_peer::PROTOCOL_VERSION,
-                    peer: ServerId(3 - node.server_id.0),
+                    peer: peer.server_id,
                     worker_count: 1,
-                    incarnation: Incarnation(u64::from(3 - node.server_id.0)),
+                    incarnation: peer.endpoint.incarnation,
                     key: [3; 32].into(),
                     features: quic_handoff_snapshot::SUPPORTED_FEATURES,
                 }),
@@ -109,14 +121,20 @@ impl<A: Application> Site<A> {
                     Command::Group(GroupCommand::SetSite(site)),
                 );
             }
+            if has_replication {
+                let partners = describe_partners(peer);
+                worker.handle_command(Instant::default(), SiteCommand::SetPartners(partners));
+            }
             worker
-        });
+        }));
+        workers.extend(has_replication.then(|| create_worker(describe_node(WITNESS_ID))));
         let mut site = Self {
             workers,
+            crashed_index: None,
             network: Network::default(),
             certificate: identity.cert.der().clone(),
         };
-        if site.get_application(0).uses_groups() {
+        if has_replication || site.get_application(0).uses_groups() {
             for _ in 0..FOUNDING_STEP_COUNT {
                 site.advance_clock(FOUNDING_STEP);
                 site.poll_workers();
@@ -166,7 +184,10 @@ impl<A: Application> Site<A> {
     /// Each client's datagrams arrive at one node, as behind ECMP: the first client's at node 1.
     pub(crate) fn receive(&mut self, client_index: usize, datagram: &mut [u8]) {
         let network = &mut self.network;
-        self.workers[client_index % 2].handle_service_datagram(
+        let node_index = self
+            .crashed_index
+            .map_or(client_index % 2, |index| 1 - index);
+        self.workers[node_index].handle_service_datagram(
             network.now,
             (Ipv4Addr::LOCALHOST, FIRST_CLIENT_PORT + client_index as u16).into(),
             Ecn::NotEct,
@@ -186,13 +207,39 @@ impl<A: Application> Site<A> {
 
     /// Moves node 1's connections to node 2, or back if it has none, in no virtual time.
     pub(crate) fn hand_off(&mut self) {
-        let status = self.workers[0].get_status();
-        let source = usize::from(status.connections.established_count + status.groups.count == 0);
+        let source = self.find_owner_index();
         self.start_drain(source);
         for _ in 0..HANDOFF_POLL_COUNT {
             self.poll_workers();
         }
         self.cancel_drain(source);
+    }
+
+    /// The index of node 1, unless that has neither connections nor groups.
+    fn find_owner_index(&self) -> usize {
+        let status = self.workers[0].get_status();
+        usize::from(status.connections.established_count + status.groups.count == 0)
+    }
+
+    /// Stops node 1, or node 2 if that is empty. The other takes over 20 ms later.
+    pub(crate) fn crash_owner(&mut self) {
+        let index = self.find_owner_index();
+        self.crashed_index = Some(index);
+        let dead = vec![describe_node(index as u16 + 1).endpoint.incarnation];
+        let deaths = DeathTable::new(dead, Vec::new(), None, Vec::new());
+        let members = Arc::new(build_member_table(true).with_deaths(deaths.into()));
+        for worker in &mut self.workers {
+            worker.handle_command(self.network.now, SiteCommand::SetMembers(members.clone()));
+        }
+        if self.get_application(0).uses_groups() {
+            let survivor = describe_node(2 - index as u16);
+            let command = GroupCommand::SetSite(describe_group_site(survivor, &[survivor]));
+            self.workers[1 - index].handle_command(self.network.now, Command::Group(command));
+        }
+    }
+
+    pub(crate) fn count_takeovers(&self) -> u64 {
+        self.workers.iter().map(Worker::count_takeovers).sum()
     }
 
     pub(crate) fn start_drain(&mut self, node_index: usize) {
@@ -238,8 +285,10 @@ impl<A: Application> Site<A> {
     fn poll_workers(&mut self) {
         let network = &mut self.network;
         loop {
-            for worker in &mut self.workers {
-                worker.poll(network.now, true, network);
+            for (index, worker) in self.workers.iter_mut().enumerate() {
+                if Some(index) != self.crashed_index {
+                    worker.poll(network.now, true, network);
+                }
             }
             let now = network.now;
             if network.to_nodes.front().is_none_or(|it| it.0 > now) {
@@ -248,6 +297,9 @@ impl<A: Application> Site<A> {
             while let Some((_, index, channel, mut datagram)) =
                 network.to_nodes.pop_front_if(|it| it.0 <= now)
             {
+                if Some(index) == self.crashed_index {
+                    continue;
+                }
                 self.workers[index].handle_site_datagram(
                     network.now,
                     channel,
@@ -318,6 +370,24 @@ fn describe_node(server_id: u16) -> NodeEntry {
         state: MemberState::Serving,
         capacity: 1,
         is_reachable: true,
+    }
+}
+
+fn build_member_table(has_witness: bool) -> MemberTable {
+    let server_ids = [1, 2].into_iter().chain(has_witness.then_some(WITNESS_ID));
+    MemberTable::new(server_ids.map(describe_node).collect(), Vec::new())
+}
+
+fn describe_partners(standby: NodeEntry) -> Partners {
+    let id = WorkerId {
+        server_id: standby.server_id,
+        index: 0,
+    };
+    let incarnation = standby.endpoint.incarnation;
+    Partners {
+        standbys: vec![WorkerProcess { id, incarnation }],
+        witnesses: vec![describe_node(WITNESS_ID).endpoint],
+        needs_proof_of_death: true,
     }
 }
 

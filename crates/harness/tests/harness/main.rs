@@ -9,3 +9,4 @@ mod match_server;
 mod messages;
 mod preparation;
 mod probe;
+mod takeovers;
