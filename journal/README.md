@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Peer link](peer-link.md)
 - [One channel between workers](peer-channel.md)
 - [Confirming a handoff](confirmation.md)
+- [One judge of targets](target-health.md)
 - [Moving open handshakes](moving-handshakes.md)
 - [A freeze that does not depend on the connection's size](large-snapshots.md)
 - [Snapshot size](snapshot-size.md)

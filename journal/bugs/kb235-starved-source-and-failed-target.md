@@ -1,4 +1,4 @@
-# KB235: a starved source sends every connection to a target whose replies are dropped (partly fixed)
+# KB235: a starved source sends every connection to a target whose replies are dropped
 
 **Found by** a model reviewing the fix of [KB7](kb7-sigterm-on-starved-nodes.md), which caused it.
 
@@ -19,7 +19,7 @@ their last replies before, and 7 to 542 after. One run after also had 13 resets,
 
 **Attempt, which was not kept.** Repeating the recall every 120 ms instead of 10 ms gained too little to tell from the variation between seeds.
 
-**Still open.** A simulated source with a sixth of the CPU time that it needs, or less, still leaves up to 11 there: `known_issue_starved_source_leaves_connections_on_a_target_without_replies`.
-The recall starts after 3 s, because the source's backlog has inflated the clients' round-trip times.
+**The rest.** A simulated source with a sixth of the CPU time that it needs still left up to 11 there. Since a handoff's timeouts follow its round trip, and a recall is repeated only after its report, none
+of 36 runs with 4 to 10% of a core loses one: `starved_source_takes_connections_back_from_a_target_without_replies`. That was not repeated with real processes.
 
 **Cost.** The drain of a source that stays behind waits if its first clients are all silent. While connections return, it gives them up to three quarters of its time.

@@ -1,4 +1,4 @@
-# KB337 (open): a target whose direct replies are lossy passes every check
+# KB337: a target whose direct replies are lossy passed every check
 
 **Found by** a model reviewing the fix of KB1. Earlier builds have it too.
 
@@ -7,10 +7,10 @@ One run lost a connection that had an idle timeout of 5 s. At 60 to 70%, the con
 
 **Cause.** Loss probes stay inside the site, and one acknowledged packet confirms a client.
 
-**Not fixed.** A fix must compare the clients' loss on the target with their loss on the source, which needs new fields in the target's reports.
-A threshold on the target's loss alone would refuse healthy drains of clients with lossy paths.
+**Fix.** The target reports whether each client lost its first full-size packet, unless that client was lossy before. If too many did, confirmed clients are asked again until the rate is known.
+It is compared with the other targets, and with the source once connections have returned ([one judge](../target-health.md)). A loss of about 25% is the limit, and a target of 0.1.1 reports none.
 
-**Failed attempt.** In [this patch](../../experiments/reply-loss.patch) of 116 lines, each connection counts its acknowledged packets and its separate losses, and a report appends the counts.
+**Earlier attempt.** In [this patch](../../experiments/reply-loss.patch) of 116 lines, each connection counts its acknowledged packets and its separate losses, and a report appends the counts.
 A client is sampled if it has had at most one loss for 16 packets of the source. It is lossy if two losses on the target precede 10 acknowledged packets. Six lossy clients that are half of the sample fail the target.
 The drain does not wait for samples. These are simulated drains to a single target, with 20 requests a second and a routing lag of 500 ms:
 
@@ -26,4 +26,4 @@ The drain does not wait for samples. These are simulated drains to a single targ
 `simulate` passed CI's 14,000 seeds before and after. But `sigterm_uses_a_lossy_node_at_once_if_there_is_no_other` closed all 40 connections instead of none. The patch was not run with earlier releases.
 Better thresholds may repair the fifth row. They cannot repair the last: until the clients are back on the source, loss that begins with the drain looks like the target's.
 
-**Test.** `lossy_targets::known_issue_drain_avoids_a_target_whose_direct_replies_are_lossy`.
+**Test.** `lossy_targets::drain_avoids_a_target_whose_direct_replies_are_lossy`.

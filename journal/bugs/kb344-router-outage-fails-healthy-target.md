@@ -1,4 +1,4 @@
-# KB344 (open): an outage of a shared router fails a healthy target
+# KB344: an outage of a shared router failed a healthy target
 
 **Found by** a model's one run of `scale::rollout_patches_a_large_site_at_the_reference_rate` on `6ac8c93a`: 400 processes on one machine of 32 cores, which saturates the router.
 
@@ -27,4 +27,6 @@ That one counts as a control, which replaces the second trial, although it was n
 | A control must have been confirmed before the target's first failure | The same |
 | [That rule only for a target that no client has confirmed](../../experiments/earlier-control.patch) | That test passes. But of 150 drains of 3 to 60 clients beside a target that drops all replies, 74 name it instead of 89. A rollout would more often go on past a broken node, which is worse than a needless stop |
 
-**Test.** `known_issues::known_issue_outage_of_the_only_router_fails_a_healthy_target`.
+**Fix.** Another target is a control only if a client that moved there within 50 ms of the failed one got its first packet. While the probes show that no relay works, and for as long again, no client returns.
+
+**Test.** `target_health::outages_of_the_only_router_fail_no_target`.

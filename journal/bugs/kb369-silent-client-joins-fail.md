@@ -1,4 +1,4 @@
-# KB369 (partly open): a silent client's acknowledged chats were discarded
+# KB369: a silent client's acknowledged chats were discarded
 
 **Found by** a model checking clients' records. `f22cd66` has it too.
 
@@ -7,13 +7,12 @@ A client whose close was lost had the same result.
 
 **Cause.** [KB194](kb194-closed-client-cannot-change-worker.md)'s: a connection changes its worker only once its client has confirmed the latest move. That fix covers only a close that arrives.
 
-**Fix.** A join that has waited 3 s moves within its node without a confirmation. That excludes a connection whose client has not confirmed its arrival from another node.
+**Fix.** A join that has waited 3 s moves within its node without a confirmation. That excludes an arrival from another node whose client sends but acknowledges nothing. A recall follows any other to its new worker.
 
 **Failed attempt.** The first fix had no such exception. A model reviewing it found that the worker change hid the connection from its source's recall. With a target that drops its replies, and a round trip of 0.5 s
 or a source that paused for 3.5 s, up to 10 of 10 clients were lost.
 
-**Still open.** A client that is silent when it reaches another node cannot join a room on that node's other workers. The finder's script with a cut-off node still lost a chat in 1 of 2 runs.
-No test shows that. The failed attempt's loss has only the reviewer's script, which now passes 4 of 4 runs, and a test of the transport's condition.
+**Second fix.** The exception at first covered every unconfirmed arrival, so a client that was silent during a drain could not join the rooms of its target's other workers.
 
 **Failed attempt at a test.** The simulator's clients do not pipeline their requests, so its scenario passed without the fix.
 

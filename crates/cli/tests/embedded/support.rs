@@ -30,6 +30,8 @@ pub struct Controls {
     /// The calls of `can_freeze`, `save` and `activate`.
     pub handoff_call_count: AtomicU64,
     pub closes_on_activation: AtomicBool,
+    /// The calls of `activate` with these indices close their connections.
+    pub closing_activations: std::ops::Range<u64>,
     /// The calls of `activate` with these indices panic.
     pub panicking_activations: std::ops::Range<u64>,
     pub activation_count: AtomicU64,
@@ -160,7 +162,9 @@ impl Application for ControlledProbe {
             *self.1.panicking_method.lock().unwrap() = Some("activate");
         }
         self.1.enter("activate");
-        if self.1.closes_on_activation.load(Ordering::Relaxed) {
+        if self.1.closes_on_activation.load(Ordering::Relaxed)
+            || self.1.closing_activations.contains(&activation_count)
+        {
             connection.close(1, "the test asked for this close");
         }
     }

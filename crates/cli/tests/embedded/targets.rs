@@ -51,6 +51,24 @@ fn target_that_cannot_meet_an_applications_dependency_is_refused() {
     assert_refusal(&site, "no link to the database east");
 }
 
+/// The first arrivals are those with a login in progress, which the application then refuses.
+#[test]
+fn refused_logins_do_not_fail_a_target() {
+    const REFUSED_COUNT: u64 = 10;
+    let create_controls = |index| Controls {
+        closing_activations: 0..REFUSED_COUNT * index as u64,
+        ..Controls::default()
+    };
+    let site = Site::start_with_controls(2, 1, |_| {}, create_controls);
+    let clients = site.connect_clients(0, CLIENT_COUNT);
+    let progress = site.drain(0);
+    assert!(
+        progress.failed_targets.is_empty() && !progress.has_losses(),
+        "{progress:?}"
+    );
+    assert_eq!(clients.stop().unwrap().lost_count, REFUSED_COUNT);
+}
+
 #[test]
 fn drain_stops_using_a_target_that_closes_its_connections_on_arrival() {
     let site = Site::start(3, 1, |_| {});

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quic_handoff_admin_messages::RejectedTarget;
 use quic_handoff_health::ArrivalStats;
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ServerId, timing};
@@ -25,9 +24,8 @@ const DETECTION_DURATION: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(7
 /// Clients may have timed out after an outage of this part of their idle timeout.
 const FATAL_OUTAGE_FRACTION: f64 = 0.75;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Presence {
-    #[default]
     Live,
     /// It was last seen drained, so it has passed its connections on.
     Drained,
@@ -108,11 +106,8 @@ impl Holders {
     ) {
         let mut departures = Vec::new();
         for (&incarnation, holder) in &mut self.processes {
-            if is_isolated && holder.absent_since.is_some() {
-                holder.absent_since = Some(now);
-                if let Presence::AbsentSince(time) = &mut holder.presence {
-                    *time = now;
-                }
+            if is_isolated && matches!(holder.presence, Presence::AbsentSince(_)) {
+                (holder.absent_since, holder.presence) = (Some(now), Presence::AbsentSince(now));
             }
             let was_drained = holder.presence == Presence::Drained;
             holder.update_presence(now, incarnation, table, self.has_dependencies);
@@ -181,7 +176,7 @@ impl Holders {
         &self,
         is_target: impl Fn(Incarnation) -> bool,
         has_lost_batch: bool,
-    ) -> impl Iterator<Item = RejectedTarget> {
+    ) -> impl Iterator<Item = (ServerId, String)> {
         self.processes
             .iter()
             .filter_map(move |(&incarnation, holder)| {
@@ -201,8 +196,7 @@ impl Holders {
                     }
                     _ => return None,
                 };
-                let server_id = holder.server_id;
-                Some(RejectedTarget { server_id, reason })
+                Some((holder.server_id, reason))
             })
     }
 }
@@ -211,9 +205,9 @@ impl Holder {
     /// The drain's connections and groups that it holds.
     fn count_held(&self) -> [u64; 2] {
         let report = &self.report;
-        let connection_count =
-            report.confirmed_count + report.unconfirmed_count + report.unrecovered_count;
-        let mut counts = [connection_count, report.group_count];
+        let other_count =
+            report.unconfirmed_count + report.unrecovered_count + report.departed_count;
+        let mut counts = [report.confirmed_count + other_count, report.group_count];
         add_counts(&mut counts, self.inherited_counts);
         [0, 1].map(|index| counts[index].saturating_sub(self.passed_counts[index]))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quic_handoff_health::{POLICY, ProbeStats};
 use quic_handoff_membership::Membership;
-use quic_handoff_routing::{Endpoint, MemberState, MemberTable, NodeEntry};
+use quic_handoff_routing::{MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ReplyMode, ServerId};
 use quic_handoff_worker_messages::{ProbeRelay, ProbeStream, SiteCommand};
 
@@ -24,7 +24,7 @@ pub(crate) struct ProbeStreams {
 
 struct Record {
     id: u32,
-    endpoint: Endpoint,
+    node: NodeEntry,
     requested_at: Instant,
     min_probe_time: Instant,
     is_continuous: bool,
@@ -38,7 +38,7 @@ impl ProbeStreams {
             self.stream_count = self.stream_count.wrapping_add(1);
             Record {
                 id: self.stream_count,
-                endpoint: node.endpoint,
+                node: *node,
                 requested_at: now,
                 min_probe_time: Instant::default(),
                 is_continuous: false,
@@ -66,8 +66,11 @@ impl ProbeStreams {
         self.records.get(&server_id)?.stats.as_deref()
     }
 
-    pub(crate) fn list_nodes(&self) -> impl Iterator<Item = ServerId> + Clone {
-        self.records.keys().copied()
+    /// Each probed node, its statistics, and the time from which probes verify it.
+    pub(crate) fn iter_streams(
+        &self,
+    ) -> impl Iterator<Item = (&NodeEntry, Option<&[ProbeStats]>, Instant)> {
+        (self.records.values()).map(|it| (&it.node, it.stats.as_deref(), it.min_probe_time))
     }
 
     /// Makes the next drain probe its targets afresh.
@@ -80,8 +83,9 @@ impl ProbeStreams {
         let status = workers.statuses().next();
         self.records.retain(|&server_id, record| {
             record.stats = status.and_then(|it| it.probes.get(&record.id).cloned());
-            now < record.requested_at + POLICY.max_drain_delay
-                && (table.get_node(server_id)).is_some_and(|node| node.endpoint == record.endpoint)
+            let node = (table.get_node(server_id)).filter(|it| it.endpoint == record.node.endpoint);
+            record.node = *node.unwrap_or(&record.node);
+            node.is_some() && now < record.requested_at + POLICY.max_drain_delay
         });
     }
 
@@ -120,7 +124,7 @@ impl ProbeStreams {
             ProbeStream {
                 id: record.id,
                 target,
-                worker_count: record.endpoint.worker_count,
+                worker_count: record.node.endpoint.worker_count,
                 relays,
                 min_probe_time: record.min_probe_time,
                 is_continuous: record.is_continuous,

@@ -47,8 +47,9 @@ pub(crate) fn select_targets(
     (connection_count, max_group_size): (u64, Option<usize>),
     options: &DrainOptions,
     current_targets: &[ServerId],
-    health: &TargetHealth,
+    health: &mut TargetHealth,
 ) -> Selection {
+    health.evaluate_nodes(now, site);
     let add_reserve = |load: NodeLoad| match health.uses_reserve {
         true => NodeLoad {
             spare: compute_spare_with_reserve(load),
@@ -64,7 +65,7 @@ pub(crate) fn select_targets(
                 .filter(|_| !site.is_replacement(server_id))
                 .map(add_reserve),
             rejection_reason: (site.membership.table().get_node(server_id))
-                .and_then(|entry| health.get_exclusion_reason(now, site, entry))
+                .and_then(|entry| health.get_exclusion_reason(now, entry))
                 .or_else(|| find_rejection_reason(site, now, server_id, node, allows_partial)),
             is_current_target: current_targets.contains(&server_id),
         });
@@ -88,13 +89,6 @@ pub(crate) fn select_targets(
             ..create_plan(true)
         };
     }
-    // A node that has failed is used again once it is repaired.
-    let failed_ids =
-        (site.probes.list_nodes()).filter(|&id| health.find_fault(now, site, id).is_some());
-    let table = site.membership.table();
-    for node in Vec::from_iter(failed_ids.filter_map(|id| table.get_node(id))) {
-        site.probes.request_check(now, node);
-    }
     // A load report is older than the target's own credit, so one without room stops no transfer.
     let full_ids = (plan.rejected_targets.iter())
         .filter(|it| it.reason == RejectedTarget::FULL_REASON)
@@ -115,7 +109,7 @@ pub(crate) fn select_targets(
         {
             Some(DialState::Ready | DialState::Unusable { .. })
                 if !matches!(
-                    health.get_state(now, site, &node),
+                    health.get_state(node.server_id),
                     TargetState::Unverified | TargetState::Suspect | TargetState::Failed(_)
                 ) =>
             {

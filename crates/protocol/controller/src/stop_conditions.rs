@@ -2,10 +2,9 @@
 
 mod balancer_check;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_routing::{MemberState, MemberTable, NodeEntry};
+use quic_handoff_routing::MemberState;
 use quic_handoff_types::{ArrivalIntervals, Instant, ReplyMode};
 
 pub(crate) use self::balancer_check::BalancerCheck;
@@ -15,12 +14,6 @@ use crate::workers::{DRAIN_STATUS_INTERVAL, Workers};
 /// How long the tunnel must be silent after every member has acknowledged the `Drained` state. It
 /// covers packets that were routed by the previous table and are still in flight.
 const TUNNEL_QUIET_PERIOD: Duration = Duration::from_millis(20);
-/// If no client has confirmed any target, a failed router or node may be what silences them. The
-/// drain then waits this long after a node's failure or a change of routers, for their next packets.
-const MEMBER_CHANGE_PERIOD: Duration = Duration::from_millis(1_500);
-/// The same after the acknowledgements, if the clients fell silent during the drain. A short pause
-/// does not remove a router.
-const SILENT_CLIENT_PERIOD: Duration = Duration::from_millis(100);
 /// One interval between statuses counts as at most a quiet period divided by this.
 const MIN_SAMPLE_COUNT: u32 = 50;
 
@@ -32,16 +25,10 @@ pub(crate) struct StopConditions {
     pub(crate) has_balancer_traffic: bool,
     /// Those from before the drain, whose handoffs make every client send.
     initial_arrivals: ArrivalIntervals,
-    drain_start_time: Instant,
     /// The last time at which a balancer's health check could pass.
     ready_time: Instant,
     /// Since when every member has acknowledged the `Drained` state.
     acknowledgement_time: Option<Instant>,
-    initial_return_count: Option<u64>,
-    /// The member table and the number of live routers at the previous poll.
-    members: Option<(Arc<MemberTable>, usize)>,
-    /// The end of the latest [`MEMBER_CHANGE_PERIOD`].
-    member_change_end: Instant,
     balancer_timer: QuietTimer,
     tunnel_timer: QuietTimer,
 }
@@ -58,12 +45,8 @@ impl StopConditions {
             is_shutdown: false,
             has_balancer_traffic: false,
             initial_arrivals: workers.service_arrivals,
-            drain_start_time,
             ready_time: drain_start_time,
             acknowledgement_time: None,
-            initial_return_count: None,
-            members: None,
-            member_change_end: Instant::default(),
             balancer_timer: QuietTimer::default(),
             tunnel_timer: QuietTimer::default(),
         }
@@ -77,10 +60,6 @@ impl StopConditions {
         site: &SiteView,
         workers: &Workers,
     ) -> Option<&'static str> {
-        self.record_members(now, site);
-        let initial_return_count = *self
-            .initial_return_count
-            .get_or_insert(workers.count_returns());
         let sample_time = workers.oldest_sample_time();
         let last_tunnel_packet = workers
             .statuses()
@@ -117,19 +96,13 @@ impl StopConditions {
             TUNNEL_QUIET_PERIOD,
             sample_time,
         );
-        let mut silence_end = self.member_change_end;
-        if workers.count_returns() > initial_return_count {
-            silence_end = silence_end.max(acknowledgement_time + SILENT_CLIENT_PERIOD);
-        }
         if has_balancer && !is_balancer_quiet {
             Some(
                 "the balancer still sends client packets to this node; check that it follows /ready",
             )
         } else if !is_tunnel_quiet {
             Some("routers or peers still send client packets to this node")
-        } else if !workers.are_settled()
-            || sample_time < silence_end && are_all_clients_silent(workers)
-        {
+        } else if !workers.are_settled() {
             Some("moved connections still wait for their clients' confirmation")
         } else if !workers.are_empty() {
             Some("the node still holds packets")
@@ -144,34 +117,6 @@ impl StopConditions {
     pub(crate) fn get_acknowledgement_time(&self) -> Option<Instant> {
         self.acknowledgement_time
     }
-
-    fn record_members(&mut self, now: Instant, site: &SiteView) {
-        let table = site.membership.table();
-        let router_count = table.routers().len() * usize::from(site.has_router());
-        let Some((previous, previous_router_count)) =
-            self.members.replace((table.clone(), router_count))
-        else {
-            return;
-        };
-        // No client depends on a node that had drained.
-        let has_failed = |node: &NodeEntry| {
-            node.state != MemberState::Drained && table.get_node(node.server_id).is_none()
-        };
-        if router_count != previous_router_count
-            || !Arc::ptr_eq(&previous, table) && previous.nodes().iter().any(has_failed)
-        {
-            // In a large site, some member may be failing at any time.
-            let limit = self.drain_start_time + 5 * MEMBER_CHANGE_PERIOD;
-            self.member_change_end = limit.min(now + MEMBER_CHANGE_PERIOD);
-        }
-    }
-}
-
-/// Whether connections have moved, and all are unconfirmed.
-fn are_all_clients_silent(workers: &Workers) -> bool {
-    let list_reports = || (workers.statuses()).flat_map(|it| it.confirmations.processes.values());
-    list_reports().all(|report| report.confirmed_count == 0)
-        && list_reports().any(|report| report.unconfirmed_count > 0)
 }
 
 /// Measures a period without packets as a sum of bounded intervals between statuses. A longer

@@ -1,8 +1,7 @@
 //! Finds another node for the connections that have moved here, and whose clients receive nothing.
 
-use std::time::Duration;
-
 use quic_handoff_admin_messages::DrainOptions;
+use quic_handoff_health::POLICY;
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId};
 use quic_handoff_worker_messages::ConfirmationCommand;
@@ -12,10 +11,6 @@ use crate::site_view::SiteView;
 use crate::target_health::TargetHealth;
 use crate::workers::Workers;
 
-/// The time for the workers to move the connections, and to notice that in their next check.
-const RETRY_INTERVAL: Duration = Duration::from_millis(300);
-const LOG_INTERVAL: Duration = Duration::from_secs(10);
-
 /// Uses the next serving node by server ID, so that a connection visits each in turn and one link
 /// serves all moves. It tries the following ones while no connection leaves.
 #[derive(Default)]
@@ -23,7 +18,7 @@ pub(crate) struct UnconfirmedArrivalMover {
     /// The target of the previous attempt, and how many connections had left the workers by then.
     previous_attempt: Option<(ServerId, u64)>,
     retry_at: Instant,
-    next_log_time: Instant,
+    has_logged: bool,
 }
 
 impl UnconfirmedArrivalMover {
@@ -38,7 +33,7 @@ impl UnconfirmedArrivalMover {
             .map(|it| it.confirmations.unreached_arrival_count);
         let connection_count = counts.sum::<usize>() as u64;
         if connection_count == 0 {
-            self.previous_attempt = None;
+            (self.previous_attempt, self.has_logged) = (None, false);
         }
         if connection_count == 0 || now < self.retry_at {
             return;
@@ -62,19 +57,18 @@ impl UnconfirmedArrivalMover {
         };
         // These clients would time out here.
         let mut health = TargetHealth::default();
-        health.accepts_loss = true;
-        let selection = select_targets(site, now, (1, None), &options, &[], &health);
+        health.baseline.accepts_loss = true;
+        let selection = select_targets(site, now, (1, None), &options, &[], &mut health);
         if !selection.is_complete() {
             return;
         }
         (self.previous_attempt, self.retry_at) =
-            (Some((target, moved_count)), now + RETRY_INTERVAL);
+            (Some((target, moved_count)), now + POLICY.retry_delay);
         if selection.ready_targets.is_empty() {
             return;
         }
         workers.broadcast(ConfirmationCommand::MoveUnconfirmedArrivals(target));
-        if now >= self.next_log_time {
-            self.next_log_time = now + LOG_INTERVAL;
+        if !std::mem::replace(&mut self.has_logged, true) {
             tracing::warn!(
                 connection_count,
                 %target,

@@ -11,7 +11,6 @@ use quic_handoff_types::{ConnectionKey, Instant};
 use crate::host::{HealthHost, list_client_keys};
 use crate::policy::POLICY;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A connection should move on after this many checks in which its client had sent packets and
 /// acknowledged none. The source's longest wait for a client with a short round trip is 400 ms.
 const MIN_FAILED_CHECK_COUNT: u8 = 3;
@@ -51,7 +50,7 @@ impl Arrival {
     fn has_isolated_wait_ended(&self, host: &mut impl HealthHost, idle_timeout: Duration) -> bool {
         let member_wait = (idle_timeout / MEMBER_WAIT_DIVISOR).min(MAX_MEMBER_WAIT);
         self.failed_check_count >= MIN_ISOLATED_CHECK_COUNT
-            && (CHECK_INTERVAL * self.failed_check_count.into() >= member_wait
+            && (POLICY.retry_delay * self.failed_check_count.into() >= member_wait
                 || host.find_group(self.key).is_none())
     }
 }
@@ -73,7 +72,7 @@ impl Arrivals {
 
     /// Makes the checks that are due. They do not count while answers may wait for `input_delay`.
     pub fn poll(&mut self, now: Instant, input_delay: Duration, host: &mut impl HealthHost) {
-        if now >= self.sampled_at + CHECK_INTERVAL {
+        if now >= self.sampled_at + POLICY.retry_delay {
             (self.reached_families, self.sampled_at) = ([None; 2], now);
         }
         while self.next_timeout() <= now
@@ -121,7 +120,7 @@ impl Arrivals {
 }
 
 fn compute_check_time(now: Instant) -> Instant {
-    (now + CHECK_INTERVAL).round_up(CHECK_INTERVAL / 50)
+    (now + POLICY.retry_delay).round_up(POLICY.retry_delay / 50)
 }
 
 fn has_confirmed_client(host: &mut impl HealthHost, is_ipv6: bool) -> bool {

@@ -20,6 +20,8 @@ pub struct Evidence<'a> {
     pub arrivals: ArrivalStats,
     /// Whether it announces an overload, and the source does not.
     pub is_overloaded: bool,
+    /// Whether both nodes reply through the routers, so that the probes show the replies' loss.
+    pub shares_reply_path: bool,
 }
 
 /// What a target is compared with, and what the drain needs from it.
@@ -29,8 +31,6 @@ pub struct Baseline<'a> {
     pub other_targets: &'a [ArrivalStats],
     /// The connections that the source's own application has closed during the drain.
     pub source_close_count: u64,
-    /// Whether both nodes reply through the routers, so that the probes show the replies' loss.
-    pub shares_reply_path: bool,
     /// Only probes that were sent at this time or later verify a target.
     pub min_probe_time: Instant,
     /// Whether every connection has moved, and none is awaited.
@@ -61,25 +61,12 @@ pub enum TargetState {
 /// Why a target has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// Client packets do not reach a worker.
-    Unreachable {
-        /// The site address of their sender, or `None` for the source.
-        relay: Option<SocketAddr>,
-        /// The worker's index.
-        worker_index: u8,
-    },
-    /// Many client packets are lost on their way to it.
-    ProbeLoss {
-        /// The site address of their sender.
-        relay: Option<SocketAddr>,
-        /// The lost share.
-        loss_percent: u8,
-    },
-    /// Many of its packets are lost on their way to clients.
-    ReplyLoss {
-        /// The lost share.
-        loss_percent: u8,
-    },
+    /// The packets of the member at this site address, or of the source, do not reach this worker.
+    Unreachable(Option<SocketAddr>, u8),
+    /// This percentage of the packets between it and the member at this site address is lost.
+    ProbeLoss(SocketAddr, u8),
+    /// This percentage of its packets to clients is lost.
+    ReplyLoss(u8),
     /// This many clients received none of its packets.
     UnreachedClients(u64),
     /// It closed this many connections on their arrival.
@@ -87,19 +74,17 @@ pub enum Fault {
 }
 
 /// The result of a sequential test of a delivery rate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LossVerdict {
     /// The rate is high enough.
     Passed,
     /// The test needs more packets.
+    #[default]
     Undecided,
     /// The same, and the rate is too low so far.
     Suspect,
-    /// The rate is too low.
-    Failed {
-        /// The lost share.
-        loss_percent: u8,
-    },
+    /// This percentage is lost, which is too much.
+    Failed(u8),
 }
 
 /// Judges a target. A fault counts only if the source, or another target, does not have it too.
@@ -120,6 +105,7 @@ pub fn evaluate_target(
         return Unverified;
     };
     let (mut is_late, mut is_suspect, mut is_verified) = (false, false, true);
+    let mut sample_size = None;
     let accepts_silence = baseline.accepts_partial && probes.iter().any(|it| it.has_answer);
     let timeout = policy.compute_answer_timeout(find_round_trip(probes));
     // A relay that passes nothing on, or is far slower than the others, says nothing about the target.
@@ -130,37 +116,27 @@ pub fn evaluate_target(
             if accepts_silence {
                 continue;
             }
-            return Failed(Fault::Unreachable {
-                relay,
-                worker_index: stats.silent_worker,
-            });
+            return Failed(Fault::Unreachable(relay, stats.silent_worker));
         }
         is_late |= stats.verified_at.is_none() || stats.worker_silence >= timeout;
         is_verified &= stats.verified_at >= Some(baseline.min_probe_time);
+        let Some(address) = relay.filter(|_| !baseline.accepts_loss) else {
+            continue;
+        };
+        let [direct, relayed] = stats.deliveries.map(Delivery::count_packets);
+        *sample_size.get_or_insert(0) += direct + relayed;
         match evaluate_probe_loss(policy, stats) {
-            _ if baseline.accepts_loss => {}
             LossVerdict::Passed => {}
             LossVerdict::Undecided => is_verified &= stats.loss_duration.is_zero(),
             LossVerdict::Suspect => is_suspect = true,
-            LossVerdict::Failed { loss_percent } => {
-                return Failed(Fault::ProbeLoss {
-                    relay,
-                    loss_percent,
-                });
-            }
+            LossVerdict::Failed(percent) => return Failed(Fault::ProbeLoss(address, percent)),
         }
     }
     // In a congested site, few probes may be sent through each relay.
-    let samples = (probes.iter().filter(is_working))
-        .filter(|it| it.relay.is_some())
-        .flat_map(|it| it.deliveries);
-    let sample_size = samples
-        .map(Delivery::count_packets)
-        .reduce(|sum, it| sum + it);
-    is_verified &= baseline.accepts_loss
-        || sample_size.is_none_or(|it| u64::from(it) >= policy.initial_window);
+    is_verified &= sample_size.is_none_or(|it| u64::from(it) >= policy.initial_window);
     match evaluate_reply_loss(policy, arrivals, baseline) {
-        LossVerdict::Failed { loss_percent } => return Failed(Fault::ReplyLoss { loss_percent }),
+        _ if baseline.accepts_loss || target.shares_reply_path => {}
+        LossVerdict::Failed(percent) => return Failed(Fault::ReplyLoss(percent)),
         verdict => is_suspect |= verdict != LossVerdict::Passed,
     }
     match (target.is_overloaded, is_late, is_suspect, is_verified) {
@@ -200,18 +176,12 @@ pub fn evaluate_probe_loss(policy: &HealthPolicy, stats: &ProbeStats) -> LossVer
     let reply_rate = source_rate.unwrap_or(1.0) * policy.min_delivery_ratio;
     let reply_verdict = Some(test_delivery(policy, relayed, reply_rate))
         .filter(|it| stats.has_reply_path && *it >= LossVerdict::Suspect);
-    match verdicts
-        .min()
-        .max(reply_verdict)
-        .unwrap_or(LossVerdict::Undecided)
-    {
-        verdict @ LossVerdict::Failed { .. } if has_lasted && source_rate.is_some() => verdict,
+    let verdict = verdicts.min().max(reply_verdict).unwrap_or_default();
+    match verdict {
+        LossVerdict::Failed(_) if has_lasted && source_rate.is_some() => verdict,
         LossVerdict::Undecided if !has_lasted => LossVerdict::Undecided,
-        LossVerdict::Suspect | LossVerdict::Failed { .. }
-            if stats.loss_duration < policy.unreachable_timeout =>
-        {
-            LossVerdict::Suspect
-        }
+        LossVerdict::Passed | LossVerdict::Undecided => LossVerdict::Passed,
+        _ if stats.loss_duration < policy.unreachable_timeout => LossVerdict::Suspect,
         _ => LossVerdict::Passed,
     }
 }
@@ -229,20 +199,17 @@ fn evaluate_reply_loss(
     let expected_rate = (get_rate(policy, trials.source_delivery).into_iter())
         .chain(get_rate(policy, others))
         .fold(1.0, f64::min);
-    let passes = |sample| test_delivery(policy, sample, expected_rate) == LossVerdict::Passed;
-    if baseline.accepts_loss
-        || baseline.shares_reply_path
-        || u64::from(trials.first_delivery.lost_count) < policy.min_failure_count
-        || passes(trials.first_delivery)
-        || passes(trials.recheck_delivery)
-    {
-        return LossVerdict::Passed;
-    }
-    match test_delivery(policy, trials.recheck_delivery, expected_rate) {
-        verdict @ LossVerdict::Failed { .. } => verdict,
+    let [first, recheck] = [trials.first_delivery, trials.recheck_delivery]
+        .map(|sample| test_delivery(policy, sample, expected_rate));
+    let has_losses = u64::from(trials.first_delivery.lost_count) >= policy.min_failure_count;
+    match (recheck, arrivals.confirmed_count) {
+        _ if !has_losses || first == LossVerdict::Passed => LossVerdict::Passed,
         // No client is left to ask.
-        _ if arrivals.confirmed_count == 0 => LossVerdict::Passed,
-        verdict => verdict,
+        (LossVerdict::Undecided, 0) => LossVerdict::Passed,
+        (LossVerdict::Suspect, 0) => {
+            LossVerdict::Failed(trials.recheck_delivery.compute_loss_percent())
+        }
+        _ => recheck,
     }
 }
 
@@ -258,8 +225,7 @@ fn test_delivery(policy: &HealthPolicy, sample: Delivery, expected_rate: f64) ->
     let scaled_excess = excess * f64::from(sample.count_packets()).sqrt();
     let is_complete = sample.count_packets() >= policy.max_sample_size;
     if scaled_excess <= -1.0 || is_complete && excess < 0.0 {
-        let loss_percent = (100.0 * (1.0 - sample.compute_rate())).round() as u8;
-        LossVerdict::Failed { loss_percent }
+        LossVerdict::Failed(sample.compute_loss_percent())
     } else if scaled_excess >= 1.0 || is_complete {
         LossVerdict::Passed
     } else if excess < 0.0 && u64::from(sample.lost_count) >= policy.min_failure_count {

@@ -1,14 +1,17 @@
-//! One record for each connection that a worker has moved, and the counts of each target.
+//! One record for each connection that a worker has moved, the counts of each target, and the queries.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use quic_handoff_peer::Peer;
+use quic_handoff_peer::{Peer, Priority, RetryTimer};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 use rustc_hash::FxHashMap;
 
-use crate::message::{Instruction, QueryId};
+use crate::context::Context;
+use crate::host::HealthHost;
+use crate::message::{Instruction, MAX_QUERY_COUNT, Message, QueryId, encode_query};
 use crate::phase::{Phase, RecallReason, Trial};
-use crate::query::{Progress, Queries};
+use crate::policy::POLICY;
 use crate::target_record::TargetRecord;
 
 #[derive(Clone, Copy)]
@@ -39,12 +42,25 @@ impl Move {
     }
 }
 
+/// One request to one worker. Its REPORT ends it.
+pub(crate) struct Query {
+    pub target: Peer,
+    pub keys: Vec<ConnectionKey>,
+    /// The time of its first transmission, and then of its latest.
+    pub send_time: Instant,
+    pub timer: Option<RetryTimer>,
+    /// How long the target has not done what it is asked. A pause of the source adds little.
+    pub stalled_duration: Duration,
+}
+
 /// A confirmed connection stays until the drain ends, because its target can still fail.
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub moves: FxHashMap<ConnectionKey, Move>,
     pub targets: BTreeMap<ServerId, TargetRecord>,
-    pub queries: Queries,
+    pub queries: BTreeMap<QueryId, Query>,
+    /// A link's key is for two processes, so the IDs need not be random.
+    query_count: QueryId,
 }
 
 impl Ledger {
@@ -93,18 +109,69 @@ impl Ledger {
         keys.into_iter().map(|(_, key)| key).collect()
     }
 
-    /// Asks about `keys` at `send_at`, in place of their earlier queries.
+    /// Asks about `keys` at `send_time`, in place of their earlier queries.
     pub fn schedule_queries(
         &mut self,
         keys: &[ConnectionKey],
-        send_at: Instant,
-        progress: Progress,
+        send_time: Instant,
+        stalled_duration: Duration,
     ) {
-        let keys = keys.iter().map(|key| (self.moves[key].target, *key));
-        self.queries
-            .schedule(keys.collect(), (send_at, progress), |key, id| {
-                self.moves.entry(key).and_modify(|it| it.query_id = id);
-            });
+        let mut keys = Vec::from_iter(keys.iter().map(|key| (self.moves[key].target, *key)));
+        keys.sort_by_key(|(target, _)| target.worker);
+        let groups = keys.chunk_by(|left, right| left.0 == right.0);
+        for group in groups.flat_map(|group| group.chunks(MAX_QUERY_COUNT)) {
+            self.query_count += 1;
+            for (_, key) in group {
+                (self.moves.entry(*key)).and_modify(|it| it.query_id = self.query_count);
+            }
+            let query = Query {
+                target: group[0].0,
+                keys: group.iter().map(|(_, key)| *key).collect(),
+                send_time,
+                timer: None,
+                stalled_duration,
+            };
+            self.queries.insert(self.query_count, query);
+        }
+    }
+
+    /// Sends and repeats the queries that are due. Returns those that have stalled for `timeout`.
+    pub fn poll_queries<H: HealthHost>(
+        &mut self,
+        Context { now, host, channel }: &mut Context<'_, H>,
+        timeout: Duration,
+    ) -> Vec<QueryId> {
+        let mut expired_ids = Vec::new();
+        for (&id, query) in &mut self.queries {
+            let server_id = query.target.worker.server_id;
+            let attempt = match &mut query.timer {
+                Some(timer) => timer.poll(*now, *host),
+                None => (*now >= query.send_time).then_some(0),
+            };
+            let Some(attempt) = attempt else {
+                continue;
+            };
+            (query.timer).get_or_insert(channel.start_request(*now, server_id, Priority::Query));
+            let previous_time = std::mem::replace(&mut query.send_time, *now);
+            query.stalled_duration += POLICY.retry_delay.min(*now - previous_time);
+            // A target returns thousands of connections one batch after another.
+            if *now - self.targets[&server_id].returned_at < POLICY.retry_delay {
+                query.stalled_duration = Duration::ZERO;
+            }
+            expired_ids.extend((query.stalled_duration >= timeout).then_some(id));
+            let body = &encode_query(query.keys.iter().map(|&key| {
+                let entry = self.moves.get(&key).filter(|entry| entry.query_id == id);
+                (key, entry.map_or(Instruction::Keep, Move::get_instruction))
+            }));
+            let message = Message {
+                is_report: false,
+                id,
+                attempt,
+                body,
+            };
+            channel.send_attempt(query.target, attempt, &message, *host);
+        }
+        expired_ids
     }
 
     /// Asks for `keys` back.
@@ -112,11 +179,14 @@ impl Ledger {
         for &key in keys {
             self.set_phase(key, Phase::Recalled(reason));
         }
-        self.schedule_queries(keys, now, Progress::new(now));
+        self.schedule_queries(keys, now, Duration::ZERO);
     }
 
     /// Has `count` confirmed clients of `target` acknowledge another packet. They take turns.
     pub fn recheck(&mut self, now: Instant, target: ServerId, count: u64) {
+        if self.get_target(target).stats.confirmed_count == 0 {
+            return;
+        }
         let mut keys =
             self.select_keys(|_, it| it.server_id() == target && it.phase == Phase::Confirmed);
         keys.truncate(count as usize);
@@ -124,7 +194,7 @@ impl Ledger {
             let trial = Trial::Recheck { has_started: false };
             self.set_phase(key, Phase::Pending(trial)).start_time = now;
         }
-        self.schedule_queries(&keys, now, Progress::new(now));
+        self.schedule_queries(&keys, now, Duration::ZERO);
     }
 
     /// The connections that the query `id` still decides about.
@@ -132,39 +202,32 @@ impl Ledger {
         (self.moves.get(&key)).filter(|it| it.query_id == id && it.phase.needs_reports())
     }
 
-    /// Stops waiting for the query `id`. A drain goes on asking a silent target about the connections that
-    /// may stay there, because either node may only be cut off.
-    pub fn expire_query(&mut self, now: Instant, id: QueryId, is_drain_active: bool) {
-        let query = &self.queries.entries[&id];
-        if is_drain_active && query.timer.is_some_and(|timer| timer.attempt > 1) {
-            let mut keys = query.keys.clone();
-            keys.retain(|&key| {
-                self.get_queried(key, id).is_some_and(|it| {
-                    matches!(
-                        it.get_instruction(),
-                        Instruction::Keep | Instruction::ReturnUnlessConfirmed
-                    )
-                })
-            });
-            keys.iter()
-                .for_each(|&key| _ = self.set_phase(key, Phase::Unconfirmed));
-            self.schedule_queries(&keys, now, Progress::new(now));
+    /// Ends the query `id`. Its connections count as unrecovered, unless they were working. With
+    /// `retry_time`, those that may stay are asked about again, because either node may only be cut off.
+    pub fn abandon_query(&mut self, id: QueryId, retry_time: Option<Instant>) {
+        let query = self.queries.remove(&id).expect("the ID has a query");
+        let retry_time = retry_time.filter(|_| query.timer.is_some_and(|it| it.attempt > 0));
+        let mut followed_keys = Vec::new();
+        for key in query.keys {
+            match self.get_queried(key, id).map(|it| it.phase) {
+                None => {}
+                Some(
+                    Phase::Pending(Trial::Recheck { .. }) | Phase::Recalled(RecallReason::Overload),
+                ) => self.finish_move(key, Phase::Confirmed),
+                Some(phase)
+                    if retry_time.is_some() && phase != Phase::Recalled(RecallReason::Failure) =>
+                {
+                    self.set_phase(key, Phase::Unconfirmed);
+                    followed_keys.push(key);
+                }
+                Some(Phase::Unconfirmed) => self.finish_move(key, Phase::Unconfirmed),
+                Some(_) => self.finish_move(key, Phase::Unrecovered),
+            }
         }
-        self.abandon_query(id);
-    }
-
-    /// Ends the query `id`. Its connections count as unrecovered, unless they were working.
-    pub fn abandon_query(&mut self, id: QueryId) {
-        let keys = self.queries.entries.remove(&id).map(|query| query.keys);
-        for key in keys.unwrap_or_default() {
-            let phase = match self.get_queried(key, id).map(|it| it.phase) {
-                None => continue,
-                Some(Phase::Unconfirmed) => Phase::Unconfirmed,
-                Some(Phase::Pending(Trial::Recheck { .. }))
-                | Some(Phase::Recalled(RecallReason::Overload)) => Phase::Confirmed,
-                Some(_) => Phase::Unrecovered,
-            };
-            self.finish_move(key, phase);
-        }
+        self.schedule_queries(
+            &followed_keys,
+            retry_time.unwrap_or_default(),
+            Duration::ZERO,
+        );
     }
 }

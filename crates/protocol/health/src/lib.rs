@@ -23,7 +23,6 @@ mod message;
 mod monitor;
 mod phase;
 mod policy;
-mod query;
 mod stats;
 mod target_record;
 

@@ -31,49 +31,38 @@ const IS_IPV6: u8 = 64;
 const WAS_ACTIVE: u8 = 128;
 
 /// Identifies a QUERY and its REPORT.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct QueryId(pub u128);
+pub(crate) type QueryId = u128;
 
-/// The fields of QUERY and REPORT.
+/// A QUERY or a REPORT.
 #[derive(Clone, Copy)]
-pub(crate) struct Exchange<'a> {
+pub(crate) struct Message<'a> {
+    pub is_report: bool,
     pub id: QueryId,
     /// The number of unanswered queries before this one, which selects the routes of the answer.
     pub attempt: u8,
     pub body: &'a [u8],
 }
 
-pub(crate) enum Message<'a> {
-    Query(Exchange<'a>),
-    Report(Exchange<'a>),
-}
-
 impl Payload for Message<'_> {
     fn encode(&self, buffer: &mut Vec<u8>) {
-        let (message_type, exchange) = match self {
-            Self::Query(query) => (QUERY_TYPE, query),
-            Self::Report(report) => (REPORT_TYPE, report),
-        };
-        buffer.put_u8(message_type);
-        buffer.put_u128(exchange.id.0);
-        buffer.put_u8(exchange.attempt);
-        buffer.put_slice(exchange.body);
+        buffer.put_u8(QUERY_TYPE + u8::from(self.is_report));
+        buffer.put_u128(self.id);
+        buffer.put_u8(self.attempt);
+        buffer.put_slice(self.body);
     }
 }
 
 impl<'a> Message<'a> {
     pub fn decode(mut bytes: &'a [u8]) -> Option<Self> {
         let message_type = bytes.try_get_u8().ok()?;
-        let exchange = Exchange {
-            id: QueryId(bytes.try_get_u128().ok()?),
-            attempt: bytes.try_get_u8().ok()?,
-            body: bytes,
-        };
-        match message_type {
-            QUERY_TYPE => Some(Self::Query(exchange)),
-            REPORT_TYPE => Some(Self::Report(exchange)),
-            _ => None,
-        }
+        [QUERY_TYPE, REPORT_TYPE]
+            .contains(&message_type)
+            .then_some(Self {
+                is_report: message_type == REPORT_TYPE,
+                id: bytes.try_get_u128().ok()?,
+                attempt: bytes.try_get_u8().ok()?,
+                body: bytes,
+            })
     }
 }
 
@@ -114,10 +103,10 @@ pub(crate) fn encode_query(entries: impl Iterator<Item = (ConnectionKey, Instruc
 
 /// Sends the REPORT for `query`, and returns the connections that `source` wants back.
 /// `find_departure` locates a connection that the host lacks.
-pub(crate) fn answer_confirmation_query<H: HealthHost>(
+pub(crate) fn answer_query<H: HealthHost>(
     context: &mut Context<'_, H>,
     source: Peer,
-    query: Exchange<'_>,
+    query: Message<'_>,
     find_departure: impl Fn(ConnectionKey) -> Option<Departure>,
 ) -> Vec<ConnectionKey> {
     let (mut body, mut recalled_keys, mut loss_mask) = (Vec::new(), Vec::new(), 0);
@@ -126,48 +115,43 @@ pub(crate) fn answer_confirmation_query<H: HealthHost>(
         if instruction == Instruction::Reconfirm as u8 {
             context.host.restart_confirmation(key);
         }
-        let mut observation = observe_connection(context.host, key);
-        let is_reconfirmation = instruction == Instruction::Reconfirm as u8
-            || instruction == Instruction::AwaitReconfirmation as u8;
-        // The client of a closed connection acknowledges nothing, whatever its path is like.
-        if matches!(observation, Observation::Running(response) if response.is_closed)
-            && is_reconfirmation
-        {
-            observation = Observation::Absent;
-        } else if matches!(observation, Observation::Absent) {
-            observation = match find_departure(key) {
+        let is_recheck = instruction >= Instruction::Reconfirm as u8;
+        let observation = match observe_connection(context.host, key) {
+            // The client of a closed connection acknowledges nothing, whatever its path is like.
+            Observation::Running(response) if is_recheck && response.is_closed => {
+                Observation::Absent
+            }
+            Observation::Absent => match find_departure(key) {
                 Some(Departure::InDoubt) => Observation::Suspended,
                 Some(Departure::OnWorker(index)) => Observation::OnWorker(index),
-                None => Observation::Absent,
-            };
-        }
-        if let Observation::Running(response) = observation
-            && (instruction == Instruction::Return as u8
-                || instruction == Instruction::ReturnUnlessConfirmed as u8
-                    && !response.is_confirmed
-                    && context.host.can_return(key, source.worker.server_id))
-        {
-            recalled_keys.push(key);
-        }
-        if matches!(observation, Observation::Absent)
-            && !is_reconfirmation
-            && let Some(response) = context.host.find_unconfirmed_close(key)
-        {
-            observation = Observation::from_response(response);
-        }
-        if let Observation::Running(response) = observation {
-            loss_mask |= u64::from(response.has_lost_request && !response.was_lossy) << index;
-        }
+                None => (context
+                    .host
+                    .find_unconfirmed_close(key)
+                    .filter(|_| !is_recheck))
+                .map_or(Observation::Absent, Observation::from_response),
+            },
+            Observation::Running(response) => {
+                loss_mask |= u64::from(response.has_lost_request && !response.was_lossy) << index;
+                if instruction == Instruction::Return as u8
+                    || instruction == Instruction::ReturnUnlessConfirmed as u8
+                        && !response.is_confirmed
+                        && context.host.can_return(key, source.worker.server_id)
+                {
+                    recalled_keys.push(key);
+                }
+                Observation::Running(response)
+            }
+            observation => observation,
+        };
         body.put_slice(&observation.encode());
     }
     compat::encode_suffix(loss_mask, &mut body);
-    let report = Message::Report(Exchange {
+    let report = Message {
+        is_report: true,
         body: &body,
         ..query
-    });
-    context
-        .channel
-        .send_attempt(source, query.attempt, &report, context.host);
+    };
+    (context.channel).send_attempt(source, query.attempt, &report, context.host);
     recalled_keys
 }
 
@@ -188,42 +172,35 @@ pub(crate) fn observe_connection(host: &mut impl HealthHost, key: ConnectionKey)
 }
 
 /// Returns `None` if `body` has fewer than `entry_count` entries.
-pub(crate) fn decode_report(
-    body: &[u8],
-    entry_count: usize,
-) -> Option<impl Iterator<Item = Observation>> {
+pub(crate) fn decode_report(body: &[u8], entry_count: usize) -> Option<Vec<Observation>> {
     let (entries, suffix) = body.split_at_checked(2 * entry_count)?;
     let loss_mask = compat::decode_suffix(suffix);
-    Some(
-        entries
-            .chunks_exact(2)
-            .enumerate()
-            .map(move |(index, entry)| {
-                let has_flag = |flag: u8| entry[0] & flag != 0;
-                match (has_flag(IS_PRESENT), has_flag(IS_RUNNING)) {
-                    (false, _) if has_flag(IS_CLOSED_BY_SERVER) => {
-                        Observation::ClosedAfterInput(entry[1])
-                    }
-                    (false, true) => Observation::OnWorker(entry[1]),
-                    (false, false) => Observation::Absent,
-                    (true, false) => Observation::Suspended,
-                    (true, true) => Observation::Running(ClientResponse {
-                        is_confirmed: has_flag(IS_CONFIRMED),
-                        was_silent: has_flag(WAS_SILENT),
-                        was_active: has_flag(WAS_ACTIVE),
-                        is_sending: has_flag(IS_SENDING),
-                        is_closed_by_server: has_flag(IS_CLOSED_BY_SERVER),
-                        is_ipv6: has_flag(IS_IPV6),
-                        elapsed_timeout_count: entry[1],
-                        has_lost_request: loss_mask >> index & 1 != 0,
-                        ..ClientResponse::default()
-                    }),
-                }
-            }),
-    )
+    let decode = |(index, entry): (u32, _)| Observation::decode(entry, loss_mask >> index & 1 != 0);
+    Some((0..).zip(entries.chunks_exact(2)).map(decode).collect())
 }
 
 impl Observation {
+    fn decode(entry: &[u8], has_lost_request: bool) -> Self {
+        let has_flag = |flag: u8| entry[0] & flag != 0;
+        match (has_flag(IS_PRESENT), has_flag(IS_RUNNING)) {
+            (false, _) if has_flag(IS_CLOSED_BY_SERVER) => Self::ClosedAfterInput(entry[1]),
+            (false, true) => Self::OnWorker(entry[1]),
+            (false, false) => Self::Absent,
+            (true, false) => Self::Suspended,
+            (true, true) => Self::Running(ClientResponse {
+                is_confirmed: has_flag(IS_CONFIRMED),
+                was_silent: has_flag(WAS_SILENT),
+                was_active: has_flag(WAS_ACTIVE),
+                is_sending: has_flag(IS_SENDING),
+                is_closed_by_server: has_flag(IS_CLOSED_BY_SERVER),
+                is_ipv6: has_flag(IS_IPV6),
+                elapsed_timeout_count: entry[1],
+                has_lost_request,
+                ..ClientResponse::default()
+            }),
+        }
+    }
+
     fn from_response(response: ClientResponse) -> Self {
         (response.closing_client_hash).map_or(Self::Running(response), Self::ClosedAfterInput)
     }

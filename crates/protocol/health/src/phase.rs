@@ -20,12 +20,9 @@ pub(crate) enum Phase {
     /// It waits for the controller's permission to return.
     Overdue,
     Recalled(RecallReason),
-    /// It has come back, and stays until its client answers or proves silent.
-    Testing {
-        start_time: Instant,
-        /// Whether the result counts for or against the target.
-        is_counted: bool,
-    },
+    /// It came back at this time, and stays until its client answers or proves silent. The flag is
+    /// whether the result counts for or against the target.
+    Testing(Instant, bool),
     /// The target has neither reported on it nor returned it.
     Unrecovered,
 }

@@ -25,6 +25,10 @@ impl Delivery {
         f64::from(self.delivered_count) / f64::from(self.count_packets().max(1))
     }
 
+    pub(crate) fn compute_loss_percent(self) -> u8 {
+        (100.0 * (1.0 - self.compute_rate())).round() as u8
+    }
+
     pub(crate) fn record_packet(&mut self, is_lost: bool) {
         self.delivered_count += u32::from(!is_lost);
         self.lost_count += u32::from(is_lost);
@@ -79,6 +83,8 @@ pub struct ArrivalStats {
     pub deferred_count: u64,
     /// Unconfirmed connections that the target neither reported on nor returned.
     pub unrecovered_count: u64,
+    /// Connections that had left it before they had a result, as in its own upgrade.
+    pub departed_count: u64,
     /// Groups that moved there and stayed, with or without members.
     pub group_count: u64,
     /// Connections that the target closed before it had processed a packet of their clients.
@@ -132,6 +138,7 @@ impl AddAssign<&Self> for ArrivalStats {
         self.unconfirmed_count += other.unconfirmed_count;
         self.deferred_count += other.deferred_count;
         self.unrecovered_count += other.unrecovered_count;
+        self.departed_count += other.departed_count;
         self.group_count += other.group_count;
         self.closed_count += other.closed_count;
         self.closed_after_input_count += other.closed_after_input_count;

@@ -60,7 +60,7 @@ impl TargetRecord {
             Phase::Unrecovered => &mut stats.unrecovered_count,
             Phase::Overdue => &mut self.overdue_count,
             Phase::Recalled(_) => &mut self.recalled_count,
-            Phase::Testing { .. } => &mut self.testing_count,
+            Phase::Testing(..) => &mut self.testing_count,
         };
         *count = count.saturating_add_signed(difference);
     }
@@ -143,12 +143,17 @@ impl TargetRecord {
         let family = usize::from(response.is_ipv6);
         let is_proven = self.is_proven(start_time, response.is_ipv6);
         // The same routers send the replies of both nodes, so a return would change nothing.
-        let is_conclusive = is_proven && self.summary.shares_reply_path;
+        let is_settled = self.is_widely_confirmed()
+            && self.is_proven(start_time - POLICY.min_client_timeout, response.is_ipv6);
+        let is_conclusive = (is_proven || is_settled) && self.summary.shares_reply_path;
         let timeouts = match trial {
             // Its return moves a whole group, so it outlasts an outage and the backoff that follows.
             Trial::Join => (4, POLICY.proven_client_timeout + timing::MAX_STALL),
             Trial::Resumed => (0, POLICY.retry_delay),
-            _ if is_conclusive && self.is_widely_confirmed() => (1, Duration::ZERO),
+            _ if is_conclusive && is_settled => match response.elapsed_timeout_count {
+                0 => (0, POLICY.min_client_timeout),
+                _ => (0, Duration::ZERO),
+            },
             _ if is_proven => (4, POLICY.proven_client_timeout),
             _ if self.proven_times[family].is_some() => (3, POLICY.min_client_timeout),
             _ => (2, POLICY.min_client_timeout),

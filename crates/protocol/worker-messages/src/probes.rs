@@ -21,9 +21,10 @@ pub struct ProbeStream {
 }
 
 /// Who sends a probe to the target's tunnel socket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ProbeRelay {
     /// This node.
+    #[default]
     Local,
     /// A router or a third node.
     Member(Endpoint),

@@ -60,6 +60,23 @@ fn known_issue_drain_of_a_starved_source_exceeds_10_seconds() {
     );
 }
 
+/// The peer's share of a core just fits the clients, and the first arrivals overload it.
+#[test]
+#[should_panic(expected = "connections moved back and forth during SIGTERM")]
+fn known_issue_sigterm_moves_connections_back_from_a_peer_that_they_fit() {
+    for seed in 0..24 {
+        let mut scenario = create_site(seed, 2, 18);
+        scenario
+            .add_action(START, starve_node(2, 30))
+            .add_action(DRAIN_TIME, Action::Terminate(1));
+        let returned_count = run_scenario(&scenario).drains[0].progress.returned;
+        assert!(
+            returned_count == 0,
+            "seed {seed}: {returned_count} connections moved back and forth during SIGTERM"
+        );
+    }
+}
+
 /// The only target is idle, and gets `percent` of its core. The clients need 65% of one.
 fn run_drain_to_starved_target(percent: u32) -> Outcome {
     let mut scenario = create_site(0, 2, 50);

@@ -47,7 +47,7 @@ fn drain_leaves_no_connection_on_a_node_with_a_lossy_link() {
             let lost_count = outcome.count_lost_connections();
             assert!(
                 lost_count == 0,
-                "{lost_count} connections were lost only because they moved to a node with a lossy link"
+                "{ingress:?}, {loss_rate}, seed {seed}: {lost_count} connections were lost only because they moved to a node with a lossy link"
             );
             let progress = &outcome.drains[0].progress;
             assert_eq!(

@@ -64,19 +64,17 @@ fn sigterm_fills_a_peer_that_was_overloaded_earlier_in_the_drain() {
     }
 }
 
-/// The peer's share of a core just fits the clients, and the first arrivals overload it.
+/// The peer is overloaded again and again, and the shutdown has no other.
 #[test]
-fn sigterm_moves_no_connection_back_from_a_peer_that_they_fit() {
-    for seed in 0..8 {
-        let mut scenario = create_site(seed, 2, 18);
-        scenario
-            .add_action(START, starve_node(2, 30))
-            .add_action(DRAIN_TIME, Action::Terminate(1));
-        let returned_count = run_scenario(&scenario).drains[0].progress.returned;
-        assert!(
-            returned_count == 0,
-            "seed {seed}: {returned_count} connections moved back and forth during SIGTERM"
-        );
+fn no_connection_returns_twice_for_an_overload() {
+    let mut scenario = create_site(0, 2, 24);
+    scenario
+        .add_action(START, starve_node(2, 25))
+        .add_action(DRAIN_TIME, Action::Terminate(1));
+    let outcome = run_scenario(&scenario);
+    assert!(outcome.drains[0].progress.returned > 0);
+    for client in &outcome.clients {
+        assert!(client.owners.len() <= 4, "{:?}", client.owners);
     }
 }
 

@@ -158,10 +158,6 @@ fn slow_and_lossy_site_with_idle_clients_only_slows_a_drain() {
             duration: millis(20_000),
         };
         let progress = run_blameless(scenario.add_action(START, congestion));
-        println!(
-            "{delay_ms} ms: {} ms, {} returned",
-            progress.elapsed_ms, progress.returned
-        );
         assert!(progress.returned <= 2, "seed {seed}: {progress:?}");
     }
 }

@@ -303,12 +303,10 @@ impl Controller {
             .count_connections()
             .min(options.limit.unwrap_or(u64::MAX));
         let counts = (connection_count, self.workers.find_max_group_size());
-        let health = TargetHealth::default();
-        let selection = select_targets(&mut self.site, now, counts, options, &[], &health);
-        let mut targets = (selection.ready_targets.iter())
-            .filter_map(|&id| self.site.membership.table().get_node(id));
-        let are_verified =
-            targets.all(|node| health.get_state(now, &self.site, node) == TargetState::Verified);
+        let mut health = TargetHealth::default();
+        let selection = select_targets(&mut self.site, now, counts, options, &[], &mut health);
+        let mut targets = selection.ready_targets.iter();
+        let are_verified = targets.all(|&id| health.get_state(id) == TargetState::Verified);
         self.site.update_probe_streams(&mut self.workers);
         (selection.is_complete() && are_verified).then(|| {
             let mut plan = selection.plan;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quic_handoff_health::Fault;
+use quic_handoff_health::TargetState::{Failed, Unverified};
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::Instant;
 
@@ -30,8 +32,13 @@ impl Drain {
         let are_reached = (self.health).poll_paths(now, min_start_time.unwrap_or_default(), site);
         let are_hash_targets_checked =
             !self.depends_on_hash_targets(site) || self.health.poll_hash_targets(now, site);
-        if self.health.has_absent_target() {
+        if self.health.holders.has_absent_process() {
             Some("a target has stopped answering")
+        } else if self.health.has_silent_client()
+            && self.health.count_confirmed() == 0
+            && now < self.health.source_outage.partial_recovery_time
+        {
+            Some("a router or a node has failed, and no client has confirmed its target")
         } else if !are_hash_targets_checked {
             Some("client packets may not reach every serving node")
         } else {
@@ -53,10 +60,11 @@ impl Drain {
         workers: &Workers,
     ) -> bool {
         let wait_end = workers.get_last_commit().unwrap_or_default() + UNCONFIRMED_CLIENT_TIMEOUT;
+        let is_in_doubt = |state| matches!(state, Unverified | Failed(Fault::Unreachable(..)));
         !self.is_closing()
-            && self.health.has_unconfirmed_client(workers)
-            && (now < wait_end && self.health.has_unverified_node(now, site)
-                || self.health.find_unreached_hash_target(now, site).is_some())
+            && (!workers.are_settled() || self.health.has_silent_client())
+            && (now < wait_end && self.health.has_state(is_in_doubt)
+                || self.health.find_unreached_hash_target(site).is_some())
     }
 
     /// Whether silent clients will return with this node's IDs after it has stopped.
@@ -67,9 +75,8 @@ impl Drain {
             && self.health.has_silent_client()
     }
 
-    pub(super) fn has_unreached_hash_target(&self, now: Instant, site: &SiteView) -> bool {
-        self.depends_on_hash_targets(site)
-            && self.health.find_unreached_hash_target(now, site).is_some()
+    pub(super) fn has_unreached_hash_target(&self, site: &SiteView) -> bool {
+        self.depends_on_hash_targets(site) && self.health.find_unreached_hash_target(site).is_some()
     }
 
     /// Whether a balancer still sends this empty node packets that it could send to another machine.

@@ -71,7 +71,7 @@ impl Drain {
         };
         reasons.extend(site.describe_dependent_link());
         if self.has_unroutable_unconfirmed_client(now, site, workers) {
-            reasons.extend(self.health.find_unreached_hash_target(now, site).map(|id| {
+            reasons.extend(self.health.find_unreached_hash_target(site).map(|id| {
                 format!("unconfirmed clients would depend on node {id}, which client packets do not reach; repair or cordon it")
             }));
         }

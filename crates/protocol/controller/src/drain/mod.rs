@@ -155,8 +155,9 @@ impl Drain {
         self.has_cut_off_clients
     }
 
+    /// Whether overdue clients may come back, because no outage of the site explains their silence.
     pub(crate) fn allows_returns(&self, now: Instant) -> bool {
-        self.health.allows_returns(now)
+        now >= self.health.source_outage.full_recovery_time
     }
 
     pub(crate) fn phase(&self) -> DrainPhase {

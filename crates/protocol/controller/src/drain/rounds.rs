@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quic_handoff_health::Fault;
+use quic_handoff_health::TargetState::Failed;
 use quic_handoff_types::{Cost, Instant};
 use quic_handoff_worker_messages::DrainCommand;
 
@@ -68,16 +70,18 @@ impl Drain {
             counts,
             &self.options,
             &self.targets,
-            &self.health,
+            &mut self.health,
         );
         // A lossy link loses fewer connections than closing them does.
         if !self.may_give_up()
             && !selection.plan.reasons.is_empty()
             && selection.plan.targets.is_empty()
-            && self.health.has_lossy_node(now, site)
+            && self
+                .health
+                .has_state(|it| matches!(it, Failed(Fault::ProbeLoss(..) | Fault::ReplyLoss(_))))
         {
             tracing::warn!("the other targets lack room, so the drain uses those with lossy links");
-            self.health.accepts_loss = true;
+            self.health.baseline.accepts_loss = true;
             return self.select_targets(now, site, workers);
         }
         selection
@@ -99,7 +103,7 @@ impl Drain {
         {
             self.options.preferred_targets.clear();
         }
-        if self.health.accepts_partial
+        if self.health.baseline.accepts_partial
             && self.is_full()
             && !self.health.uses_reserve
             && (self.count_unmoved(workers) > 0 || workers.find_max_group_size().is_some())

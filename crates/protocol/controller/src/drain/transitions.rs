@@ -48,10 +48,10 @@ impl Drain {
         }
         self.longest_pause = site.pauses.longest_duration;
         self.has_pause_losses = site.pauses.may_have_closed_connections;
-        self.health.accepts_partial =
-            !self.may_give_up() && now + PARTIAL_PATH_PERIOD >= self.deadline;
-        self.health.accepts_loss |=
-            self.health.accepts_partial || !self.may_give_up() && site.iter_peers().count() == 1;
+        let (may_close, baseline) = (!self.may_give_up(), &mut self.health.baseline);
+        baseline.accepts_partial = may_close && now + PARTIAL_PATH_PERIOD >= self.deadline;
+        baseline.accepts_loss |=
+            baseline.accepts_partial || may_close && site.iter_peers().count() == 1;
         if self.has_started_workers {
             // A connection that came back to a node that closes the rest would end.
             let may_relieve = !self.is_closing() && self.phase() != DrainPhase::Starting;
@@ -61,7 +61,7 @@ impl Drain {
         if matches!(self.stage, Stage::Emptied)
             && (workers.has_pending_recalls()
                 || self.is_needed_as_relay(site)
-                || self.has_unreached_hash_target(now, site))
+                || self.has_unreached_hash_target(site))
         {
             self.enter_stage(Stage::Moving { round_start: now }, site);
         }
@@ -82,8 +82,13 @@ impl Drain {
             }
             Stage::Moving { .. }
                 if self.needs_balancer_check(site)
-                    && let Err(reason) =
-                        (self.balancer_check).poll_ingress(now, site, workers, &self.health) =>
+                    && let Err(reason) = (self.balancer_check).check_ingress(
+                        now,
+                        site,
+                        workers,
+                        &self.health,
+                        None,
+                    ) =>
             {
                 self.refuse(now, vec![reason], site, workers);
             }

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quic_handoff_health::POLICY;
 use quic_handoff_routing::{Incarnation, MemberState};
 use quic_handoff_types::{Instant, ServerId};
 use quic_handoff_worker_messages::ConfirmationCommand;
@@ -16,14 +17,6 @@ use crate::site_view::SiteView;
 use crate::target_health::TargetHealth;
 use crate::workers::Workers;
 
-/// The check starts once no packet has arrived on the service address for this long.
-const MIN_QUIET_DURATION: Duration = Duration::from_millis(100);
-/// It fails with this many silent clients if none answers.
-const MIN_SILENT_COUNT: u64 = 3;
-/// Otherwise it takes this many, and more than half as many as answer.
-const MIN_PARTIAL_SILENT_COUNT: u64 = 8;
-/// Up to this share of the clients may fall silent, whichever nodes the balancer reaches.
-const MAX_SILENT_SHARE: f64 = 1.0 / 8.0;
 /// A peer is in use if it gets a packet this long after this node's last one. An outage of all clients
 /// ends the packets of all nodes within that time.
 const MIN_USE_DELAY: Duration = Duration::from_millis(300);
@@ -40,7 +33,7 @@ const MAX_INGRESS_WAIT: Duration = Duration::from_secs(5);
 pub(crate) struct BalancerCheck {
     /// When the node announced its drain, which the balancer follows.
     announcement_time: Instant,
-    /// The start of the latest reconfirmation.
+    /// The start of the latest recheck.
     start_time: Option<Instant>,
     has_result: bool,
     peers: BTreeMap<Incarnation, PeerIngress>,
@@ -79,7 +72,7 @@ impl BalancerCheck {
         if self.start_time.is_none_or(|time| time <= last_change) {
             self.has_result = false;
             if workers.are_settled()
-                && workers.oldest_sample_time() >= last_change + MIN_QUIET_DURATION
+                && workers.oldest_sample_time() >= last_change + POLICY.min_answer_timeout
             {
                 self.start_time = Some(now);
                 workers.broadcast(ConfirmationCommand::RecheckClients(None));
@@ -87,9 +80,10 @@ impl BalancerCheck {
         } else {
             self.has_result |= workers.have_applied_commands() && workers.are_settled();
         }
-        let (answered, silent) = sum_reconfirmations(workers);
-        let has_failed = silent >= MIN_SILENT_COUNT && answered == 0
-            || silent >= MIN_PARTIAL_SILENT_COUNT && 2 * silent > answered;
+        let counts = (workers.statuses()).map(|it| it.confirmations.recheck_counts);
+        let (answered, silent) = counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let has_failed = silent >= POLICY.min_failure_count && answered == 0
+            || silent >= POLICY.min_consecutive_failure_count && 2 * silent > answered;
         if self.has_result && has_failed {
             return Err(describe_silence(silent, silent + answered)
                 + "; check that the other nodes receive on the service address");
@@ -98,20 +92,10 @@ impl BalancerCheck {
         Ok(self.check_ingress(now, site, workers, health, sample)? && self.has_result)
     }
 
-    /// Fails while connections still move, so that the balancer returns before their clients time out.
-    pub(crate) fn poll_ingress(
-        &mut self,
-        now: Instant,
-        site: &mut SiteView,
-        workers: &Workers,
-        health: &TargetHealth,
-    ) -> Result<bool, String> {
-        self.check_ingress(now, site, workers, health, None)
-    }
-
     /// Fails if the peers that get nothing from the balancer explain the clients that have fallen silent.
-    /// Returns `false` while that is undecided. `sample` has the counts of a finished reconfirmation.
-    fn check_ingress(
+    /// Returns `false` while that is undecided. `sample` has the counts of a finished recheck. Without
+    /// one it can fail while connections still move, so that the balancer returns before clients time out.
+    pub(crate) fn check_ingress(
         &mut self,
         now: Instant,
         site: &mut SiteView,
@@ -133,8 +117,12 @@ impl BalancerCheck {
         let silent_count = unconfirmed + silent;
         let estimate = unconfirmed + confirmed * silent / (answered + silent).max(1);
         let silent_share = estimate as f64 / (unconfirmed + confirmed).max(1) as f64;
-        let min_silent_count = sample.map_or(MIN_PARTIAL_SILENT_COUNT, |_| MIN_SILENT_COUNT);
-        if silent_count < min_silent_count || silent_share <= MAX_SILENT_SHARE {
+        let min_silent_count = sample.map_or(POLICY.min_consecutive_failure_count, |_| {
+            POLICY.min_failure_count
+        });
+        if silent_count < min_silent_count
+            || silent_share * POLICY.tolerated_share_divisor as f64 <= 1.0
+        {
             return Ok(true);
         }
 
@@ -215,12 +203,6 @@ impl BalancerCheck {
         }
         peers
     }
-}
-
-/// The sampled clients that have answered, and those that have not.
-fn sum_reconfirmations(workers: &Workers) -> (u64, u64) {
-    let counts = (workers.statuses()).map(|it| it.confirmations.recheck_counts);
-    counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
 }
 
 fn describe_silence(silent_count: u64, client_count: u64) -> String {

@@ -304,10 +304,12 @@ impl Capacity {
             0 => false,
             _ if !self.load.is_overloaded && self.is_catching_up() => false,
             // A worker that does not get its core may only have lost it for a moment.
-            _ if !self.load.is_overloaded && counted_cores < MAX_UTILIZATION => {
+            _ if !self.load.is_overloaded && withheld_fraction > 1.0 - MAX_UTILIZATION => {
                 self.behind_duration >= timing::MAX_STALL && utilization > MIN_OVERLOAD_UTILIZATION
             }
-            count if count < records.len() => utilization > SATURATED_UTILIZATION,
+            count if count < records.len() => {
+                utilization > SATURATED_UTILIZATION || self.is_saturated()
+            }
             _ => utilization > MIN_OVERLOAD_UTILIZATION,
         };
 
@@ -331,6 +333,18 @@ impl Capacity {
             cpu => ((latest_cores * (1.0 - LOAD_NOISE) * self.core_capacity as f64) as u64)
                 .saturating_sub(self.measured.cpu + cpu),
         };
+    }
+
+    /// Whether the worker was behind in the latest two samples, and its connections took nearly all of them.
+    fn is_saturated(&self) -> bool {
+        self.records.iter().rev().take(2).all(
+            |Record {
+                 sample, was_behind, ..
+             }| {
+                let cpu_time = sample.cpu_time.saturating_sub(sample.bulk_cpu_time);
+                *was_behind && cpu_time > sample.duration.mul_f64(MAX_UTILIZATION)
+            },
+        )
     }
 
     /// The backlog of an arrival or of a pause appears within one sample, and then shrinks. It is in the

@@ -37,7 +37,7 @@ fn evaluate_arrivals(arrivals: ArrivalStats, baseline: &Baseline<'_>) -> TargetS
     let evidence = Evidence {
         probes: Some(&[]),
         arrivals,
-        is_overloaded: false,
+        ..Evidence::default()
     };
     evaluate_target(&POLICY, &evidence, baseline)
 }
@@ -59,10 +59,7 @@ fn timeouts_of_a_silent_worker_follow_the_round_trip() {
         }])
     };
     assert_eq!([evaluate(1, 50), evaluate(1, 100)], [Verified, Unverified]);
-    assert!(matches!(
-        evaluate(1, 2_000),
-        Failed(Fault::Unreachable { .. })
-    ));
+    assert!(matches!(evaluate(1, 2_000), Failed(Fault::Unreachable(..))));
     assert_eq!(
         [evaluate(300, 800), evaluate(300, 3_000)],
         [Verified, Unverified]
@@ -119,13 +116,7 @@ fn probe_loss_counts_only_if_it_lasts_and_the_source_does_not_share_it() {
             ..create_clean_probes(1)
         }])
     };
-    assert!(matches!(
-        evaluate(0, 300),
-        Failed(Fault::ProbeLoss {
-            loss_percent: 50,
-            ..
-        })
-    ));
+    assert!(matches!(evaluate(0, 300), Failed(Fault::ProbeLoss(_, 50))));
     assert_eq!([evaluate(0, 100), evaluate(24, 300)], [Suspect, Verified]);
 }
 
@@ -162,7 +153,7 @@ fn lost_replies_fail_a_target_only_if_rechecks_lose_more_than_other_nodes() {
         )
     };
     let alone = Baseline::default();
-    let fault = Fault::ReplyLoss { loss_percent: 50 };
+    let fault = Fault::ReplyLoss(50);
     assert_eq!(evaluate_arrivals(create(none, none), &alone), Suspect);
     assert_eq!(evaluate_arrivals(create(clean, none), &alone), Verified);
     assert_eq!(

@@ -14,10 +14,9 @@ use crate::arrivals::Arrivals;
 use crate::context::{Context, Departure, SourceLoad, TargetSummary};
 use crate::host::{HealthHost, list_client_keys};
 use crate::ledger::{Ledger, Move};
-use crate::message::{Instruction, Message, QueryId, answer_confirmation_query};
+use crate::message::{Message, answer_query};
 use crate::phase::{Phase, Trial};
 use crate::policy::POLICY;
-use crate::query::Progress;
 use crate::stats::ArrivalStats;
 use crate::target_record::TargetRecord;
 
@@ -156,27 +155,15 @@ impl HealthMonitor {
     /// When [`Self::poll`] has work. It visits every query.
     pub fn next_timeout(&self) -> Instant {
         let test_time = (!self.tested_keys.is_empty()).then_some(self.test_at);
-        (test_time.unwrap_or(Instant::NEVER))
-            .min(self.ledger.queries.next_timeout())
-            .min(self.arrivals.next_timeout())
-    }
-
-    /// The connections that the targets are asked about.
-    fn iter_queried(&self) -> impl Iterator<Item = (ConnectionKey, &Move)> {
-        self.ledger
-            .queries
-            .entries
-            .iter()
-            .flat_map(move |(&id, query)| {
-                (query.keys.iter())
-                    .filter_map(move |&key| Some((key, self.ledger.get_queried(key, id)?)))
-            })
+        let queries = self.ledger.queries.values();
+        let query_times = queries.map(|it| it.timer.map_or(it.send_time, |timer| timer.due_at));
+        (query_times.chain(test_time)).fold(self.arrivals.next_timeout(), Instant::min)
     }
 
     /// The connections that have moved apart from any drain, and have no result but are not overdue.
     pub fn count_pending_joins(&self) -> usize {
         let is_join = |entry: &Move| entry.is_directed && matches!(entry.phase, Phase::Pending(_));
-        self.iter_queried().filter(|it| is_join(it.1)).count()
+        self.ledger.moves.values().filter(|it| is_join(it)).count()
     }
 
     /// What the clients of the latest drain have confirmed.
@@ -194,30 +181,21 @@ impl HealthMonitor {
             status.recalled_count += target.recalled_count as usize;
             status.newly_silent_count +=
                 target.stats.unconfirmed_count - target.stats.deferred_count;
-            if let Some(id) = target
-                .process_id
-                .filter(|_| target.stats != Default::default())
-            {
-                status.processes.insert(id, target.stats);
-            }
+            let id = (target.process_id).filter(|_| target.stats != ArrivalStats::default());
+            status.processes.extend(id.map(|id| (id, target.stats)));
         }
-        let initial_moves =
-            (self.initially_silent_keys.iter()).filter_map(|it| self.ledger.moves.get(it));
-        let initial_count = initial_moves
-            .filter(|it| it.phase == Phase::Unconfirmed)
-            .count();
-        status.newly_silent_count -= initial_count as u64;
+        for key in &self.initially_silent_keys {
+            let phase = self.ledger.moves.get(key).map(|it| it.phase);
+            status.newly_silent_count -= u64::from(phase == Some(Phase::Unconfirmed));
+        }
         status
     }
 
     /// How many more connections may move to `target` now.
     pub fn get_allowance(&self, now: Instant, target: ServerId, worker_count: u8) -> usize {
         let initial = TargetRecord::default();
-        (self.ledger.targets.get(&target).unwrap_or(&initial)).get_allowance(
-            now,
-            self.load,
-            worker_count,
-        )
+        let record = self.ledger.targets.get(&target).unwrap_or(&initial);
+        record.get_allowance(now, self.load, worker_count)
     }
 
     /// Whether `target` should get the clients that answer fastest.
@@ -242,7 +220,7 @@ impl HealthMonitor {
             }),
             start_time: now,
             is_directed,
-            query_id: QueryId(0),
+            query_id: 0,
         };
         self.ledger.get_target(entry.server_id()).stats.group_count += group_count as u64;
         for &key in keys {
@@ -250,7 +228,7 @@ impl HealthMonitor {
             self.ledger.insert_move(key, entry);
         }
         let send_at = self.compute_query_time(now, &entry);
-        (self.ledger).schedule_queries(keys, send_at, Progress::new(now));
+        (self.ledger).schedule_queries(keys, send_at, Duration::ZERO);
     }
 
     /// Whether so many clients have confirmed `target` during the drain that idle ones need not.
@@ -269,7 +247,7 @@ impl HealthMonitor {
             phase: Phase::Deferred,
             start_time: now,
             is_directed: false,
-            query_id: QueryId(0),
+            query_id: 0,
         };
         for &key in keys.iter().filter(|_| self.is_drain_active) {
             self.ledger.insert_move(key, entry);
@@ -309,11 +287,9 @@ impl HealthMonitor {
         if target.is_none() {
             self.recheck_counts = (0, 0);
         }
-        let targets = self.ledger.targets.iter();
-        let targets = targets
-            .filter(|it| it.1.stats.confirmed_count > 0)
-            .map(|it| *it.0);
-        for id in Vec::from_iter(targets.filter(|&id| target.is_none_or(|it| it == id))) {
+        let mut ids = Vec::from_iter(self.ledger.targets.keys().copied());
+        ids.retain(|&id| target.is_none_or(|it| it == id));
+        for id in ids {
             self.ledger.get_target(id).sampled_count = 0;
             self.ledger.recheck(now, id, POLICY.initial_window);
         }
@@ -338,23 +314,19 @@ impl HealthMonitor {
         plaintext: &[u8],
         find_departure: impl Fn(ConnectionKey) -> Option<Departure>,
     ) -> Option<Vec<ConnectionKey>> {
-        Some(match Message::decode(plaintext)? {
-            Message::Query(query) => {
-                answer_confirmation_query(context, peer, query, find_departure)
-            }
-            Message::Report(report) => {
-                self.handle_report(context, report)?;
-                Vec::new()
-            }
-        })
+        let message = Message::decode(plaintext)?;
+        match message.is_report {
+            true => self.handle_report(context, message).map(|()| Vec::new()),
+            false => Some(answer_query(context, peer, message, find_departure)),
+        }
     }
 
     /// Stops waiting for the confirmations of the targets that are proven dead.
     pub fn abandon_targets(&mut self, is_dead: impl Fn(ServerId) -> bool) {
-        let queries = self.ledger.queries.entries.iter();
+        let queries = self.ledger.queries.iter();
         let dead = queries.filter(|(_, query)| is_dead(query.target.worker.server_id));
         for id in Vec::from_iter(dead.map(|(id, _)| *id)) {
-            self.ledger.abandon_query(id);
+            self.ledger.abandon_query(id, None);
         }
     }
 
@@ -369,7 +341,9 @@ impl HealthMonitor {
         let now = context.now;
         self.needs_poll = false;
         if !std::mem::replace(&mut self.load, load).is_idle && load.is_idle {
-            self.ledger.queries.expedite(now + POLICY.min_poll_interval);
+            for query in self.ledger.queries.values_mut() {
+                query.send_time = query.send_time.min(now + POLICY.min_poll_interval);
+            }
         }
         if std::mem::take(&mut self.must_record_silent_clients) {
             let mut keys = list_client_keys(context.host);
@@ -380,23 +354,9 @@ impl HealthMonitor {
             self.initially_silent_keys = keys.into_iter().collect();
         }
         self.backoff_ends.retain(|_, end| *end > now);
-        let mut expired_ids = Vec::new();
-        for (&id, query) in &mut self.ledger.queries.entries {
-            let target = &self.ledger.targets[&query.target.worker.server_id];
-            // A target returns thousands of connections one batch after another.
-            if target.returned_at > query.progress.time {
-                query.progress = Progress::new(now);
-            } else if query.progress.has_timed_out(now, timeout) {
-                expired_ids.push(id);
-            }
+        for id in self.ledger.poll_queries(context, timeout) {
+            (self.ledger).abandon_query(id, self.is_drain_active.then_some(now));
         }
-        (expired_ids.into_iter())
-            .for_each(|id| self.ledger.expire_query(now, id, self.is_drain_active));
-        let moves = &self.ledger.moves;
-        self.ledger.queries.poll(context, |key, id| {
-            let entry = moves.get(&key).filter(|entry| entry.query_id == id);
-            entry.map_or(Instruction::Keep, Move::get_instruction)
-        });
         self.poll_tests(context);
         self.arrivals.poll(now, load.input_delay, context.host);
     }

@@ -1,34 +1,32 @@
 //! Applies what a target reports about its arrivals.
 
+use std::time::Duration;
+
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant};
 
 use super::HealthMonitor;
 use crate::context::Context;
 use crate::ledger::Move;
-use crate::message::{Exchange, Observation, decode_report};
+use crate::message::{Message, Observation, decode_report};
 use crate::phase::{Phase, RecallReason, Trial};
 use crate::policy::POLICY;
-use crate::query::Progress;
 
 impl HealthMonitor {
     /// Returns `None` if the report lacks an entry.
     pub(super) fn handle_report<H>(
         &mut self,
         context: &mut Context<'_, H>,
-        Exchange { id, body, .. }: Exchange<'_>,
+        Message { id, body, .. }: Message<'_>,
     ) -> Option<()> {
-        let (now, queries) = (context.now, &mut self.ledger.queries.entries);
+        let (now, queries) = (context.now, &mut self.ledger.queries);
         let Some(query) = queries.get(&id) else {
             return Some(());
         };
-        let mut observations = Vec::from_iter(
-            (query.keys.iter().copied()).zip(decode_report(body, query.keys.len())?),
-        );
+        let observations = decode_report(body, query.keys.len())?;
+        let mut observations = Vec::from_iter(query.keys.iter().copied().zip(observations));
         let query = queries.remove(&id)?;
         let server_id = query.target.worker.server_id;
-        context
-            .channel
-            .finish_request(now, server_id, &query.timer?);
+        (context.channel).finish_request(now, server_id, &query.timer?);
         // A confirmation changes the result of the other clients.
         observations.sort_by_key(|(_, observation)| !observation.is_confirmed());
         let (mut open_keys, mut ended_count) = (Vec::new(), 0);
@@ -68,20 +66,18 @@ impl HealthMonitor {
         }
         let entries = open_keys.iter().map(|key| &self.ledger.moves[key]);
         // A target that answers, but never returns a connection, also has to time out.
-        let progress = match entries
-            .clone()
-            .any(|it| matches!(it.phase, Phase::Recalled(_)))
-        {
-            true => query.progress,
-            false => Progress::new(now),
-        };
+        let is_recalling = (entries.clone()).any(|it| matches!(it.phase, Phase::Recalled(_)));
         if let Some(send_at) = entries.map(|it| self.compute_query_time(now, it)).min() {
-            self.ledger.schedule_queries(&open_keys, send_at, progress);
+            let stalled_duration = match is_recalling {
+                true => query.stalled_duration + POLICY.retry_delay.min(send_at - query.send_time),
+                false => Duration::ZERO,
+            };
+            self.ledger
+                .schedule_queries(&open_keys, send_at, stalled_duration);
         }
         // Doubling finds a few open connections among thousands of closed ones in a few round trips.
-        if ended_count > 0
-            && self.ledger.get_target(server_id).sampled_count < POLICY.initial_window
-        {
+        let sampled_count = self.ledger.get_target(server_id).sampled_count;
+        if ended_count > 0 && sampled_count < POLICY.initial_window {
             self.ledger.recheck(now, server_id, 2 * ended_count);
         }
         Some(())
@@ -99,7 +95,12 @@ impl HealthMonitor {
             }
             // A join leaves input unread, which can make any node close the connection.
             Observation::Running(_) if !entry.is_directed => target.record_close(now),
-            _ => target.window_growth += 1,
+            _ => {
+                let has_left =
+                    matches!((end, entry.phase), (Observation::Absent, Phase::Pending(_)));
+                target.stats.departed_count += u64::from(has_left);
+                target.window_growth += 1
+            }
         }
     }
 
@@ -163,12 +164,9 @@ impl HealthMonitor {
             }
             phase if target.has_unread_answers(self.load) => phase,
             Phase::Pending(trial) => {
+                let is_exempt = was_confirmed && target.is_proven(start_time, response.is_ipv6);
                 match target.classify_client(now, (trial, start_time), response) {
-                    Phase::Overdue
-                        if was_confirmed && target.is_proven(start_time, response.is_ipv6) =>
-                    {
-                        Phase::Unconfirmed
-                    }
+                    Phase::Overdue if is_exempt => Phase::Unconfirmed,
                     phase => phase,
                 }
             }

@@ -17,10 +17,7 @@ impl HealthMonitor {
     /// does not take for drained.
     pub fn allow_returns(&mut self, now: Instant) {
         self.needs_poll = true;
-        let overdue = self
-            .iter_queried()
-            .filter(|it| it.1.phase == Phase::Overdue);
-        let keys: Vec<_> = overdue.map(|(key, _)| key).collect();
+        let keys = self.ledger.select_keys(|_, it| it.phase == Phase::Overdue);
         self.ledger.recall(now, &keys, RecallReason::Silence);
     }
 
@@ -28,8 +25,7 @@ impl HealthMonitor {
     pub fn reject_target(&mut self, now: Instant, target: ServerId) {
         self.needs_poll = true;
         let keys = self.ledger.select_keys(|_, it| {
-            it.server_id() == target
-                && !matches!(it.phase, Phase::Recalled(_) | Phase::Testing { .. })
+            it.server_id() == target && !matches!(it.phase, Phase::Testing(..))
         });
         self.ledger.recall(now, &keys, RecallReason::Failure);
         self.ledger.get_target(target).close_window(now);
@@ -49,10 +45,8 @@ impl HealthMonitor {
         });
         let keys = &keys[keys.len().saturating_sub(count)..];
         for &key in keys {
-            self.histories
-                .entry(key)
-                .or_default()
-                .was_recalled_for_overload = true;
+            let history = self.histories.entry(key).or_default();
+            history.was_recalled_for_overload = true;
         }
         self.ledger.recall(now, keys, RecallReason::Overload);
     }
@@ -95,14 +89,7 @@ impl HealthMonitor {
                     continue;
                 }
             };
-            let start_time = now;
-            (self.ledger).set_phase(
-                key,
-                Phase::Testing {
-                    start_time,
-                    is_counted,
-                },
-            );
+            self.ledger.set_phase(key, Phase::Testing(now, is_counted));
             self.tested_keys.insert(key);
             (self.test_at, is_tested) = (now, true);
             was_overdue |= is_counted;
@@ -154,11 +141,7 @@ impl HealthMonitor {
         key: ConnectionKey,
     ) -> bool {
         let (now, entry) = (context.now, self.ledger.moves[&key]);
-        let Phase::Testing {
-            start_time,
-            is_counted,
-        } = entry.phase
-        else {
+        let Phase::Testing(start_time, is_counted) = entry.phase else {
             unreachable!("each of tested_keys is in Phase::Testing");
         };
         let Observation::Running(response) = observe_connection(context.host, key) else {
@@ -181,11 +164,8 @@ impl HealthMonitor {
             history.may_retest = target.is_widely_confirmed().then_some(false);
             target.record_success(trial_start, response.is_ipv6);
         } else if response.is_confirmed {
-            let retry_count = history
-                .failed_targets
-                .iter()
-                .filter(|id| **id == server_id)
-                .count();
+            let failures = history.failed_targets.iter().filter(|id| **id == server_id);
+            let retry_count = failures.count();
             history.failed_targets.push(server_id);
             if let Some(count) = retry_count.checked_sub(1) {
                 let group = context.host.find_group(key);

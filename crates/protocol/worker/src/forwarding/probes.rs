@@ -22,7 +22,7 @@ use crate::egress::{BUDGET_RETRY_INTERVAL, Egress, PROBE_SEQUENCE_FLAG, Recovery
 
 /// With more pairs of a relay and a worker, a stream has a sample that covers each relay and worker.
 const MAX_PATH_COUNT: usize = 32;
-/// The unanswered probes of one relay beyond which its rounds slow down. So many also decide a clean path.
+/// The unanswered probes of one relay beyond which its rounds slow down.
 const PROBE_WINDOW: usize = 16;
 /// A longer gap is an outage, and counts as this many lost probes.
 const MAX_GAP_LENGTH: u32 = 8;
@@ -48,10 +48,13 @@ pub(crate) struct ProbeRequest {
 }
 
 impl ProbeRequest {
-    fn encode(&self) -> Vec<u8> {
-        let (router, server_id) = (self.router.0, self.worker.server_id.0);
-        let rest = [self.worker.index, self.is_unheard.into()];
-        [&router.to_le_bytes()[..], &server_id.to_le_bytes(), &rest].concat()
+    fn encode(router: Incarnation, worker: WorkerId, is_unheard: bool) -> Vec<u8> {
+        let [low, high] = worker.server_id.0.to_le_bytes();
+        [
+            &router.0.to_le_bytes()[..],
+            &[low, high, worker.index, is_unheard.into()],
+        ]
+        .concat()
     }
 
     pub(super) fn decode(payload: &[u8]) -> Option<Self> {
@@ -75,6 +78,7 @@ pub(crate) struct Prober {
 }
 
 /// The probes of one stream through one relay. Each round has one for each path.
+#[derive(Default)]
 struct Series {
     stream_id: u32,
     relay: ProbeRelay,
@@ -82,6 +86,7 @@ struct Series {
     stats: ProbeStats,
     /// The verdict at the latest round, without the time that the loss has lasted.
     loss_verdict: LossVerdict,
+    sampling_interval: Duration,
     round_count: u32,
     /// When the latest rounds were sent.
     send_times: VecDeque<Instant>,
@@ -95,6 +100,7 @@ struct Series {
     is_congested: bool,
 }
 
+#[derive(Default)]
 struct Path {
     worker_index: u8,
     /// For the even and the odd rounds, whose answers take different routes, the next one expected.
@@ -139,10 +145,7 @@ impl Prober {
     pub(crate) fn collect_stats(&self) -> BTreeMap<u32, Vec<ProbeStats>> {
         let mut stats = BTreeMap::from_iter(self.streams.keys().map(|&id| (id, Vec::new())));
         for series in self.series.values() {
-            stats
-                .entry(series.stream_id)
-                .or_default()
-                .push(series.stats);
+            (stats.entry(series.stream_id).or_default()).push(series.stats);
         }
         stats
     }
@@ -169,22 +172,24 @@ impl Prober {
     /// Sends the rounds that are due.
     #[inline]
     pub(super) fn poll(&mut self, now: Instant, egress: &mut Egress) {
-        if now >= self.next_timeout {
-            self.send_rounds(now, egress);
+        if now < self.next_timeout {
+            return;
         }
-    }
-
-    fn send_rounds(&mut self, now: Instant, egress: &mut Egress) {
         self.next_timeout = Instant::NEVER;
         let mut all_series = Vec::from_iter(&mut self.series);
+        // Those whose loss is undecided share one rate.
+        let undecided =
+            (all_series.iter()).filter(|(_, it)| !it.is_loss_decided(&self.streams[&it.stream_id]));
+        let sampling_interval =
+            POLICY.min_poll_interval / 4 * (2 * undecided.count().max(1) as u32 - 1);
         // The series that has waited longest gets the next tokens.
         all_series.sort_by_key(|(_, series)| series.send_times.back().copied());
         for (&id, series) in all_series {
             let stream = &self.streams[&series.stream_id];
             // The probes of a healthy path are no recovery traffic, unless the site is congested.
-            let is_free = !egress.budget.is_congested()
-                && (series.round_count as usize * series.paths.len() < PROBE_WINDOW
-                    || !series.has_missing_answer() && series.is_loss_decided(stream));
+            let is_routine = !series.has_missing_answer() && series.is_loss_decided(stream);
+            let is_free = !egress.budget.is_congested() && (series.round_count == 0 || is_routine);
+            series.sampling_interval = sampling_interval;
             if now >= series.compute_due_time(stream) {
                 let mut send_round =
                     |egress: &mut Egress| series.send_round(now, (self.local, id), stream, egress);
@@ -208,15 +213,10 @@ impl Series {
         let (relay_count, worker_count) = (stream.relays.len(), usize::from(stream.worker_count));
         let stride = ((relay_count * worker_count).div_ceil(MAX_PATH_COUNT))
             .clamp(1, relay_count.min(worker_count).max(1));
-        let indexes = (0..stream.worker_count)
-            .skip(position % stride)
-            .step_by(stride);
+        let indexes = ((position % stride) as u8..stream.worker_count).step_by(stride);
         let create_path = |worker_index| Path {
             worker_index,
-            next_numbers: [0; 2],
-            answered_count: 0,
-            verified_at: None,
-            silence: Duration::ZERO,
+            ..Path::default()
         };
         let relay = stream.relays[position];
         Self {
@@ -227,14 +227,8 @@ impl Series {
                 relay: relay.get_endpoint().map(|endpoint| endpoint.site_address),
                 ..ProbeStats::default()
             },
-            loss_verdict: LossVerdict::Undecided,
-            round_count: 0,
-            send_times: VecDeque::new(),
-            control_count: 0,
-            next_control_number: 0,
-            has_new_answer: false,
-            is_congested: false,
             uses_fallback: matches!(relay, ProbeRelay::UnheardRouter(_)),
+            ..Self::default()
         }
     }
 
@@ -243,32 +237,23 @@ impl Series {
     }
 
     fn is_loss_decided(&self, stream: &ProbeStream) -> bool {
-        !stream.is_continuous
-            || matches!(
-                evaluate_probe_loss(&POLICY, &self.stats),
-                LossVerdict::Passed | LossVerdict::Failed { .. }
-            )
+        let verdict = evaluate_probe_loss(&POLICY, &self.stats);
+        !stream.is_continuous || matches!(verdict, LossVerdict::Passed | LossVerdict::Failed(_))
     }
 
     /// The time between the latest round and the next. Together, the relays of a healthy stream have
     /// the rate of two, however many they are. A slow or silent relay gets fewer rounds.
     fn compute_interval(&self, stream: &ProbeStream) -> Duration {
         let stats = &self.stats;
-        let unanswered_counts = self
-            .paths
-            .iter()
-            .map(|it| self.round_count - it.answered_count);
-        if !self.is_congested
-            && !self.is_loss_decided(stream)
-            && (unanswered_counts.sum::<u32>() as usize) < PROBE_WINDOW
-        {
-            POLICY.min_poll_interval / 4
+        let unanswered_counts = (self.paths.iter()).map(|it| self.round_count - it.answered_count);
+        let has_window = (unanswered_counts.sum::<u32>() as usize) < PROBE_WINDOW;
+        if has_window && !self.is_congested && !self.is_loss_decided(stream) {
+            self.sampling_interval
         } else if stats.verified_at < Some(stream.min_probe_time)
             || !self.is_congested && stats.worker_silence + stats.relay_silence > Duration::ZERO
         {
-            (POLICY.poll_interval / 2)
-                .max(stats.round_trip)
-                .max(stats.relay_silence)
+            let backoff = stats.relay_silence + stats.worker_silence / 8;
+            backoff.max(stats.round_trip).max(POLICY.poll_interval / 2)
         } else {
             let interval = POLICY.poll_interval * stream.relays.len().div_ceil(2) as u32;
             interval.max(2 * stats.round_trip)
@@ -289,22 +274,16 @@ impl Series {
         self.uses_fallback &= index & FALLBACK_FLAG != 0;
         let index = index & !FALLBACK_FLAG;
         if index == CONTROL_INDEX {
-            return record_number(
-                &mut stats.source_delivery,
-                &mut self.next_control_number,
-                round,
-            );
+            let next_number = &mut self.next_control_number;
+            return record_number(&mut stats.source_delivery, next_number, round);
         }
         let Some(path) = (self.paths.get_mut(index as usize)).filter(|_| round < self.round_count)
         else {
             return;
         };
         let route = round as usize % 2;
-        record_number(
-            &mut stats.deliveries[route],
-            &mut path.next_numbers[route],
-            round / 2,
-        );
+        let next_number = &mut path.next_numbers[route];
+        record_number(&mut stats.deliveries[route], next_number, round / 2);
         let age = (self.round_count - 1 - round) as usize;
         let send_time = self.send_times.iter().rev().nth(age).copied();
         // A relayed answer may wait behind this worker's own client packets.
@@ -383,72 +362,48 @@ impl Series {
             _ if self.stats.has_reply_path => Route::Relayed((id + round / 2) % router_count),
             _ => Route::Relayed(round / 2),
         };
-        let first_worker = |server_id| WorkerId {
-            server_id,
-            index: 0,
-        };
-        let mut probes = Vec::from_iter((0..).zip(&self.paths).map(|(index, path)| {
-            let worker = WorkerId {
-                server_id: stream.target,
-                index: path.worker_index,
-            };
-            (worker, index, round)
-        }));
-        if needs_control && self.relay != ProbeRelay::Local {
+        let create_worker = |server_id, index| WorkerId { server_id, index };
+        let paths = (self.paths.iter()).map(|path| create_worker(stream.target, path.worker_index));
+        let mut probes = Vec::from_iter(paths.zip(0..).map(|(it, index)| (it, index, round)));
+        let relay = self.relay.get_endpoint();
+        if needs_control && relay.is_some() {
             probes.push((local, CONTROL_INDEX, self.control_count));
             self.control_count = (self.control_count + 1) & FIELD_MASK;
-            let third_nodes = (egress.members().nodes().iter())
-                .filter(|node| {
-                    self.uses_fallback
-                        && ![local.server_id, stream.target].contains(&node.server_id)
-                })
-                .filter(|node| node.state == MemberState::Serving && node.is_reachable);
-            let third_node = third_nodes
-                .take(MAX_PATH_COUNT)
-                .cycle()
-                .nth(round as usize % MAX_PATH_COUNT);
-            probes.extend(third_node.map(|it| (first_worker(it.server_id), THIRD_NODE_INDEX, 0)));
         }
+        if self.uses_fallback && needs_control {
+            let third_nodes = (egress.members().nodes().iter())
+                .filter(|node| ![local.server_id, stream.target].contains(&node.server_id))
+                .filter(|node| node.state == MemberState::Serving && node.is_reachable);
+            let third_node = third_nodes.cycle().nth(round as usize % MAX_PATH_COUNT);
+            probes
+                .extend(third_node.map(|it| (create_worker(it.server_id, 0), THIRD_NODE_INDEX, 0)));
+        }
+        let is_unheard = matches!(self.relay, ProbeRelay::UnheardRouter(_));
         for (worker, index, number) in probes {
-            let create_tag = |flag| {
-                let fields = [id, index | flag, number].map(u64::from).into_iter();
-                ForwardTag {
-                    origin: local,
-                    sequence: PROBE_SEQUENCE_FLAG
-                        | fields.fold(0, |bits, it| bits << FIELD_BITS | it),
-                    route: answer_route.to_byte(),
-                }
+            let [tag, fallback_tag] = [index, index | FALLBACK_FLAG].map(|index| ForwardTag {
+                origin: local,
+                sequence: encode_sequence([id, index, number]),
+                route: answer_route.to_byte(),
+            });
+            let Some(relay) = relay else {
+                let kind = RecordKind::ForwardProbe(tag);
+                egress.send_record(worker, Route::Direct, kind, &PADDING);
+                continue;
             };
-            let (tag, fallback_tag) = (create_tag(0), create_tag(FALLBACK_FLAG));
-            match self.relay {
-                ProbeRelay::Local => {
-                    egress.send_record(
-                        worker,
-                        Route::Direct,
-                        RecordKind::ForwardProbe(tag),
-                        &PADDING,
-                    );
-                }
-                ProbeRelay::Member(relay) => {
-                    send_relayed_probe(egress, relay, Channel::Tunnel, tag, worker);
-                    if self.uses_fallback {
-                        send_relayed_probe(egress, relay, Channel::Control, fallback_tag, worker);
-                    }
-                }
-                ProbeRelay::UnheardRouter(_) => {}
+            if !is_unheard {
+                send_relayed_probe(egress, relay, Channel::Tunnel, tag, worker);
             }
-            if let Some(relay) = self.relay.get_endpoint().filter(|_| self.uses_fallback) {
-                let request = ProbeRequest {
-                    router: relay.incarnation,
-                    worker,
-                    is_unheard: matches!(self.relay, ProbeRelay::UnheardRouter(_)),
-                };
+            if self.uses_fallback && !is_unheard {
+                send_relayed_probe(egress, relay, Channel::Control, fallback_tag, worker);
+            }
+            if self.uses_fallback {
+                let request = ProbeRequest::encode(relay.incarnation, worker, is_unheard);
                 let kind = RecordKind::ProbeRequest(fallback_tag);
                 egress.send_record(
-                    first_worker(stream.target),
+                    create_worker(stream.target, 0),
                     Route::Direct,
                     kind,
-                    &request.encode(),
+                    &request,
                 );
             }
         }
@@ -458,6 +413,11 @@ impl Series {
             self.send_times.pop_front();
         }
     }
+}
+
+fn encode_sequence(fields: [u32; 3]) -> u64 {
+    PROBE_SEQUENCE_FLAG
+        | (fields.into_iter()).fold(0, |bits, it| bits << FIELD_BITS | u64::from(it))
 }
 
 /// Counts the answer to the probe `number`. A probe is lost only if a later one is answered, so a busy
@@ -486,10 +446,6 @@ pub(super) fn send_relayed_probe(
     worker: WorkerId,
 ) {
     let index = u8::from(channel == Channel::Tunnel) * (worker.index % relay.worker_count);
-    egress.send_relayed_probe(
-        &relay.get_destination(index, channel),
-        worker,
-        tag,
-        &PADDING,
-    );
+    let destination = relay.get_destination(index, channel);
+    egress.send_relayed_probe(&destination, worker, tag, &PADDING);
 }

@@ -56,7 +56,7 @@ impl<A: Application> Groups<A> {
         let may_move = match destination.server_id {
             peer if peer == core.id.server_id => {
                 can_change_worker(core, now, key)
-                    || self.joins.is_overdue(now, key) && !may_be_recalled(core, key)
+                    || self.joins.is_overdue(now, key) && !awaits_recall(core, now, key)
             }
             peer => {
                 let families = find_families(&core.table, now, &[key]);
@@ -142,8 +142,8 @@ impl<A: Application> Groups<A> {
     }
 }
 
-/// A connection's source takes it back if its client receives nothing from this node, and would
-/// not find it on another worker. A closed connection's client confirms nothing, and its unread
+/// A connection whose client receives nothing from this node would count as silent on another worker,
+/// and its source would not take it back. A closed connection's client confirms nothing, and its unread
 /// input can still hold joins.
 pub(super) fn can_change_worker(
     core: &mut Core<impl Application>,
@@ -161,6 +161,13 @@ fn can_leave_node(core: &mut Core<impl Application>, now: Instant, key: Connecti
         || (core.poll_client_response(now, key)).is_some_and(|response| {
             response.is_closed || response.elapsed_timeout_count >= MAX_UNCONFIRMED_TIMEOUT_COUNT
         })
+}
+
+/// Whether the client of an arrival sends without acknowledging this node. On another worker it would
+/// count as silent, and stay for longer.
+fn awaits_recall(core: &mut Core<impl Application>, now: Instant, key: ConnectionKey) -> bool {
+    may_be_recalled(core, key)
+        && (core.poll_client_response(now, key)).is_some_and(|it| it.is_sending)
 }
 
 /// Whether the client has yet to confirm a move from another node, which alone requires a full-size packet.

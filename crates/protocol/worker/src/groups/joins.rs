@@ -24,7 +24,7 @@ pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this wait, a join asks a draining node to move its group next. Most drains end sooner.
 const PRIORITY_DELAY: Duration = Duration::from_secs(1);
 /// After this wait, a join moves within its node although the client is silent. Its acknowledged
-/// requests would otherwise fail with the join. A connection that its source may recall still stays.
+/// requests would otherwise fail with the join. An arrival whose client only sends still stays.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least wait before a join goes through a third node.
 const MIN_RELAY_DELAY: Duration = Duration::from_millis(100);

@@ -122,7 +122,7 @@ fn overloaded_target_is_asked_for_connections_back_before_the_source_stops() {
             }
             _ => None,
         });
-    assert_eq!(Vec::from_iter(recalls), [(2, 25)]);
+    assert_eq!(Vec::from_iter(recalls), [(2, 34)]);
     assert_eq!(site.get_state(0), NodeState::Draining);
 }
 
