@@ -25,6 +25,10 @@ use crate::transfer::{Takeover, WorkerHost};
 const MAX_STORE_BYTES: usize = 1 << 30;
 /// The connections that are promoted between two reads of the sockets, in about a millisecond.
 const PROMOTION_BATCH_SIZE: usize = 64;
+/// What one entry enrolls for each of the worker's connections, and at least. A connection has about a
+/// kilobyte, so a copy takes 500 entries, or a quarter of a second.
+const ENROLLMENT_BYTES_PER_CONNECTION: usize = 2;
+const MIN_ENROLLMENT_BYTES: usize = 4 << 10;
 /// The most client packets that wait for a fence. Clients repeat the others.
 const MAX_HELD_PACKET_COUNT: usize = 8_192;
 
@@ -163,7 +167,10 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
     }
 
     fn write_entry(&mut self, enrollment_budget: usize, buffer: &mut Vec<u8>) -> u64 {
-        self.worker.write_entry(enrollment_budget, buffer)
+        // A faster copy would take the CPU time from the clients, just after a failure has stalled them.
+        let length = ENROLLMENT_BYTES_PER_CONNECTION * self.worker.core.table.len();
+        let budget = enrollment_budget.min(length.max(MIN_ENROLLMENT_BYTES));
+        self.worker.write_entry(budget, buffer)
     }
 
     fn commit_entries(&mut self, number: u64) {
