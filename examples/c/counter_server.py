@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Answers each stream with the number of bytes that its client has sent, through ctypes.
 
-Usage: counter_server.py node --config FILE
+Usage: counter_server.py node --config FILE [--take-over]
 """
 
 import ctypes
@@ -23,6 +23,7 @@ class Options(ctypes.Structure):
         ("min_state_version", c_uint32),
         ("max_state_version", c_uint32),
         ("uses_groups", c_bool),
+        ("takes_over", c_bool),
     )
 
 
@@ -54,9 +55,11 @@ def load_library() -> ctypes.CDLL:
     return library
 
 
-def run_node(config_path: str) -> int:
+def run_node(config_path: str, takes_over: bool) -> int:
     library, node, event = load_library(), c_void_p(), Event()
-    options = Options(config_path.encode(), b"counter", b"counter/1", 1, 1, 1, False)
+    options = Options(
+        config_path.encode(), b"counter", b"counter/1", 1, 1, 1, False, takes_over
+    )
     if library.qh_start_node(byref(options), byref(node)) != 0:
         sys.exit(library.qh_get_last_error().decode())
     signal.signal(signal.SIGTERM, lambda *_: library.qh_shut_down_node(node))
@@ -86,4 +89,4 @@ def run_node(config_path: str) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(run_node(sys.argv[3]))
+    sys.exit(run_node(sys.argv[3], "--take-over" in sys.argv))

@@ -1,5 +1,5 @@
 // A match server with its own 30 Hz loop, whose matches move with their players.
-// Usage: match-server node --config FILE
+// Usage: match-server node --config FILE [--take-over]
 //
 // A client sends lines on its first stream. The first names its match, and each later one goes to all
 // players of that match. Each of its datagrams is one step. At each tick it gets a datagram with the
@@ -205,12 +205,13 @@ class Server {
 } // namespace
 
 int main(int argument_count, char **arguments) {
-    if (argument_count != 4) {
-        std::cerr << "usage: match-server node --config FILE\n";
+    const bool takes_over = argument_count == 5 && std::string(arguments[4]) == "--take-over";
+    if (argument_count != 4 && !takes_over) {
+        std::cerr << "usage: match-server node --config FILE [--take-over]\n";
         return 2;
     }
     std::signal(SIGTERM, [](int) { is_stop_requested = 1; });
-    const qh_options options = {arguments[3], "match-server", "match/1", 1, 1, 1, true};
+    const qh_options options = {arguments[3], "match-server", "match/1", 1, 1, 1, true, takes_over};
     qh_node *node = nullptr;
     if (qh_start_node(&options, &node) != QH_OK) {
         std::cerr << "error: " << qh_get_last_error() << '\n';

@@ -1,5 +1,5 @@
 """Runs an example on a local site under aioquic clients, drains and kills one node, stops another
-with SIGTERM, and verifies what the clients got."""
+with SIGTERM, upgrades the third in place, and verifies what the clients got."""
 
 import argparse
 import asyncio
@@ -43,8 +43,9 @@ class Client(QuicConnectionProtocol):
 
 
 class Site:
-    def __init__(self, command: str, description: dict[str, Any]) -> None:
-        self.command, self.description = command, description
+    def __init__(self, command: str, program: str, description: dict[str, Any]) -> None:
+        self.command, self.program, self.description = command, program, description
+        self.successor: subprocess.Popen[bytes] | None = None
 
     @contextlib.asynccontextmanager
     async def connect(self, protocol: str) -> AsyncIterator[Client]:
@@ -70,7 +71,7 @@ class Site:
         nodes.sort(key=lambda node: self.run_command("status", node)["connections"])
         return nodes.pop()
 
-    def stop_two_nodes(self) -> None:
+    def stop_nodes(self) -> None:
         time.sleep(PHASE_DURATION_S)
         node = self.take_busiest_node()
         report = self.run_command("drain", node)
@@ -79,10 +80,22 @@ class Site:
         time.sleep(PHASE_DURATION_S)
         node = self.take_busiest_node()
         os.kill(node["pid"], signal.SIGTERM)
-        deadline = time.monotonic() + TIMEOUT_S
-        while Path(f"/proc/{node['pid']}").exists() and time.monotonic() < deadline:
-            time.sleep(0.02)
+        wait_for_exit(node["pid"])
         time.sleep(PHASE_DURATION_S)
+        node = self.take_busiest_node()
+        self.successor = subprocess.Popen(
+            [self.program, "node", "--config", node["config"], "--take-over"],
+            env=os.environ | {"QUIC_HANDOFF_LOG": "warn"},
+        )
+        wait_for_exit(node["pid"])
+        time.sleep(2 * PHASE_DURATION_S)
+
+
+def wait_for_exit(pid: int) -> None:
+    deadline = time.monotonic() + TIMEOUT_S / 2
+    while Path(f"/proc/{pid}").exists():
+        assert time.monotonic() < deadline, f"process {pid} has not exited"
+        time.sleep(0.02)
 
 
 async def play_match(
@@ -158,7 +171,7 @@ async def run_clients(site: Site, application: str) -> None:
             for it in range(client_count)
         ]
         await start.wait()
-        await asyncio.to_thread(site.stop_two_nodes)
+        await asyncio.to_thread(site.stop_nodes)
         stop.set()
     for index, client in enumerate(clients):
         print(f"client {index}: {client.result()}")
@@ -197,10 +210,14 @@ def main() -> None:
                 while not description_path.exists():
                     assert cluster.poll() is None, "the site has not started"
                     time.sleep(0.02)
-                site = Site(arguments.command, json.loads(description_path.read_text()))
+                description = json.loads(description_path.read_text())
+                site = Site(arguments.command, arguments.program, description)
                 asyncio.run(run_clients(site, arguments.application))
             finally:
                 cluster.terminate()
+                if site and site.successor:
+                    site.successor.kill()
+                    site.successor.wait()
 
 
 if __name__ == "__main__":

@@ -73,6 +73,9 @@ typedef struct qh_options {
     uint32_t min_state_version;
     uint32_t max_state_version;
     bool uses_groups;
+    /* Replace the process that runs with this file on this machine. Its connections arrive while the
+     * program polls, and it then gets QH_EVENT_STOPPED. After a failure, this node gets that instead. */
+    bool takes_over;
 } qh_options;
 
 /* The values at the connection's latest input or output. */

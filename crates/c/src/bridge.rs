@@ -226,8 +226,7 @@ impl Application for Bridge {
 
     fn estimate_state_size(&self, state: &BridgeState) -> usize {
         let mut hub = self.hub.lock();
-        let saved = hub.get_saved_state(UnitId::Connection(state.key));
-        saved.map_or(0, |saved| saved.bytes.len())
+        hub.estimate_state_size(UnitId::Connection(state.key))
             + (hub.connections.get(&state.key)).map_or(0, |entry| entry.queues.estimate_size())
     }
 
@@ -368,8 +367,7 @@ impl Group<BridgeState> for BridgeGroup {
     }
 
     fn estimate_state_size(&self) -> usize {
-        let mut hub = self.hub.lock();
-        (hub.get_saved_state(UnitId::Group(self.id))).map_or(0, |saved| saved.bytes.len())
+        self.hub.lock().estimate_state_size(UnitId::Group(self.id))
     }
 
     fn save(&self, output: &mut Vec<u8>) {

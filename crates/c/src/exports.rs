@@ -49,6 +49,7 @@ struct Options {
     min_state_version: u32,
     max_state_version: u32,
     uses_groups: bool,
+    takes_over: bool,
 }
 
 #[repr(C)]
@@ -175,9 +176,10 @@ extern "C" fn qh_start_node(options: Option<&Options>, node: Output<'_, Box<Node
         let (options, output) = (require(options, "options")?, require(node, "node")?);
         let path = OsStr::from_bytes(options.config_path.read_bytes("config_path")?);
         let node = Node::start(
-            path.as_ref(),
+            path.into(),
             create_descriptor(options)?,
             options.uses_groups,
+            options.takes_over,
         );
         output.write(Box::new(node.map_err(|error| ErrorKind::Node.with(error))?));
         Ok(())
@@ -186,14 +188,12 @@ extern "C" fn qh_start_node(options: Option<&Options>, node: Output<'_, Box<Node
 
 #[unsafe(no_mangle)]
 extern "C" fn qh_shut_down_node(node: Option<&Node>) -> c_int {
-    run_call(|| require(node, "node").map(|node| node.handle.start_shutdown()))
+    run_call(|| require(node, "node").map(Node::start_shutdown))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn qh_reload_node(node: Option<&Node>) -> c_int {
-    run_call(|| {
-        (require(node, "node")?.handle.reload_config()).map_err(|it| ErrorKind::Node.with(it))
-    })
+    run_call(|| (require(node, "node")?.reload_config()).map_err(|it| ErrorKind::Node.with(it)))
 }
 
 #[unsafe(no_mangle)]

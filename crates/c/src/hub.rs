@@ -33,6 +33,8 @@ pub(crate) struct Hub {
     pub(crate) groups: FxHashMap<u64, GroupEntry>,
     pub(crate) workers: Vec<WorkerEntry>,
     pub(crate) queue: VecDeque<QueueItem>,
+    /// The size of the latest saved or restored connection, and that of the latest group.
+    latest_state_sizes: [usize; 2],
     is_signaled: bool,
     last_serial: u64,
 }
@@ -216,6 +218,21 @@ impl Hub {
         }
     }
 
+    pub(crate) fn record_state_size(&mut self, id: UnitId, size: usize) {
+        self.latest_state_sizes[usize::from(matches!(id, UnitId::Group(_)))] = size;
+    }
+
+    /// A drain asks for many small states at once, and for large ones in turn. Without a guess before
+    /// the save, each large unit would stall while it waits for its turn.
+    pub(crate) fn estimate_state_size(&mut self, id: UnitId) -> usize {
+        let latest_size = self.latest_state_sizes[usize::from(matches!(id, UnitId::Group(_)))];
+        match self.get_unit(id).map(|unit| &unit.phase) {
+            Some(Phase::Saved { state, .. }) => state.bytes.len(),
+            Some(_) => latest_size,
+            None => 0,
+        }
+    }
+
     pub(crate) fn list_keys(&self, id: UnitId) -> Vec<u64> {
         match id {
             UnitId::Connection(key) => vec![key],
@@ -282,6 +299,7 @@ impl Hub {
     }
 
     pub(crate) fn restore_unit(&mut self, id: UnitId, state: ProgramState) {
+        self.record_state_size(id, state.bytes.len());
         self.push_event(Event {
             code: state.version.into(),
             data: state.bytes,

@@ -110,6 +110,7 @@ impl Hub {
 
     pub(crate) fn save_unit(&mut self, id: UnitId, bytes: Bytes) -> Result {
         let version = self.state_version;
+        self.record_state_size(id, bytes.len());
         let phase = self.get_unit(id).map(|unit| &mut unit.phase);
         let Some(
             phase @ &mut Phase::Requested {

@@ -72,6 +72,19 @@ impl Node {
         )
     }
 
+    /// Like [`take_over_node`](crate::take_over_node), but returns the node once it has the connections.
+    /// It calls `is_stop_requested` meanwhile, in place of handling signals.
+    pub fn take_over<A: Application>(
+        config_path: &Path,
+        create_application: impl Fn(WorkerContext) -> Result<A, ApplicationError>
+        + Send
+        + Sync
+        + 'static,
+        is_stop_requested: impl FnMut() -> bool,
+    ) -> Result<Self, Error> {
+        takeover::take_over(config_path, create_application, is_stop_requested)
+    }
+
     /// A handle that can outlive the node.
     pub fn handle(&self) -> NodeHandle {
         self.handle.clone()
