@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Applications
 
 - [The application API](application-api.md)
+- [Asynchronous handlers and the C interface](application-interfaces.md)
 - [Groups: rooms that move whole, and one room for each name](groups.md)
 - [HTTP/3](http3.md)
 - [The gateway's link](gateway-link.md)

@@ -4,3 +4,4 @@ mod browsers;
 mod groups;
 mod requests;
 mod support;
+mod takeovers;
