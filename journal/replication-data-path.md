@@ -31,9 +31,27 @@ How a worker finds its changes, what waits for the standby, and what that costs.
 1,991 of 2,000 seeds pass. In the others quinn 0.11.19 closes with FLOW_CONTROL_ERROR: it counts a repeated RESET_STREAM against the connection's limit again.
 Loss can cause that without a takeover. A successor makes it likelier, because it must assume that all logged bytes were sent.
 
+## Cost
+
+`experiments/replication-cost/run BINARY streams datagrams` sends 150,000 messages a second on 5,000 connections to two nodes of two workers. These are three alternating
+runs of a thin-LTO build, on 16 vCPUs of a machine that was compiling. The generator's lag was 4 to 8 ms at p99.9, so the last column says little.
+
+| messages | replication | CPU of both nodes, µs | KiB a connection | delay p50, ms | delay p99.9, ms |
+|---|---|---|---|---|---|
+| on streams | off | 10.8, 10.0, 11.0 | 12 | 1.16, 1.14, 1.23 | 9.7, 11.5, 9.3 |
+| | on | 15.7, 14.7, 14.9 | 29 | 2.35, 2.29, 3.06 | 11.9, 11.8, 34.8 |
+| datagrams | off | 9.0, 10.0, 9.5 | 11 | 1.19, 1.16, 1.30 | 9.0, 9.5, 8.4 |
+| | on | 10.9, 11.1, 10.9 | 13 | 1.17, 1.25, 1.18 | 8.7, 9.7, 8.8 |
+
+**Streams miss the targets** of 2.5 µs and 0.7 ms: replication adds 4.7 µs and 1.2 ms. Datagrams add 1.4 µs and no delay.
+A profile has no large item. About equal parts go to the kernel, to writing deltas, to copies and encryption, to cache misses, and to the restarts of replicas.
+Prefetching a connection's `Protection` and the standby's buffers gained less than these runs can resolve.
+
 ## Limits
 
 - A client whose congestion window is full at the crash sends nothing before its own probe timeout, unless the successor's first packet can acknowledge something.
+- `simulate --replication` fails about 1% of its seeds with `rooms` or `matches`. Four of five that were read are in `direct` mode, where the clients time out before
+  a proof of death. In the other, a paused owner was replaced by a standby that had just restarted and had only some of its connections, and clients were lost.
 - HTTP/3 and WebTransport sessions write their whole state after each callback.
 - A successor does not know which packets with only datagrams its owner has read. If one reaches both, the application gets its datagrams twice.
   Seeds 466 and 554 of 600 of `simulate --replication --application matches` showed that, both after a pause of the owner. The likely source is a forwarded packet that was repeated.
