@@ -14,3 +14,6 @@
 - **Tests.** `only_seed_that_restarts_with_the_router_takes_no_groups_beside_a_paused_node`, `one_restarted_seed_that_remembers_a_cut_off_node_prevents_a_second_group`
   and `node_in_relay_mode_founds_no_directory_without_a_router`.
 - **Cost.** One small file, written when a node joins or drains. If all nodes stop and one never returns, joins fail until `declare-dead` names it.
+
+**Since [the registry](../registry.md).** A seed whose file was restored or deleted founds nothing until it has caught up, or until `recover-registry`
+(`seed_with_a_restored_file_takes_no_groups_until_the_registry_is_recovered`). The list of nodes is no longer written. [KB545](kb545-reinstalled-seeds.md) remains.

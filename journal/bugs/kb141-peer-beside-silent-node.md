@@ -8,3 +8,6 @@
   an operator declares A dead at S. The documents promise that S then creates A's names again. In another run B returns and takes A's groups before A loses power.
   S has the same inputs in both, and a disk changes nothing, so it creates a second group. So B must not take groups that S may later create, and a stop must close them.
 - **Test.** `known_issue_groups_cannot_leave_for_a_peer_that_started_beside_a_silent_node`.
+
+**Since [the registry](../registry.md).** Fixed. The argument above assumed that S decides alone. It now finishes no recovery without a current copy of the registry, which lists B
+(`rooms_move_to_a_peer_that_has_started_beside_a_silent_node`). It needs a quorum.

@@ -16,3 +16,6 @@ lookups when another process has a member's server ID. The longest delay is now 
 `lookups::owner_that_replaces_its_duplicate_in_the_member_table_gets_the_newest_packet`.
 
 **Cost.** One more lookup of each kept key when a node restarts. Not measured.
+
+**Since [the registry](../registry.md).** The limit is gone: the duplicate forwards a balancer's packets to a serving node, which holds them
+(`packet_that_a_balancer_gives_to_a_duplicate_reaches_the_owner`).

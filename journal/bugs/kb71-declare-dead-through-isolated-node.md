@@ -20,3 +20,6 @@ the census has let the other half reset them and create their groups again.
 
 **Cost.** The command waits for the connect timeout of 5 s if a listed machine is off or paused. It refuses a node that is cut off but whose
 admin API answers, and any node while a site's routers and all its other nodes are silent.
+
+**Since [the registry](../registry.md).** Fixed. Nodes that hear no router and at most half of the nodes refuse, unless the operator adds `--force`
+(`half_of_a_site_without_routers_accepts_only_a_forced_declaration`). Eviction and the fence command make most declarations unnecessary.

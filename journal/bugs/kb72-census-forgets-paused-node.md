@@ -25,3 +25,6 @@ In `census_model`, knowledge of a node spreads by the steps `Tell`, `List`, `Hea
 
 **Cost.** 10 bytes in a node's heartbeat, and up to 9 for each node of a member list. A silent node that is not drained now blocks censuses through any number of restarts, until it is
 declared dead. Members of f22cd66 accept the message, but do not send it. The clients of a node that crashes in that round trip get no reset, unless another member knows it.
+
+**Since [the registry](../registry.md).** Fixed. A query waits for every registered process, and a member stores the processes that it has heard beyond those
+(`query_waits_for_a_paused_node_that_no_survivor_could_hear_of`).

@@ -20,3 +20,6 @@ the last other node drains, whose connections would otherwise be closed at once,
 
 **Cost.** A node that returns from a crash at another address takes no connections until `declare-dead`, even if the site then serves no new client. While
 another node serves, it reports itself ready after 5 s, and passes packets on. Announcements have a new flag; earlier releases see such a node as cordoned.
+
+**Since [the registry](../registry.md).** The duplicate learns of the paused process from the registry, and its wait ends with the eviction. It still serves before that if it is upgraded in place,
+or if the last other node drains, and a seed with an empty disk still starts alone.

@@ -6,6 +6,8 @@ use quic_handoff_load::Workload;
 
 use crate::crashes::check_crash_in_site;
 use crate::previous_release::build_previous_release;
+use crate::registry::wait_for_voters;
+use crate::rooms::{connect_members, select_rooms, verify_members};
 use crate::support::*;
 
 #[test]
@@ -22,6 +24,31 @@ fn connections_survive_an_upgrade_and_a_rollback() {
 fn webtransport_sessions_survive_an_upgrade_and_a_rollback() {
     let workload = Workload::load_by_name("webtransport").unwrap();
     upgrade_and_roll_back(&build_previous_release(), workload);
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn site_with_rooms_gains_its_registry_by_a_rollout_also_after_a_rollback() {
+    let old_binary = build_previous_release();
+    let edit_options = |options: &mut quic_handoff_cluster::ClusterOptions| {
+        select_rooms(options);
+        options.binary = old_binary.clone();
+    };
+    let mut site = TestSite::start_with(3, edit_options, |_| {});
+    let members = connect_members(&site, 60, false);
+    for binary in [get_binary(), old_binary.clone(), get_binary()] {
+        site.iter_members()
+            .for_each(|member| member.binary = binary.clone());
+        site.run_rollout("sleep 1", "").expect_success();
+        if binary != old_binary {
+            wait_for_voters(&site, 0, 3);
+            wait_until("silence evicts node 1", || {
+                let registry = site.get_status(0).unwrap().registry.unwrap();
+                registry.eviction_timeout_ms.is_some()
+            });
+        }
+    }
+    verify_members(members);
 }
 
 fn upgrade_and_roll_back(old_binary: &Path, workload: Workload) {

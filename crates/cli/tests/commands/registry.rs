@@ -6,10 +6,10 @@ use std::time::Duration;
 use quic_handoff::admin::NodeState;
 
 use crate::crashes::{CLIENT_COUNT, verify_resets};
-use crate::rooms::{connect_fixed_members, select_rooms};
+use crate::rooms::{connect_fixed_members, connect_members, select_rooms};
 use crate::support::*;
 
-fn wait_for_voters(site: &TestSite, index: usize, voter_count: usize) {
+pub fn wait_for_voters(site: &TestSite, index: usize, voter_count: usize) {
     wait_until("the registry has a leader and all of its voters", || {
         let registry = site
             .get_status(index)
@@ -171,4 +171,37 @@ fn check_fails_without_room_for_a_drain_a_router_or_a_quorum() {
         let outcome = check(&site);
         outcome.exit_code == Some(1) && problems.iter().all(|it| outcome.stderr.contains(it))
     });
+}
+
+/// Node 1 has every client. The other nodes vote, and lead most of the directory's shards.
+#[test]
+#[ignore = "takes a minute"]
+fn rooms_outlast_kills_pauses_and_erased_disks_of_the_voters() {
+    let mut site = TestSite::start_with(6, select_rooms, |layout| {
+        (layout.nodes[1..].iter_mut())
+            .for_each(|it| it.site.eviction_timeout = Some(Duration::from_secs(2)));
+    });
+    (1..6).for_each(|index| _ = site.cordon(index).unwrap());
+    let members = connect_members(&site, 100, false);
+    for (round, index) in (1..6).cycle().take(15).enumerate() {
+        wait_for_voters(&site, 0, 5);
+        match round % 3 {
+            0 => site.nodes[index].pause().unwrap(),
+            _ => site.nodes[index].kill().unwrap(),
+        }
+        if round % 3 == 1 {
+            std::fs::remove_file(get_registry_path(&site, index)).unwrap();
+        }
+        let has_silent_node = || !site.get_status(0).unwrap().silent_nodes.is_empty();
+        wait_until("the node is silent", has_silent_node);
+        wait_until("the node is evicted", || !has_silent_node());
+        if round % 3 == 0 {
+            site.nodes[index].resume().unwrap();
+            wait_until("the node has exited", || !site.nodes[index].is_running());
+        }
+        site.restart_node(index).unwrap();
+        site.cordon(index).unwrap();
+    }
+    let report = verify_clients(members);
+    assert_eq!(report.counters.failed_joins, 0, "{report}");
 }

@@ -168,17 +168,12 @@ pub(super) fn check_undecryptable(
     }
 }
 
-/// Whether a process ran after `time_us` to build `packet`. A crashed one can leave packets in a queue,
-/// and an evicted one sends until it learns of its eviction.
+/// Whether a process ran after `time_us` to build `packet`. One that had crashed or was evicted does not count.
 fn is_built_after(run: &Run, packet: &SentPacket, time_us: u64) -> bool {
     let may_be_queued = run.faults.iter().any(|fault| {
         fault.kind == FaultKind::Crash(packet.server_id)
             && fault.start_us <= time_us
-            && packet.time_us
-                <= fault
-                    .evicted_exit_us
-                    .unwrap_or(fault.start_us)
-                    .saturating_add(survival::FAULT_ONSET_US)
+            && packet.time_us <= survival::compute_last_send_time(fault)
     });
     packet.time_us > time_us + run.clock_uncertainty_us && !may_be_queued
 }

@@ -275,6 +275,12 @@ fn find_failed_node(fault: &Fault) -> Option<u16> {
     }
 }
 
+/// The latest time at which a packet of the process that `crash` has hit can leave. A crashed process can
+/// leave packets in a queue, and an evicted one sends until it learns of its eviction.
+pub(super) fn compute_last_send_time(crash: &Fault) -> u64 {
+    (crash.evicted_exit_us.unwrap_or(crash.start_us)).saturating_add(FAULT_ONSET_US)
+}
+
 fn explain_loss_by_fault(run: &Run, connection: &Connection, fault: &Fault) -> Option<LossCause> {
     if fault.kind == FaultKind::Router {
         return (fault.duration_us() >= MIN_FATAL_OUTAGE_US).then_some(LossCause::OwnerFault);
@@ -296,8 +302,8 @@ fn explain_loss_by_fault(run: &Run, connection: &Connection, fault: &Fault) -> O
     }
     let (last_owner, owned_at_us) = find_owner(run, connection, u64::MAX)?;
     if last_owner == faulty_node {
-        let is_same_process =
-            owned_at_us <= onset_us || fault.kind != FaultKind::Crash(faulty_node);
+        let is_same_process = owned_at_us <= compute_last_send_time(fault)
+            || fault.kind != FaultKind::Crash(faulty_node);
         return is_same_process.then_some(LossCause::OwnerFault);
     }
     let (source, _) = find_owner(run, connection, onset_us)?;

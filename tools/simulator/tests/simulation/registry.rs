@@ -5,10 +5,9 @@ use std::time::Duration;
 use quic_handoff_load::Outcome::{Completed, Lost};
 use quic_handoff_simulator::{
     Action, Direction, DiskFault, Ingress, Member, Outcome, Scenario, Trigger,
-    create_rooms_workload, run_scenario,
+    create_rooms_workload,
 };
 use quic_handoff_types::Random;
-use quic_handoff_types::mutation::{Mutation, set_active_mutation};
 use rand::{RngExt, SeedableRng};
 
 use crate::{create_echo_workload, describe_run, millis, run_lossless, run_passing};
@@ -139,6 +138,9 @@ fn rooms_of_an_evicted_node_stop_before_they_are_created_again() {
 #[test]
 #[cfg(debug_assertions)]
 fn groups_that_outlast_the_lease_run_twice() {
+    use quic_handoff_simulator::run_scenario;
+    use quic_handoff_types::mutation::{Mutation, set_active_mutation};
+
     set_active_mutation(Some(Mutation::RunGroupsWithoutLease));
     assert!(
         run_scenario(&create_eviction_of_rooms())
