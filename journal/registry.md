@@ -55,4 +55,4 @@ Messages a second among 400 nodes and 80 routers, in virtual time (`registry_of_
 | They restart | 4,595 | 4 | 2,230 |
 | No quorum | 480 | 1 | |
 
-A snapshot is one message of at most 64 kB, which holds about 1,000 processes. A larger site keeps its first voters, and cannot replace them.
+A snapshot is one message of at most 64 kB, which holds about 1,000 processes by a count of bytes, 256 of them retired. A larger site keeps its first voters, and cannot replace them.

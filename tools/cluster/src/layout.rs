@@ -166,6 +166,7 @@ impl SiteLayout {
 
         let server_names = [SERVER_NAME, "127.0.0.1", "::1"].map(String::from);
         let files = SiteFiles::generate(&options.directory, SITE_NAME, &server_names)?;
+        remove_registry_files(files.directory())?;
         let mut nodes = Vec::new();
         for (server_id, &address) in (1..).map(ServerId).zip(&node_addresses) {
             let site = create_site_config(address);
@@ -249,6 +250,18 @@ impl SiteLayout {
     pub fn admin_config_path(&self) -> PathBuf {
         self.files.directory().join("admin.toml")
     }
+}
+
+/// The members of a new site must not wait for the voters of an earlier one in `directory`.
+fn remove_registry_files(directory: &std::path::Path) -> Result<()> {
+    for entry in directory.read_dir()? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        let is_state = name.ends_with(".registry") || name.ends_with(".started");
+        if is_state && name.starts_with(&format!("{SITE_NAME}-")) {
+            std::fs::remove_file(directory.join(name))?;
+        }
+    }
+    Ok(())
 }
 
 /// Admits 100,000 connections from one address, even if they spread unevenly over the workers,

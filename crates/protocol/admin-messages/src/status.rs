@@ -117,7 +117,7 @@ pub struct RegistryStatus {
     pub voters: Vec<SocketAddr>,
     /// The registry's ID, and the version of the node's copy. A later copy has a higher pair.
     pub version: (u64, u64),
-    /// The silence after which the site evicts the node. There is none beside a node of release 0.1.1.
+    /// The silence after which the site evicts the node. There is none after a drain, or beside a node of release 0.1.1.
     pub eviction_timeout_ms: Option<u64>,
 }
 

@@ -203,6 +203,7 @@ impl GroupSite {
             view.membership.request_silent_nodes();
         }
         let mut commands = Vec::new();
+        view.membership.set_may_hold_groups(is_registered);
         let mut site = self.describe_site(now, view);
         self.known_nodes.update(&mut site, is_registered);
         // A table can also differ by a proof of death.

@@ -179,13 +179,13 @@ impl Registry {
         self.config.eviction = config;
     }
 
-    /// Chooses the eviction timeout, given the advertisements of `routers`. A node of release 0.1.1
-    /// confirms no outage, so beside one silence evicts nobody.
+    /// Chooses the eviction timeout, given the advertisements of `routers`. With `is_exempt`, only a proof
+    /// evicts the node.
     pub fn update_eviction_timeout(
         &mut self,
         now: Instant,
         routers: impl IntoIterator<Item = Advertisement>,
-        has_legacy_node: bool,
+        is_exempt: bool,
     ) {
         let get_router_timeout = || {
             (routers
@@ -194,7 +194,7 @@ impl Registry {
             .max()
         };
         let timeout = match (self.role, self.config.eviction.timeout) {
-            (Role::Node(_), _) if has_legacy_node => None,
+            (Role::Node(_), _) if is_exempt => None,
             (Role::Node(_), None) => {
                 get_router_timeout().or(Some(self.config.eviction.compute_default_timeout()))
             }
@@ -204,7 +204,11 @@ impl Registry {
         let timeout_ms = timeout.map_or(0, |it| it.as_millis() as u64);
         let previous_ms =
             std::mem::replace(&mut self.advertisement.eviction_timeout_ms, timeout_ms);
-        if previous_ms == 0 && timeout_ms > 0 {
+        let registered = self.get_process(self.local.incarnation);
+        if previous_ms == 0
+            && timeout_ms > 0
+            && registered.is_none_or(|it| it.eviction_timeout.is_none())
+        {
             self.lease.start_time = now;
         }
     }

@@ -183,3 +183,19 @@ fn restart_evicted_nodes(site: &mut VirtualSite) {
         }
     }
 }
+
+#[test]
+fn drained_node_is_evicted_only_while_it_may_hold_groups() {
+    for may_hold_groups in [false, true] {
+        let mut site = start_evicting_site(4, 0);
+        site.members[3].set_may_hold_groups(may_hold_groups);
+        site.members[3].set_state(MemberState::Drained);
+        site.run_for(SECOND);
+        site.partition(&[3]);
+        site.run_for(3 * TIMEOUT);
+        assert_eq!(
+            is_evicted(&site, get_incarnation(&site, 3)),
+            may_hold_groups
+        );
+    }
+}
