@@ -83,7 +83,7 @@ impl Founding {
     }
 }
 
-/// The position of `local` among the members that follow the latest registry: nodes first, by address.
+/// The position of `local` among the members that follow the latest registry: staying nodes first, by address.
 /// Without any registry, nobody founds beside a member whose lost state may have named one that still runs.
 fn compute_founder_rank(local: &Endpoint, members: &[Member]) -> Option<u32> {
     let mut candidates: Vec<_> = (members.iter().filter(|it| it.get_replica_id().is_some()))
@@ -98,7 +98,13 @@ fn compute_founder_rank(local: &Endpoint, members: &[Member]) -> Option<u32> {
         candidates.retain(|it| it.0.role != Role::Router);
     }
     candidates.retain(|it| it.1.get_registry_id() == latest_id);
-    candidates.sort_by_key(|it| (it.0.role == Role::Router, it.0.endpoint.site_address));
+    candidates.sort_by_key(|it| {
+        (
+            it.0.is_leaving(),
+            it.0.role == Role::Router,
+            it.0.endpoint.site_address,
+        )
+    });
     let rank = candidates.iter().position(|it| it.0.endpoint == *local)?;
     Some(rank as u32)
 }

@@ -89,13 +89,9 @@ impl Leader {
         }
         (self.proven_deaths).extend(request.predecessors.iter().copied().map(Incarnation));
 
-        if let Some((hold, process)) = request
-            .hold
-            .as_ref()
-            .zip(state.processes().get(&requester.incarnation))
-            && !is_dead
-        {
-            self.holds.insert(process.server_id, hold.clone());
+        if let Some(hold) = request.hold.as_ref().filter(|_| !is_dead) {
+            let server_id = ServerId(request.held_server_id.try_into().ok()?);
+            self.holds.insert(server_id, hold.clone());
         }
 
         let is_same_registry = request.registry_id == replica.registry_id.0;

@@ -69,6 +69,9 @@ pub(crate) struct SyncRequest {
     /// The hold that the requester's node must get.
     #[prost(message, optional, tag = "9")]
     pub hold: Option<HoldValue>,
+    /// That node. A process that has drained before any leader heard it is not registered.
+    #[prost(uint32, tag = "10")]
+    pub held_server_id: u32,
 }
 
 /// One page of changes. The last one grants the lease.

@@ -324,3 +324,18 @@ fn registry_of_400_nodes_sends_little_during_their_start_a_rollout_and_an_outage
     run_phase(&mut site, "recovery", 3);
     site.run_until(3 * SECOND, has_converged);
 }
+
+#[test]
+fn node_that_has_drained_before_the_registry_exists_leaves_its_creation_to_another_and_can_be_held()
+{
+    let mut site = VirtualSite::start(3, 0, Duration::ZERO);
+    site.members[0].set_state(MemberState::Drained);
+    site.members[0]
+        .registry_mut()
+        .request_hold(Some(String::new()))
+        .unwrap();
+    site.run_until(2 * SECOND, |site| {
+        !site.members[0].registry().is_hold_pending()
+    });
+    assert_eq!(find_leader(&site, 0), Some(1));
+}
