@@ -70,7 +70,7 @@ pub(crate) struct GroupSite {
     registry_check_at: Instant,
     published: Option<Site>,
     published_lease: Option<Lease>,
-    /// [`SiteView::keeps_registration`] at the latest check.
+    /// Whether the node stays in the directory's registry although it is drained.
     keeps_registration: bool,
 }
 
@@ -184,15 +184,12 @@ impl GroupSite {
     ) -> Vec<Command> {
         self.dial_requested_peers(now, view, workers);
         let lease = view.membership.registry().get_lease();
-        if now < self.check_at
-            && !has_new_table
-            && self.published_lease == Some(lease)
-            && self.keeps_registration == view.keeps_registration
+        if now < self.check_at && !has_new_table && self.published_lease == Some(lease)
             || view.membership.join_status() != JoinStatus::Joined
         {
             return Vec::new();
         }
-        (self.check_at, self.keeps_registration) = (now + CHECK_INTERVAL, view.keeps_registration);
+        self.check_at = now + CHECK_INTERVAL;
         let is_registered = (workers.statuses()).any(|status| status.groups.can_hold_groups);
         // Only a node's hello tells which seeds are its own.
         let needs_all_links = !is_registered
@@ -261,6 +258,13 @@ impl GroupSite {
         self.unlinked_times = unlinked_times;
     }
 
+    pub(crate) fn set_keeps_registration(&mut self, keeps_registration: bool) {
+        if std::mem::replace(&mut self.keeps_registration, keeps_registration) != keeps_registration
+        {
+            self.check_at = Instant::default();
+        }
+    }
+
     fn describe_site(&self, now: Instant, view: &SiteView) -> Site {
         let local = view.membership.local();
         let members = || view.membership.members().chain([local]);
@@ -297,7 +301,7 @@ impl GroupSite {
                         MemberState::Draining | MemberState::Drained
                     ),
                     is_drained: member.state == MemberState::Drained
-                        && !(is_local && view.keeps_registration),
+                        && !(is_local && self.keeps_registration),
                 });
             }
         }

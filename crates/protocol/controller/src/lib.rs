@@ -16,6 +16,7 @@ mod environment;
 mod group_order;
 mod groups;
 mod known_nodes;
+mod lifecycle;
 mod links;
 mod losses;
 mod partners;

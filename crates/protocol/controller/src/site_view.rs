@@ -6,11 +6,13 @@ use quic_handoff_admin_messages::{DrainOptions, DrainPlan, TimeoutAction};
 use quic_handoff_membership::{MemberInfo, Membership};
 use quic_handoff_routing::{MemberState, Role};
 use quic_handoff_types::{Cost, Instant, Random, ReplyMode, ServerId};
+use quic_handoff_worker_messages::BalancingMode;
 
 use crate::capabilities::Capabilities;
-use crate::config::{ControllerConfig, DrainPolicy};
+use crate::config::ControllerConfig;
 use crate::demand::{Demand, get_spare};
 use crate::environment::Environment;
+use crate::lifecycle::NodeLifecycle;
 use crate::links::Links;
 use crate::pauses::Pauses;
 use crate::probe_streams::ProbeStreams;
@@ -26,15 +28,8 @@ pub(crate) struct SiteView {
     pub(crate) environment: Option<Environment>,
     pub(crate) demand: Demand,
     pub(crate) routing_lag: RoutingLag,
-    pub(crate) policy: DrainPolicy,
+    pub(crate) lifecycle: NodeLifecycle,
     pub(crate) reply_mode: ReplyMode,
-    /// Whether the site has had another node since this process started.
-    pub(crate) has_had_peer: bool,
-    /// Whether another process has announced that it starts an interim node.
-    pub(crate) is_upgrade_reserved: bool,
-    /// Whether the node stays in the directory's registry although it is drained. Its drain may still
-    /// recall a group, and no process can register again while another node is silent.
-    pub(crate) keeps_registration: bool,
     pub(crate) server_id: ServerId,
 }
 
@@ -45,8 +40,11 @@ impl SiteView {
             capabilities,
             reply_mode,
             policy,
+            balancing_mode,
             ..
         } = config;
+        let depends_on_local_moves =
+            capabilities.uses_groups || balancing_mode == BalancingMode::Concentration;
         Self {
             server_id: membership
                 .local
@@ -59,12 +57,9 @@ impl SiteView {
             pauses: Pauses::default(),
             capabilities,
             environment: None,
-            has_had_peer: false,
-            is_upgrade_reserved: false,
-            keeps_registration: false,
             demand: Demand::default(),
             routing_lag: RoutingLag::default(),
-            policy,
+            lifecycle: NodeLifecycle::new(policy, depends_on_local_moves),
             reply_mode,
         }
     }
@@ -107,7 +102,7 @@ impl SiteView {
             if options.on_timeout == TimeoutAction::Close {
                 plan.reasons.clear();
             }
-            plan.min_serving_nodes = self.policy.min_serving_nodes;
+            plan.min_serving_nodes = self.lifecycle.get_policy().min_serving_nodes;
             plan.reasons.extend(self.check_serving_nodes().err());
             plan.reasons.extend(self.describe_dependent_link());
         }
@@ -125,7 +120,7 @@ impl SiteView {
     /// Checks that enough other nodes are serving for this one to leave.
     pub(crate) fn check_serving_nodes(&self) -> Result<(), String> {
         let serving_count = self.iter_peers_in_state(MemberState::Serving).count();
-        let minimum = self.policy.min_serving_nodes;
+        let minimum = self.lifecycle.get_policy().min_serving_nodes;
         if serving_count >= minimum {
             Ok(())
         } else {
@@ -188,15 +183,13 @@ impl SiteView {
     /// Notes the peers of a new table.
     pub(crate) fn record_peers(&mut self) {
         let interim_id = self.server_id.to_interim();
-        self.has_had_peer =
-            self.has_had_peer || self.iter_peers().any(|(id, _)| Some(id) != interim_id);
+        let has_peer = self.iter_peers().any(|(id, _)| Some(id) != interim_id);
+        self.lifecycle.has_had_peer |= has_peer;
     }
 
     /// Whether no node could take a connection, now or after a restart.
     pub(crate) fn is_only_node(&self) -> bool {
-        !self.has_had_peer
-            && !self.is_upgrade_reserved
-            && !self.has_peer_in_state(MemberState::Serving)
+        !self.lifecycle.may_get_successor() && !self.has_peer_in_state(MemberState::Serving)
     }
 
     /// Whether a balancer has no other node through which to reach this draining one's connections.

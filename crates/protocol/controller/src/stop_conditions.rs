@@ -70,8 +70,8 @@ impl StopConditions {
         if site.state() == MemberState::Serving || site.is_only_route(workers.have_connections()) {
             self.ready_time = now;
         }
-        let mut quiet_period = site.policy.balancer_quiet_period;
-        if self.is_shutdown && !site.policy.balancer_timeout.is_zero() {
+        let mut quiet_period = site.lifecycle.get_policy().balancer_quiet_period;
+        if self.is_shutdown && !site.lifecycle.get_policy().balancer_timeout.is_zero() {
             quiet_period = [self.initial_arrivals, workers.service_arrivals]
                 .iter()
                 .fold(quiet_period, |period, it| it.compute_quiet_period(period));

@@ -8,67 +8,41 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId};
 
 use super::Controller;
-use crate::config::DrainPolicy;
+use crate::lifecycle::{Handover, ProcessRole};
 use crate::stop_conditions::may_have_balancer;
-
-/// The site keeps its number of serving machines, and no balancer has to react: the process leaves
-/// the service address itself, and only waits for the packets that are already in its sockets.
-const POLICY: DrainPolicy = DrainPolicy {
-    min_serving_nodes: 1,
-    balancer_quiet_period: Duration::from_millis(20),
-    balancer_timeout: Duration::ZERO,
-    min_duration: Duration::ZERO,
-};
-
-pub(super) struct Handover {
-    successor: ServerId,
-    /// What applies again if the handover fails.
-    pub(super) policy: DrainPolicy,
-    initial_state: MemberState,
-}
-
-/// The state of a node that holds the connections between an old process and a new one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum InterimState {
-    /// It takes no connection, and passes handshakes to other nodes, even while it serves.
-    Standby,
-    Active,
-}
 
 impl Controller {
     /// Makes a node that has not joined yet an interim node, cordoned and in standby.
     pub fn enter_standby(&mut self) {
-        self.interim_state = Some(InterimState::Standby);
+        self.site.lifecycle.role = ProcessRole::Standby;
         self.site.set_state(MemberState::Cordoned);
     }
 
     /// Lets an interim node take connections.
     pub fn leave_standby(&mut self) {
-        self.interim_state = self.interim_state.and(Some(InterimState::Active));
+        if self.site.lifecycle.role == ProcessRole::Standby {
+            self.site.lifecycle.role = ProcessRole::Interim;
+        }
     }
 
     /// Sets whether another process is about to take over, so that a shutdown waits for it.
     pub fn set_upgrade_reserved(&mut self, is_reserved: bool) {
-        self.site.is_upgrade_reserved = is_reserved;
+        self.site.lifecycle.is_upgrade_reserved = is_reserved;
     }
 
     /// Whether the node has known another, whose return a shutdown waits for.
     pub fn has_had_peer(&self) -> bool {
-        self.site.has_had_peer
+        self.site.lifecycle.has_had_peer
     }
 
     /// Records that the process which this one has replaced knew another node.
     pub fn inherit_peer(&mut self) {
-        self.site.has_had_peer = true;
+        self.site.lifecycle.has_had_peer = true;
     }
 
     /// Whether a process that replaces this one must receive on the service address too.
     pub fn may_have_balancer(&self) -> bool {
         may_have_balancer(&self.site, &self.workers)
-    }
-
-    pub(super) fn is_in_standby(&self) -> bool {
-        self.interim_state == Some(InterimState::Standby)
     }
 
     /// Drains to `successor` alone. The node serves again by itself if that drain fails, or if the
@@ -89,9 +63,8 @@ impl Controller {
             ..DrainOptions::default()
         };
         self.start_drain(now, options)?;
-        self.handover = Some(Handover {
+        self.site.lifecycle.handover = Some(Handover {
             successor,
-            policy: std::mem::replace(&mut self.site.policy, POLICY),
             initial_state,
         });
         Ok(())
@@ -99,7 +72,7 @@ impl Controller {
 
     /// Whether another process of this machine is taking the node's place.
     pub fn is_handing_over(&self) -> bool {
-        self.handover.is_some()
+        self.site.lifecycle.handover.is_some()
     }
 
     /// Whether such a process may hold connections. It can after a failed handover too.
@@ -126,13 +99,11 @@ impl Controller {
 
     /// Whether that process should get all packets for the service address.
     pub fn has_left_service_address(&self) -> bool {
-        self.is_in_standby()
-            || (self.is_handing_over() || self.interim_state.is_some())
-                && self.site.state() == MemberState::Drained
+        (self.site.lifecycle).has_left_service_address(self.site.state())
     }
 
     pub(super) fn supervise_handover(&mut self, now: Instant) {
-        let Some(handover) = &self.handover else {
+        let Some(handover) = self.site.lifecycle.handover else {
             return;
         };
         let phase = self.drain_phase().unwrap_or_default();

@@ -16,9 +16,7 @@ use quic_handoff_membership::{JoinStatus, KnownMembers, Membership, Registry, Re
 use quic_handoff_routing::{GsoBatch, Incarnation, MemberState, OpenError, SiteKeyring};
 use quic_handoff_snapshot::HANDSHAKE_FEATURE;
 use quic_handoff_types::{Instant, KeyringFingerprints, Random, ReplyMode, ServerId};
-use quic_handoff_worker_messages::{
-    BalancingMode, Command, ConnectionCommand, SiteCommand, Status,
-};
+use quic_handoff_worker_messages::{BalancingMode, Command, SiteCommand, Status};
 use rand::RngExt;
 use zeroize::Zeroizing;
 
@@ -29,6 +27,7 @@ use crate::demand::Demand;
 use crate::drain::Drain;
 use crate::environment::Environment;
 use crate::groups::GroupSite;
+use crate::lifecycle::ProcessRole;
 use crate::links::{Hello, Link};
 use crate::partners::PartnerSelector;
 use crate::pauses::Activity;
@@ -41,17 +40,6 @@ use crate::workers::Workers;
 
 use crate::selection::select_targets;
 
-/// Which connections a node takes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Acceptance {
-    Nothing,
-    /// The groups of a cordoned node still get their new members, and its workers stay balanced.
-    HandoffsOnly,
-    /// An interim node counts as serving, but passes handshakes to other nodes.
-    Standby,
-    All,
-}
-
 /// The decisions that concern a node as a whole.
 pub struct Controller {
     site: SiteView,
@@ -59,18 +47,11 @@ pub struct Controller {
     /// The current or the latest drain.
     drain: Option<Drain>,
     arrival_mover: UnconfirmedArrivalMover,
-    handover: Option<handover::Handover>,
-    interim_state: Option<handover::InterimState>,
     hold_state: hold::HoldState,
-    /// What the workers have last been told to accept.
-    acceptance: Acceptance,
     groups: Option<GroupSite>,
     partners: Option<PartnerSelector>,
     /// The key of the link between this node's own workers, until they have it.
     local_key: Option<Zeroizing<[u8; 32]>>,
-    /// Whether connections must move between the node's workers while it is cordoned too: for joins,
-    /// or because they are concentrated.
-    depends_on_local_moves: bool,
 }
 
 impl Controller {
@@ -82,7 +63,6 @@ impl Controller {
         let (uses_groups, mode) = (config.capabilities.uses_groups, config.balancing_mode);
         let needs_local_link = uses_groups || mode != BalancingMode::Off;
         let mut controller = Self {
-            depends_on_local_moves: uses_groups || mode == BalancingMode::Concentration,
             local_key: needs_local_link.then(|| Zeroizing::new(random.random())),
             groups: GroupSite::new(&config),
             partners: (config.capabilities.replicates).then(|| {
@@ -92,10 +72,7 @@ impl Controller {
             site: SiteView::new(config, now, random),
             drain: None,
             arrival_mover: Default::default(),
-            handover: None,
-            interim_state: None,
             hold_state: Default::default(),
-            acceptance: Acceptance::Nothing,
         };
         controller.configure_registry(RegistryConfig {
             uses_groups,
@@ -280,7 +257,10 @@ impl Controller {
             ));
         }
         if let Some(drain) = &mut self.drain {
-            drain.convert_to_shutdown(now + timeout, now + self.site.policy.balancer_timeout);
+            drain.convert_to_shutdown(
+                now + timeout,
+                now + self.site.lifecycle.get_policy().balancer_timeout,
+            );
         }
     }
 
@@ -350,7 +330,7 @@ impl Controller {
     ) {
         self.site.membership.set_keyring(keyring);
         self.site.membership.set_capacity(capacity);
-        *(self.handover.as_mut()).map_or(&mut self.site.policy, |it| &mut it.policy) = policy;
+        self.site.lifecycle.configured_policy = policy;
         self.workers.broadcast(command.clone());
     }
 
@@ -367,8 +347,8 @@ impl Controller {
     /// Makes every decision that is due. Pass in all received datagrams first.
     pub fn handle_timeout(&mut self, now: Instant) {
         let activity = Activity {
-            is_interim: self.interim_state.is_some(),
-            is_upgrade_reserved: self.site.is_upgrade_reserved,
+            is_interim: self.site.lifecycle.role != ProcessRole::Regular,
+            is_upgrade_reserved: self.site.lifecycle.is_upgrade_reserved,
             is_draining: self.is_drain_active(),
             has_router: self.site.has_router(),
         };
@@ -427,6 +407,8 @@ impl Controller {
         self.site.update_probe_streams(&mut self.workers);
         self.link_local_workers();
         if let Some(groups) = &mut self.groups {
+            groups
+                .set_keeps_registration(self.drain.as_ref().is_some_and(Drain::keeps_registration));
             for command in groups.poll(now, &mut self.site, &self.workers, has_new_table) {
                 self.workers.broadcast(command);
             }
@@ -509,7 +491,7 @@ impl Controller {
 
     /// Whether the node takes new connections, and can reply to them.
     pub fn is_accepting(&self) -> bool {
-        matches!(self.acceptance, Acceptance::All | Acceptance::Standby)
+        self.site.lifecycle.is_accepting()
             && (self.site.reply_mode == ReplyMode::Direct || self.site.has_router())
     }
 
@@ -541,19 +523,9 @@ impl Controller {
         let membership = &self.site.membership;
         let can_serve = membership.join_status() == JoinStatus::Joined
             && !membership.local().is_traffic_disabled;
-        let acceptance = match (self.site.state(), self.is_in_standby()) {
-            (MemberState::Serving, false) if can_serve => Acceptance::All,
-            (MemberState::Serving, true) if can_serve => Acceptance::Standby,
-            (MemberState::Cordoned, false) if self.depends_on_local_moves => {
-                Acceptance::HandoffsOnly
-            }
-            _ => Acceptance::Nothing,
-        };
-        if std::mem::replace(&mut self.acceptance, acceptance) != acceptance {
-            self.workers.broadcast(ConnectionCommand::SetAccepting {
-                new_connections: acceptance == Acceptance::All,
-                handoffs: matches!(acceptance, Acceptance::All | Acceptance::HandoffsOnly),
-            });
+        let state = self.site.state();
+        if let Some(command) = self.site.lifecycle.update_acceptance(state, can_serve) {
+            self.workers.broadcast(command);
         }
     }
 
@@ -571,9 +543,7 @@ impl Controller {
         if self.drain.as_ref().is_some_and(Drain::is_shutdown) {
             return Err("the node is shutting down".into());
         }
-        if let Some(handover) = self.handover.take() {
-            self.site.policy = handover.policy;
-        }
+        self.site.lifecycle.handover = None;
         self.cancel_drain(now);
         self.site.set_state(state);
         Ok(())

@@ -95,7 +95,7 @@ impl Drain {
 
     pub(super) fn is_last_node(&self, site: &SiteView) -> bool {
         !self.is_shutdown()
-            && site.policy.min_serving_nodes > 0
+            && site.lifecycle.get_policy().min_serving_nodes > 0
             && (site.iter_peers()).all(|(_, node)| node.state == MemberState::Drained)
     }
 

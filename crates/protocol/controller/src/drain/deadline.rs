@@ -124,12 +124,14 @@ impl Drain {
     pub(super) fn is_behind_pace(&self, now: Instant, site: &SiteView, workers: &Workers) -> bool {
         let moved_count = self.count_departures(workers) as f64;
         let fraction = moved_count / (moved_count + self.count_unmoved(workers) as f64).max(1.0);
-        let duration = SLOWEST_PACE_DURATION
-            .max((site.policy.min_duration).min(self.compute_pace_deadline() - self.start_time));
+        let duration = SLOWEST_PACE_DURATION.max(
+            (site.lifecycle.get_policy().min_duration)
+                .min(self.compute_pace_deadline() - self.start_time),
+        );
         now - self.start_time > MAX_PACE_LAG + duration.mul_f64(fraction)
     }
 }
 
 pub(super) fn compute_close_deadline(progress_time: Instant, site: &SiteView) -> Instant {
-    progress_time + CLOSE_TIMEOUT + site.policy.balancer_quiet_period
+    progress_time + CLOSE_TIMEOUT + site.lifecycle.get_policy().balancer_quiet_period
 }

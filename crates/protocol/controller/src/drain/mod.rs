@@ -37,6 +37,7 @@ pub(crate) struct Drain {
     deadline: Instant,
 
     has_cut_off_clients: bool,
+    keeps_registration: bool,
     /// The latest [`DrainCommand::SetPaceDeadline`].
     pace_deadline: Option<Instant>,
     /// The state to return to after a refusal.
@@ -96,6 +97,7 @@ impl Drain {
             pace_deadline: None,
 
             has_cut_off_clients: false,
+            keeps_registration: false,
             initial_state: site.state(),
             targets: Vec::new(),
             next_selection: now,
@@ -149,6 +151,12 @@ impl Drain {
 
     pub(crate) fn is_shutdown(&self) -> bool {
         matches!(self.kind, DrainKind::Shutdown { .. })
+    }
+
+    /// Whether the drained node must stay in the directory's registry. The drain may still recall a
+    /// group, and no process can register again while another node is silent.
+    pub(crate) fn keeps_registration(&self) -> bool {
+        self.keeps_registration
     }
 
     pub(crate) fn has_cut_off_clients(&self) -> bool {

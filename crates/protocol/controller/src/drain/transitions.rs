@@ -188,7 +188,8 @@ impl Drain {
         if self.is_shutdown() {
             return self.start_round(now, site, workers);
         }
-        if site.membership.count_serving_acknowledgers() < site.policy.min_serving_nodes
+        if site.membership.count_serving_acknowledgers()
+            < site.lifecycle.get_policy().min_serving_nodes
             && !site.membership.is_state_applied_by_nodes()
         {
             return site.membership.widen_announcement();
@@ -243,7 +244,7 @@ impl Drain {
             }
             fix_drained_id_limit(&mut site.membership, workers);
             self.enter_stage(Stage::Emptied, site);
-            site.keeps_registration = site.capabilities.uses_groups && !self.is_closing();
+            self.keeps_registration = site.capabilities.uses_groups && !self.is_closing();
         } else if !self.is_full()
             && is_round_finished
             && !workers.has_pending_recalls()
@@ -324,10 +325,10 @@ impl Drain {
             false => Ok(true),
         };
         let is_safe = are_conditions_met && result == Ok(true);
-        if site.keeps_registration && result.is_ok() {
+        if self.keeps_registration && result.is_ok() {
             // The conditions include the departure from the registry only once that has started.
             let is_exit_near = self.is_shutdown() && now + DEPARTURE_PERIOD >= self.deadline;
-            site.keeps_registration = !is_safe && !is_exit_near;
+            self.keeps_registration = !is_safe && !is_exit_near;
             return;
         }
         match result {
