@@ -5,8 +5,8 @@ use quic_handoff_handoff::Step;
 use quic_handoff_simulator::{Action, Direction, Scenario, Trigger};
 
 use crate::{
-    START, assert_stall_is_bounded, at_step, create_echo_workload, millis, run_lossless,
-    run_passing,
+    START, assert_stall_is_bounded, at_step, client_paths, create_echo_workload, describe_run,
+    millis, run_lossless, run_passing,
 };
 
 /// Moves four connections to node 2, and drops what two of the clients send meanwhile, which
@@ -114,4 +114,36 @@ fn last_two_nodes_that_drain_at_once_do_not_both_leave() {
             .any(|drain| drain.progress.phase == DrainPhase::Refused)
     );
     assert_eq!(outcome.count_lost_connections(), 0);
+}
+
+/// KB371 in a drain. Node 2 cannot reach one client, and its source has crashed. Node 3 takes it, and
+/// drains to node 2 before the client has answered.
+#[test]
+fn connection_that_leaves_a_node_unconfirmed_does_not_stay_on_a_target_that_cannot_reach_it() {
+    for (seed, rtt_ms) in [(0, 20), (1, 150), (2, 300)] {
+        let mut scenario = Scenario::new(seed, client_paths::create_workload(rtt_ms), 6);
+        (scenario.node_count, scenario.ingress) = (3, quic_handoff_simulator::Ingress::Direct);
+        scenario.max_unreached_count = 1;
+        scenario.workload.connection.idle_timeout = millis(15_000);
+        let drain = |node| Action::Drain {
+            node,
+            targets: vec![2],
+        };
+        let arrival = Trigger::Step {
+            node: 3,
+            step: Step::Activated,
+            skip_count: 0,
+        };
+        scenario
+            .add_action(START, Action::DropReplies(2))
+            .add_action(Trigger::Time(millis(100)), drain(1))
+            .add_action(Trigger::Emptied(1), Action::kill(1).delay_by(millis(20)))
+            .add_action(arrival, drain(3))
+            .add_action(arrival, Action::Undrain(3).delay_by(millis(5_000)));
+        (scenario.allows_refusal, scenario.min_duration) = (true, millis(12_000));
+        // That client stalls for as long as it is on node 2.
+        let outcome = quic_handoff_simulator::run_scenario(&scenario);
+        let counts = (outcome.unfired_count, outcome.count_lost_connections());
+        assert_eq!(counts, (0, 0), "{}", describe_run(&scenario, &outcome));
+    }
 }

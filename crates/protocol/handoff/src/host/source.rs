@@ -18,6 +18,12 @@ pub trait SourceHost: HandoffHost + CopyHost {
     /// Whether the connection could be frozen now. It must be cheap.
     fn check_candidate(&mut self, key: ConnectionKey) -> Candidate;
 
+    /// Whether a drain must wait for a client of `key` that was silent on its previous owner. Without an
+    /// answer it would arrive silent again, and nothing would take it from a target that cannot reach it.
+    fn is_awaiting_confirmation(&mut self, _key: ConnectionKey) -> bool {
+        false
+    }
+
     /// Asks the application to finish its work for the [busy](Candidate::Busy) `key`, and then calls
     /// [`handle_prepared`](crate::HandoffEndpoint::handle_prepared). The request expires unless it is
     /// repeated.

@@ -212,6 +212,12 @@ impl MoveQueue {
         self.batched_count
     }
 
+    pub fn has_request(&self, key: ConnectionKey) -> bool {
+        self.entries
+            .get(&key)
+            .is_some_and(|it| it.request.is_some())
+    }
+
     pub fn is_preparing(&self, key: ConnectionKey) -> bool {
         self.entries.get(&key).is_some_and(|it| it.is_preparing)
     }

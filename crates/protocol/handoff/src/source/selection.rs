@@ -43,6 +43,12 @@ impl Selection {
             _ if is_any_member_held(context, key, HealthMonitor::is_probing) => {
                 queue.delay(context, key, Refusal::Cooldown)
             }
+            _ if !is_close_near
+                && !queue.has_request(key)
+                && context.host.is_awaiting_confirmation(key) =>
+            {
+                queue.delay(context, key, Refusal::Cooldown)
+            }
             // COMMIT would wait for those packets, so the connection waits before its freeze.
             Candidate::Movable { .. } if context.host.is_output_blocked(key) => {
                 queue.delay(context, key, Refusal::TransmitQueue)

@@ -108,6 +108,21 @@ impl<A: Application> Groups<A> {
             || (core.poll_client_response(now, key)).is_some_and(|it| it.was_silent)
     }
 
+    /// Whether the unit `key` has a connection that has arrived silent, and [cannot leave](can_leave_node) yet.
+    pub(crate) fn has_silent_arrival(
+        &self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+    ) -> bool {
+        (self.get_members(key).iter().chain([&key])).any(|&key| {
+            may_be_recalled(core, key)
+                && (core.table.get_transport(key))
+                    .is_some_and(|it| it.get_client_response(now).was_silent)
+                && !can_leave_node(core, now, key)
+        })
+    }
+
     /// The worker through which the joining connection `key` should move to `holder`, if it cannot
     /// move there directly.
     fn select_relay_node(

@@ -29,6 +29,10 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
         }
     }
 
+    fn is_awaiting_confirmation(&mut self, key: ConnectionKey) -> bool {
+        self.groups.has_silent_arrival(self.core, self.now, key)
+    }
+
     fn prepare_freeze(&mut self, key: ConnectionKey) {
         (self.transfers.preparations).renew(self.now, key);
         (self.groups).set_preparing_freeze(self.core, self.now, key, true);
