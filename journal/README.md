@@ -29,6 +29,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The drain
 
 - [Where a drain's time goes](where-the-time-goes.md)
+- [One queue of moves](move-queue.md)
 - [The pace of a drain](drain-pace.md)
 - [The stall of a drain](drain-stall.md)
 - [Placement by cost](placement.md)

@@ -102,3 +102,41 @@ Confirmations, the directory and the control threads, which are new or busier si
 Confirmation timers now share their wake-ups. That was not measured by itself. With the spreading, two alternating runs took 112 and 72 µs, and `8a0f9d9` 130 and 87.
 
 Three reference drains of `1cfdf59` and `df8c8eb` were safe to stop after 0.73, 0.60 and 0.67 s. They stalled 7.2, 48 and 14 ms, with a generator lag of 3.2, 23 and 8.7 ms.
+
+## A pace that left the workers idle
+
+In a site of 400, drains to one empty target moved 3,700 connections a second, on machines that were 40% idle. The first guess was the limit of connections in doubt. But that rate is the
+floor of the queueing pace (266 µs), and near those of the target (250 µs) and the source (300 µs). On a contended host, one drain of 16,500 took 4.2 s while its two workers were 29% and 37% busy.
+A trace showed the target's pace refusing credit, and each refusal costing the source a whole batch of its own pace.
+
+These runs are of one build with switches, on a quiet 32-vCPU EPYC machine, three times each. Steal was under 0.3 cores, and the generator lagged by 3 to 9 ms, unless marked.
+
+| Reference drain | All moved, ms | Safe to stop, ms | Largest stall, ms |
+|---|---|---|---|
+| No drain (steal up to 2.0, lag 9 to 11 ms) | | | 26, 24, 12 |
+| The most expensive connections first, and the routing lag as an end time | 895, 717, 659 | 1,043, 1,016, 954 | 15, 17, 13 |
+| And departures count as idle time at once, refusals are refunded, the transfer takes 70% of the lag, and the bypass is requested a whole lag ahead | 478, 646, 548 | 786, 964, 915 | 11, 14, 14 |
+| **And handoffs take all idle time, instead of 70%** | 392, 423, 413 | 851, 800, 830 | 11, 13, 16 |
+| And a target's first step is 0.2 cores, instead of 0.1 | 460, 434, 378 | 898, 900, 794 | 14, 14, 15 |
+| And 130% of the idle time, with steps that triple (second run: steal 1.6, lag 37 ms) | 370, 516, 379 | 799, 827, 822 | 14, 57, 14 |
+
+The last two gain nothing, and were not kept. The noise of the runs without a drain hides any effect on the stall.
+
+| Share of the idle time | 70% | 120% |
+|---|---|---|
+| 16,500 idle connections and 200 players, one worker to one: safe to stop, s | 1.58, 1.33, 1.23 | 0.95, 0.92, 1.06 |
+| The players' largest delay (before the drain), ms | 5 (1), 4 (1), 8 (1) | 9 (1), 11 (2), 9 (5) |
+| 42,000 idle connections and 3,000 players on a worker that is 77 to 90% busy: safe to stop, s | 3.50, 3.99, 3.07 | 3.19, 2.40, 3.16 |
+| The players' largest delay (before the drain), ms | 63 (8), 61 (19), 48 (3) | 53 (56), 30 (5), 114 (52) |
+
+That source took 10.1 s before. Its players used to move **last**, because clients that confirm promptly were kept for the end. Those may now use only half of the idle time.
+
+Four more changes were measured in virtual time:
+
+- **The queueing pace** compared each round trip with the shortest. One period in 22 with a queue holds it at its floor, and a noisy site has more. It now ignores delays that the site had before the drain.
+- **Batches that wait for credit are not in doubt**, and the limit grows with the smoothed round trip, to 1,024. With both, 16,500 connections move to one target in 1.5 s at round trips of 0 to 12 ms, and in 2.7 s at 40 to 80 ms.
+- **A wait for a target earns no burst.** Before, the pace caught up 20 ms at once when the first confirmations opened the window.
+- **The latest load sample limits a target's credit.** The faster pace stalled clients for 326 ms on a target that was five times slower than estimated. Over ten seeds, the largest stalls were 34 to 249 ms with
+  the old pace, 34 to 234 with the new, and 19 to 74 with this rule. Most seeds then need no recall, so the test of recalls now slows its target after the arrivals.
+
+The test of a freeze with packet loss had random losses, of which two can hit one OFFER: by calculation in one seed of ten. It now loses every 500th message.

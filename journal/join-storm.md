@@ -38,7 +38,18 @@ for over a minute, and 1,110 and 1,242 clients were lost; the one such run of th
 node aborted over 1,000 outgoing connection handoffs, which suggests moves of the whole room for unconfirmed joiners. The cause is not established.
 
 Stopping each process at random for half of the time, 80 ms on average, lost no client: the new build gathered in 5.1 and 3.0 s without a failed join, and
-the old one in 7.7 and 7.6 s with 61 and 147. Each run moved or froze the whole room at least once. Returning only the silent joiner is the next thing to try.
+the old one in 7.7 and 7.6 s with 61 and 147. Each run moved or froze the whole room at least once.
 
 Ten runs of `7e48214d` lost no client and failed no join. With up to 2.1 of 16 cores stolen, seven gathered in 1.6 to 1.9 s, with a longest delay of 65 to 107 ms.
 With 3.8 to 5.0 stolen, three took 2.2 to 2.6 s, with 202, 304 and 704 ms. The generator lagged by up to 13 and 95 ms.
+
+## A late joiner moved the room
+
+With the whole site and its clients on three contended cores, and on one, both runs moved the complete room to another node in the middle of the storm. A joiner that had not
+confirmed within 0.7 s was recalled, and took its group with it. Every member then had to confirm the next node. Beside eight busy loops on one core, the room never had 700 members,
+4,168 joins failed, 735 clients were lost and 1,199 never connected.
+
+A group of over 32 now admits a joiner from another node only once its client has confirmed the node, or was silent before. A late joiner is therefore no member yet, and returns alone.
+That costs one round trip of the client for such a join. A smaller group still follows its joiner, which also frees it from a node that reaches nobody.
+
+Admitting nobody before a confirmation would need no threshold. It would add that round trip to every join, and leave an empty lobby on a broken node for good.

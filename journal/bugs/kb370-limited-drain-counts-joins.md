@@ -1,4 +1,4 @@
-# KB370 (partly open): a small `drain --limit` counted joins as its moves, and can pass a broken target
+# KB370: a small `drain --limit` counted joins as its moves, and can pass a broken target
 
 **Found by** a model reviewing the fixes of drains. `f22cd66` has it too.
 
@@ -9,6 +9,6 @@ In 1 or 2 of 8 runs with a limit of 1, `moved` was 1 although no connection had 
 
 **Fix.** A join counts only for a drain without a limit, and only if it leaves the node. [KB371](kb371-join-returns-to-a-failed-target.md)'s wait keeps a connection on the target for a result.
 
-**Still open.** A limited drain does not replace a listed connection that a join has taken, so it can end with fewer moves than its limit. The finder's scenario has not been repeated.
+A connection that starts to join now leaves a limited drain, which [lists another](../move-queue.md) in its place. Before, such a drain could end with fewer moves than its limit.
 
-**Test.** `limited_drain_does_not_count_a_join_within_its_node`.
+**Tests.** `limited_drain_does_not_count_a_join_within_its_node` and `limited_drain_replaces_the_connections_that_joins_take`.
