@@ -140,3 +140,9 @@ Four more changes were measured in virtual time:
   the old pace, 34 to 234 with the new, and 19 to 74 with this rule. Most seeds then need no recall, so the test of recalls now slows its target after the arrivals.
 
 The test of a freeze with packet loss had random losses, of which two can hit one OFFER: by calculation in one seed of ten. It now loses every 500th message.
+
+With these changes, the site of 400 moved 5,200 connections a second in each drain. A guess was that stolen time counts twice, in the measured time of a handoff and in the idle time. With each worker beside a
+busy loop, 15,000 to 16,700 connections took 2.02, 1.85 and 2.75 s, and 1.81, 2.10 and 2.22 s when the pace ignored withheld time, which doubled the median freeze. The target used 38 to 43% of its
+half of a core either way. So what remains is the CPU time of a handoff.
+
+A gateway node at 71 to 80% load drained to an identical empty node in all three runs, in 1.7 to 2.6 s. Its largest delay was 82, 25 and 28 ms, against 25, 30 and 27 before the drain. Its fixed pace is unchanged.

@@ -53,3 +53,14 @@ A group of over 32 now admits a joiner from another node only once its client ha
 That costs one round trip of the client for such a join. A smaller group still follows its joiner, which also frees it from a node that reaches nobody.
 
 Admitting nobody before a confirmation would need no threshold. It would add that round trip to every join, and leave an empty lobby on a broken node for good.
+
+| 2,048 joins | Before | With that rule |
+|---|---|---|
+| 16 cores, steal under 0.05: until the room is complete, s; largest delay, ms | 1.6 to 1.9; 65 to 107 (above) | 1.9, 1.6, 1.6; 77, 58, 70 |
+| The site and all clients on about half a core, alternately: clients lost | 285, 520, 952 | none in one run. Two runs had not ended after 100 s, so their losses are unknown |
+| Their failed joins | 1,338, 2,063, 3,260 | 2,169 in that run |
+
+So the rule ends the moves of the room, which a simulated test shows, but a storm at a sixth or less of the CPU time that it needs still fails joins for a long time. A run beside eight busy loops did not
+end in 100 s either. These runs predate the [new checks of targets](target-health.md). Each failed join is repeated after 200 ms, and can cost two handoffs. Limiting the unconfirmed joiners of one group is the next thing to try.
+
+A complete room of 2,000 with three speakers froze for 37, 26 and 31 ms in a drain, beside other work on the machine. The target of 10 ms is missed, and nothing was changed for it.
