@@ -9,6 +9,7 @@ from exemptions import (
 )
 from guarantees import ACTIVE_WORKLOADS, Counts, describe_connection
 from history import History, find_overlapping
+from plan import NODES
 
 # Less than every outage of the plan `takeovers`, so a client that waits for its end exceeds this.
 MAX_TAKEOVER_STALL_US = 1_000_000
@@ -21,19 +22,23 @@ def check_takeovers(history: History, counts: Counts) -> Iterator[str]:
     counts["takeovers_on_wire"] = sum(
         len(list_takeover_times(history, each)) for each in history.connections
     )
-    if not counts["takeovers_on_wire"]:
+    outages = [
+        each
+        for each in history.select_events("crash", "pause", "isolate")
+        if each["member"] in NODES
+    ]
+    if outages and not counts["takeovers_on_wire"]:
         yield "no connection was taken over"
     if history.relayed_ranges is None:
         return
     overloads = list_permitted_overloads(history)
-    for outage in history.select_events("crash", "pause", "isolate"):
+    for outage in outages:
         # A pause that is repeated ends before the standby has a vote.
-        if outage["member"].startswith("router") or outage.get("is_repeated"):
+        if outage.get("is_repeated"):
             continue
         start_us = outage["start_us"]
         end_us = start_us + MAX_TAKEOVER_STALL_US
-        if find_overlapping(overloads, start_us, end_us):
-            continue
+        is_overloaded = find_overlapping(overloads, start_us, end_us)
         for connection in history.connections:
             if connection["workload"] not in ACTIVE_WORKLOADS:
                 continue
@@ -45,11 +50,14 @@ def check_takeovers(history: History, counts: Counts) -> Iterator[str]:
                 ),
                 default=0,
             )
-            if not delay_us or explain_missing_standby(history, connection, outage):
-                continue
-            counts["timed_in_node_outages"] += 1
-            counts["max_takeover_stall_ms"] = max(
-                counts["max_takeover_stall_ms"], delay_us // 1000
-            )
-            if delay_us > MAX_TAKEOVER_STALL_US:
+            if delay_us <= MAX_TAKEOVER_STALL_US:
+                counts["timed_in_node_outages"] += delay_us > 0
+                counts["max_takeover_stall_ms"] = max(
+                    counts["max_takeover_stall_ms"], delay_us // 1000
+                )
+            elif limit := explain_missing_standby(history, connection, outage):
+                counts[f"stalled_with_{limit}"] += 1
+            elif is_overloaded:
+                counts["stalled_in_overload"] += 1
+            else:
                 yield f"{describe_connection(connection)}: an echo took {delay_us} us in {outage}"
