@@ -68,8 +68,11 @@ impl Admission {
                 Some(_) => is_serving(local_id),
                 None => members.nodes().iter().any(|it| is_serving(it.server_id)),
             };
+            // If every node drains, one of them serves again within a few round trips.
+            let may_serve_again =
+                (members.nodes().iter()).any(|it| it.state == MemberState::Draining);
             return (forward_by_weight().or_else(forward_to_other_node)).unwrap_or(
-                match has_serving_node {
+                match has_serving_node || may_serve_again {
                     true => Action::Drop,
                     false => Action::Answer(Decision::Refuse),
                 },

@@ -332,3 +332,24 @@ fn starting_node_serves_a_client_at_its_retransmission_instead_of_refusing_it() 
     assert_eq!(fixture.clients[0].close_code, None);
     assert!(fixture.clients[0].is_connected);
 }
+
+#[test]
+fn site_without_a_serving_node_refuses_a_client_only_if_no_node_drains() {
+    for (state, refused_count) in [(MemberState::Draining, 0), (MemberState::Cordoned, 1)] {
+        let mut fixture = Fixture::new(|_| {});
+        let node = NodeEntry {
+            state,
+            ..crate::handoffs::create_node_entry(1, true)
+        };
+        let table = MemberTable::new(vec![node], Vec::new());
+        let now = fixture.network.now;
+        (fixture.worker).handle_command(now, SiteCommand::SetMembers(table.into()));
+        let command = Command::Connection(ConnectionCommand::SetAccepting {
+            new_connections: false,
+            handoffs: false,
+        });
+        fixture.worker.handle_command(now, command);
+        fixture.connect(ADDRESS, 1);
+        assert_eq!(count_outcomes(&fixture), (0, refused_count));
+    }
+}
