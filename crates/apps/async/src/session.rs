@@ -183,7 +183,7 @@ impl<S: Server> Session<S> {
         self.update(|saved| action(&mut saved.streams));
     }
 
-    /// Calls [`Server::handle_timer`] once after `delay`, or cancels that. The timer moves too.
+    /// Calls [`Server::handle_timer`] once after `delay`, which is at least 1 ms, or cancels that. The timer moves too.
     pub fn set_timer(&self, delay: Option<Duration>) {
         self.update(|saved| saved.commands.push(Command::SetTimer(delay)));
     }

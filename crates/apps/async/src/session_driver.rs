@@ -2,6 +2,7 @@
 
 use std::panic::resume_unwind;
 use std::rc::Rc;
+use std::time::Duration;
 
 use quic_handoff_application::{Bytes, Connection, StreamId};
 
@@ -10,6 +11,9 @@ use crate::pause::round_up;
 use crate::session::{Command, ConnectionInfo, Membership};
 use crate::tasks::{Failure, TaskId};
 use crate::{ClientInfo, Result, Server, Session};
+
+/// A timer that sets itself again without a delay would otherwise never return to the worker.
+const MIN_TIMER_DELAY: Duration = Duration::from_millis(1);
 
 impl<S: Server> Session<S> {
     /// Runs `action`, and then everything that the session can do now.
@@ -45,6 +49,7 @@ impl<S: Server> Session<S> {
                 Command::Admit => connection.admit(),
                 Command::SendDatagram(datagram) => _ = connection.send_datagram(&[&datagram]),
                 Command::SetTimer(delay) => {
+                    let delay = delay.map(|delay| delay.max(MIN_TIMER_DELAY));
                     saved.timer = delay.map(|delay| connection.age().saturating_add(delay));
                 }
                 Command::LeaveGroup => {

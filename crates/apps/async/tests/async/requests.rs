@@ -303,3 +303,14 @@ fn returned_handoff_repeats_no_request() {
     assert_eq!(site.list_effects(), ["200 buy a", "0 buy b"]);
     assert_eq!(site.get_reply(0, stream).0, "2 b;");
 }
+
+#[test]
+fn timer_that_repeats_without_a_delay_does_not_block_the_worker() {
+    let server = TestServer {
+        repeats_timer: true,
+        ..TestServer::default()
+    };
+    let mut site = Site::start(server, Handoffs::Never);
+    site.send(0, "0 timer 0");
+    assert!((1..=60).contains(&site.count_effects("timer")));
+}

@@ -20,6 +20,7 @@ pub struct TestServer {
     pub is_line_based: bool,
     pub accept_duration: Duration,
     pub refuses_clients: bool,
+    pub repeats_timer: bool,
 }
 
 /// Only a self-describing format can restore its fields.
@@ -117,6 +118,10 @@ impl Server for TestServer {
 
     async fn handle_timer(&self, session: &Session<Self>) -> Result<()> {
         self.record("timer");
+        if self.repeats_timer {
+            session.set_timer(Some(Duration::ZERO));
+            return Ok(());
+        }
         self.sleep(STEP_DURATION).await;
         session.send("timer;");
         Ok(())
