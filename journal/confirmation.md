@@ -3,7 +3,8 @@
 ## Problem
 
 A target answered READY and DONE although its replies never reached a client: it lacked the address, or a firewall or a
-NAT rule was in the way. The drain reported success, and the clients timed out. [Targets](../docs/targets.md) has the result.
+NAT rule was in the way. The drain reported success, and the clients timed out. [Targets](../docs/targets.md) has the result, and
+[a later note](target-health.md) replaces the thresholds below.
 
 ## What counts as proof
 

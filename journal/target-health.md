@@ -18,7 +18,7 @@ repeated their checks at that router, 4,500 probes a second, and took silent cli
 
 | | Before (`6059b69f`) | After |
 |---|---|---|
-| Lines without tests, of `health`, the probes, and the controller's judging, stop conditions and losses | 4,334 | 4,303, before the deferral of idle connections was added |
+| Lines without tests, of `health`, the probes, and the controller's judging, stop conditions and losses | 4,334 | 4,358, of which 38 belong to the deferral of idle connections |
 | Durations among their constants and in the policy | 44 | 18 |
 | Words of `docs/targets.md` | 2,478 in 0.1.1 | under 800 |
 
@@ -32,13 +32,30 @@ and the source sums the reports. Compatibility so costs one suffix, which 0.1.1 
 
 | Rule | Before | After |
 |---|---|---|
-| In `relay` mode, a silent client stays on a target that a later client has confirmed. Elsewhere two are tested, and each that is silent on the source stands for 64 | A third of the clients in an outage came back | 0 of 1,003 with real processes, and the drain took 0.84 s |
+| In `relay` mode, a silent client stays on a target that a later client has confirmed. Elsewhere two are tested, and each that is silent on the source stands for 64 | Clients in an outage came back | 0 of 1,003 and of 1,012 with real processes, in drains of 0.84 and 0.78 s |
 | A control must have reached a client within 50 ms of the failed trial, with its first packet. No client returns while no relay works, nor for as long again | One outage of the router failed a target in 16 of 16 drains ([KB344](bugs/kb344-router-outage-fails-healthy-target.md)) | 0 of 12, half of them with two outages |
 | The holder reports whether a client lost its first full-size packet. Rechecks then measure the rate | A target that lost 40 or 50% of its replies passed ([KB337](bugs/kb337-lossy-replies.md)) | 19 and 20 of 20 simulated drains of 20 clients are refused, and 6 of 20 at 25% |
 | Closes count against all arrivals, including those that are still awaited, and beyond the source's own closes | Two closes, which are known at once, outweighed confirmations that take a round trip | 12 are needed, and 8 for each survivor |
 | An absence does not count while the source hears nobody. An unanswered arrival is unconfirmed, and stays followed | The source's isolation reported its connections as unrecovered | None, for isolations of 1 to 14 s |
 | A silent relay's interval doubles, and it is left out after three timeouts, as is one far slower than the median | Retries every 25 ms | Not measured alone |
-| The loss is measured from the start of the stream, and queries become urgent once a worker has moved everything | The loss check began after the last move, and the last query waited up to 60 ms | Not measured alone |
+| The loss is measured from the start of the stream, and queries become urgent once a worker has moved everything | The loss check began after the last move, and the last query waited up to 60 ms | See below |
+
+## From the last move to safe to stop
+
+In `relay` mode, a client on a target with 256 confirmations is awaited for one probe timeout, and at most 150 ms. It stays followed, and counts as confirmed if it answers in time.
+
+`quic-handoff bench --parts drain --repeats 1 --duration 1s` ran alternately, four times each, on 32 AMD EPYC vCPUs. The host was busy, so the runs show little, and **0.6 s was not reached**.
+The later commit also has a new pace, which changes when the last connection moves. Two runs of the first commit and one of the second were refused for lack of CPU time.
+
+| Commit | Stolen cores | Largest generator lag, ms | All moved, ms | Safe to stop, ms | Tail, ms |
+|---|---|---|---|---|---|
+| `8d8e09cc` | 9.2 | 243 | 3,713 | 3,965 | 252 |
+| | 7.6 | 161 | 2,738 | 3,175 | 437 |
+| `bc31d116` | 2.7 | 9 | 813 | 952 | 139 |
+| | 4.1 | 35 | 977 | 1,033 | 56 |
+| | 8.9 | 118 | 6,495 | 7,023 | 528 |
+
+No connection was lost. The three runs with over 7 stolen cores lost 2,630 to 4,433 datagrams.
 
 ## What failed
 

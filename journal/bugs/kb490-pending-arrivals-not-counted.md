@@ -7,3 +7,5 @@
 **Cause**, found by reading. A connection that the target passed on before its client had answered was reported as absent, and left every count. The successor so inherited too few.
 
 **Fix.** `ArrivalStats::departed_count` keeps them. An unconfirmed connection that moves on later is still not counted, because its report equals that of one that has ended.
+
+**Not shown.** No test covers it. The script that found it counted exactly in one run afterwards, and its runs on starved cores did not reach the fault.
