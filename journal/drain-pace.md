@@ -146,3 +146,7 @@ busy loop, 15,000 to 16,700 connections took 2.02, 1.85 and 2.75 s, and 1.81, 2.
 half of a core either way. So what remains is the CPU time of a handoff.
 
 A gateway node at 71 to 80% load drained to an identical empty node in all three runs, in 1.7 to 2.6 s. Its largest delay was 82, 25 and 28 ms, against 25, 30 and 27 before the drain. Its fixed pace is unchanged.
+
+`drain --node` of 12 of 16 one-worker nodes on 9 cores moved 179,974 connections once each, evenly, and lost none. It took **9.2 s against a target of 5 s**, in one run with no steal. The players' largest delay
+was 38 ms, against 13 before it. The four targets each took 4,900 a second and were 41% busy, so they waited. The cause is not established. The guess is their own pace, which divides the wall time of all
+handoff work, refused requests included, by the handoffs, and counts the wait for a shared core as used. A pace from thread CPU time, or credit that waits instead of being refused, is the thing to try.
