@@ -258,3 +258,79 @@ fn rank_standbys(
     });
     ranked
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use quic_handoff_routing::Incarnation;
+
+    use super::*;
+
+    const WORKER_COUNT: u8 = 6;
+
+    fn create_node(id: u16) -> MemberInfo {
+        let endpoint = Endpoint {
+            site_address: ([10, 0, (id >> 8) as u8, id as u8], 7000).into(),
+            incarnation: Incarnation(id.into()),
+            worker_count: WORKER_COUNT,
+        };
+        MemberInfo::new(Role::Node(ServerId(id)), endpoint)
+    }
+
+    /// The best standby of each worker of the nodes `ids`.
+    fn assign_standbys(ids: &[u16]) -> BTreeMap<(u16, usize), WorkerId> {
+        let mut standbys = BTreeMap::new();
+        for &owner in ids {
+            let others = ids.iter().filter(|id| **id != owner);
+            let nodes = Vec::from_iter(others.map(|id| Candidate::new(&create_node(*id))));
+            let mut chosen = Vec::new();
+            for index in 0..WORKER_COUNT.into() {
+                let best = rank_standbys(ServerId(owner), index, &nodes, &chosen)[0];
+                chosen.push(best.select_worker(index, &chosen).unwrap().id);
+                standbys.insert((owner, index), chosen[index]);
+            }
+        }
+        standbys
+    }
+
+    #[test]
+    fn standbys_are_spread_evenly_and_a_departure_changes_few() {
+        let ids = Vec::from_iter(1..=100);
+        let (before, after) = (assign_standbys(&ids), assign_standbys(&ids[1..]));
+        for id in ids {
+            let count = before.values().filter(|it| it.server_id.0 == id).count();
+            assert!((4..=8).contains(&count), "node {id} has {count} owners");
+        }
+        let changed_count = after.iter().filter(|(key, it)| before[key] != **it).count();
+        assert!(changed_count <= 8, "{changed_count} pairs have changed");
+    }
+
+    #[test]
+    fn workers_of_one_node_never_share_a_standby_worker() {
+        for node_count in 2..8 {
+            let standbys = assign_standbys(&Vec::from_iter(1..=node_count));
+            let mut pairs = Vec::from_iter(standbys.iter().map(|(key, it)| (key.0, *it)));
+            pairs.sort();
+            pairs.dedup();
+            assert_eq!(pairs.len(), standbys.len());
+        }
+    }
+
+    #[test]
+    fn members_share_a_fate_only_on_one_machine_or_in_one_rack() {
+        let locate = |id, zone: &str, rack: &str| {
+            let (zone, rack) = (zone.to_owned(), rack.to_owned());
+            Candidate::new(&MemberInfo {
+                location: Location { zone, rack },
+                ..create_node(id)
+            })
+        };
+        let node = locate(1, "a", "r1");
+        assert!(node.shares_fate(&locate(1, "", "")) && node.shares_fate(&locate(2, "a", "r1")));
+        assert!(
+            !node.shares_fate(&locate(2, "b", "r1")) && !node.shares_fate(&locate(2, "a", "r2"))
+        );
+        assert!(!locate(2, "", "").shares_fate(&locate(3, "", "")));
+    }
+}

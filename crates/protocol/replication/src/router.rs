@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, SessionTerm};
+use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{Instant, WorkerId, timing};
 use rustc_hash::FxHashMap;
 
@@ -107,7 +108,7 @@ impl RouterTakeovers {
     /// term serves again, which ends its redirect.
     #[inline]
     pub fn admit_session(&mut self, session_id: u64) -> bool {
-        if self.fences.is_empty() {
+        if self.fences.is_empty() || Mutation::SkipRouterFence.is_active() {
             return true;
         }
         (self.redirects).retain(|_, (fence, _)| !fence.term.to_next().contains(session_id));

@@ -48,6 +48,12 @@ pub enum Mutation {
     VoteInEarlierBallot,
     /// A witness votes for every contender.
     VoteTwice,
+    /// A router sends the replies of a replaced owner.
+    SkipRouterFence,
+    /// A source sends COMMIT before its standby knows of it.
+    CommitBeforeNote,
+    /// A protected connection sends its packets before their entry is committed.
+    SkipOutputGate,
     /// The snapshot omits an out-of-order range of a receive stream.
     DropOutOfOrderRange,
     /// The source discards a held packet instead of forwarding it.

@@ -219,3 +219,53 @@ fn restarting_the_packet_numbers_of_a_moved_handshake_reuses_them() {
     crate::handshakes::cut_handshakes(&mut scenario, Direction::Outbound, 1_000);
     assert_mutation_is_caught(Mutation::RestartHandshakeNumbers, Promise::P2, [scenario]);
 }
+
+fn create_replicated_site() -> Scenario {
+    let mut scenario = Scenario::new(0, create_echo_workload(), 4);
+    scenario.node_count = 3;
+    scenario.enable_replication();
+    scenario
+}
+
+#[test]
+fn router_that_sends_a_replaced_owners_replies_shows_two_senders() {
+    let mut scenario = create_replicated_site();
+    let isolation = Action::Partition {
+        members: vec![Member::Node(1)],
+        direction: Direction::Inbound,
+        duration: millis(1000),
+    };
+    scenario.add_action(START, isolation);
+    assert_mutation_is_caught(Mutation::SkipRouterFence, Promise::P3, [scenario]);
+}
+
+#[test]
+fn commit_that_the_standby_does_not_know_makes_two_senders() {
+    let scenarios = [2, 3].map(|target| {
+        let mut scenario = create_replicated_site();
+        let targets = vec![target];
+        scenario
+            .add_action(START, Action::Drain { node: 1, targets })
+            .add_action(at_step(Step::CommitSent), Action::kill(1));
+        scenario
+    });
+    assert_mutation_is_caught(Mutation::CommitBeforeNote, Promise::P3, scenarios);
+}
+
+#[test]
+fn reply_before_its_commit_loses_bytes_in_a_takeover() {
+    let scenarios = [2, 3].map(|standby| {
+        let mut scenario = create_replicated_site();
+        let cut = Action::ImpairLink {
+            members: [Member::Node(1), Member::Node(standby)],
+            direction: Direction::Outbound,
+            conditions: LinkConditions::CUT,
+            duration: millis(20),
+        };
+        scenario
+            .add_action(START, cut)
+            .add_action(START, Action::kill(1).delay_by(millis(20)));
+        scenario
+    });
+    assert_mutation_is_caught(Mutation::SkipOutputGate, Promise::P1, scenarios);
+}

@@ -10,6 +10,7 @@ mod protection;
 
 use quic_handoff_application::CommitProgress;
 use quic_handoff_transport::{Connection, prefetch_value};
+use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -304,7 +305,8 @@ impl Log {
         } else if !numbers.is_reserved_by(protection.committed_numbers) {
             protection.required_entry = protection.required_entry.max(protection.logged_entry);
         }
-        Some(protection.required_entry).filter(|&entry| !self.gate.is_released(entry))
+        Some(protection.required_entry)
+            .filter(|&entry| !self.gate.is_released(entry) && !Mutation::SkipOutputGate.is_active())
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use quic_handoff_locator::LocatorHost;
 use quic_handoff_peer::{Payload, Peer, PeerOutput, Priority, Route};
 use quic_handoff_replication::{BatchId, Note};
 use quic_handoff_transport::Connection;
+use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, ReplyMode, ServerId, WorkerId};
 
 use super::WorkerHost;
@@ -51,6 +52,7 @@ impl<A: Application, O: Output> HandoffHost for WorkerHost<'_, A, O> {
         };
         let note = match transition {
             _ if !log.is_open() && !log.has_replaced_units() => return false,
+            Transition::Committed(..) if Mutation::CommitBeforeNote.is_active() => return false,
             Transition::Prepared(preparation) => create_note(preparation, false),
             Transition::Activated(preparation) => create_note(preparation, true),
             Transition::Committed(preparation, keys) => {
