@@ -58,13 +58,20 @@ impl Scenario {
         node_count >= 2 && node_count + u16::from(self.router_count) >= 3
     }
 
-    /// Whether the scenario has one failure at most, and drains no other node than node 1.
+    /// Whether the scenario has one failure at most, of a kind that replication covers, and drains no other node than node 1.
     fn has_single_failure(&self) -> bool {
         let failures = self.actions.iter().filter(|(trigger, action)| {
             let is_planned_stop = *trigger == Trigger::SafeToStop(1);
             !is_planned_stop && !action.is_harmless()
         });
-        failures.count() <= 1 && self.unfit_node.is_none()
+        // Without a fence, only a crash leads to a takeover.
+        let is_covered = |(_, action): &(Trigger, Action)| {
+            self.ingress == Ingress::Relay
+                || !matches!(action, Action::Pause { .. } | Action::Partition { .. })
+        };
+        failures.clone().count() <= 1
+            && failures.clone().all(is_covered)
+            && self.unfit_node.is_none()
     }
 }
 

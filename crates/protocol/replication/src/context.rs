@@ -51,8 +51,8 @@ pub trait Host: PeerOutput + ControlOutput {
     fn close_log(&mut self);
 
     /// Silently discards every connection in the log and its output, and starts a new session term.
-    /// `successor` may have those connections. It has no entry from `first_missed_entry` on, so the
-    /// connections that only those have enrolled stay.
+    /// If the `successor` is known, it has exactly the entries before `first_missed_entry`, or all of them.
+    /// The connections that only later ones have enrolled then stay.
     fn abandon_log(&mut self, successor: Option<WorkerId>, first_missed_entry: Option<u64>);
 
     /// An empty store.

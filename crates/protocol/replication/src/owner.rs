@@ -281,7 +281,7 @@ impl Owner {
             let timeout = compute_standby_timeout(context, replica);
             let lag = replica.sender.measure_lag(context.running_time);
             let silence = replica.sender.measure_silence(context.running_time);
-            let overrun = (silence.checked_sub(timeout)).max(lag.checked_sub(timeout + MAX_LAG));
+            let overrun = (silence.checked_sub(timeout)).max(lag.checked_sub(MAX_LAG));
             if self.machine.may_take_over(replica.id) {
                 blocking = blocking.max(overrun.map(|overrun| (overrun, replica.id)));
             } else if overrun >= Some(REMOVAL_DELAY) || !self.is_preferred(replica) {
@@ -539,5 +539,5 @@ fn release_messages(context: &mut Context<'_, impl Host>, index: u64) {
 
 fn compute_standby_timeout(context: &Context<'_, impl Host>, replica: &Replica) -> Duration {
     let retry_timeout = (context.channel).get_retry_timeout(replica.standby.id.server_id);
-    MIN_STANDBY_TIMEOUT.max(3 * retry_timeout)
+    (3 * retry_timeout).clamp(MIN_STANDBY_TIMEOUT, MAX_LAG)
 }

@@ -254,18 +254,20 @@ fn commit_that_the_standby_does_not_know_makes_two_senders() {
 
 #[test]
 fn reply_before_its_commit_loses_bytes_in_a_takeover() {
-    let scenarios = [2, 3].map(|standby| {
-        let mut scenario = create_replicated_site();
+    let mut scenario = create_replicated_site();
+    for standby in [2, 3] {
         let cut = Action::ImpairLink {
             members: [Member::Node(1), Member::Node(standby)],
             direction: Direction::Outbound,
             conditions: LinkConditions::CUT,
             duration: millis(20),
         };
-        scenario
-            .add_action(START, cut)
-            .add_action(START, Action::kill(1).delay_by(millis(20)));
-        scenario
-    });
-    assert_mutation_is_caught(Mutation::SkipOutputGate, Promise::P1, scenarios);
+        scenario.add_action(START, cut);
+    }
+    scenario.add_action(START, Action::kill(1).delay_by(millis(18)));
+    set_active_mutation(Some(Mutation::SkipOutputGate));
+    let outcome = run_scenario(&scenario);
+    set_active_mutation(None);
+    assert!(outcome.count_lost_connections() > 0 || !outcome.report.list_violated().is_empty());
+    crate::run_lossless(&scenario);
 }

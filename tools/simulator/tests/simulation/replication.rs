@@ -296,3 +296,32 @@ fn connection_returns_to_its_source_if_the_target_dies_after_ready() {
             .all(|it| it.owners.last() == Some(&3))
     );
 }
+
+#[test]
+fn moved_handshake_outlives_a_short_isolation_of_its_target() {
+    let mut scenario = create_drain(1, create_echo_workload(), 1);
+    scenario.node_count = 3;
+    let isolation =
+        isolate(2, Direction::Inbound, 500).delay_by(std::time::Duration::from_micros(100));
+    scenario
+        .add_action(at_time(95), Action::Connect(8))
+        .add_action(at_step(Step::Activated), isolation);
+    scenario.enable_replication();
+    assert_eq!(run_passing(&scenario).count_lost_connections(), 0);
+}
+
+#[test]
+#[should_panic(expected = "repeated or unsolicited")]
+fn known_issue_datagram_is_delivered_twice_across_a_takeover() {
+    let text =
+        "class = [{ name = 'voice', rtt_ms = 20, datagrams = { rate_hz = 100, bytes = 80 } }]";
+    let mut scenario = create_site(3);
+    scenario.workload = Workload::parse(text).unwrap();
+    scenario.client_link = LinkConditions {
+        duplication_rate: 1.0,
+        jitter: millis(300),
+        ..LinkConditions::default()
+    };
+    scenario.add_action(at_time(1_000), Action::kill(1));
+    run_passing(&scenario);
+}

@@ -39,6 +39,8 @@ pub(crate) struct Log {
     pub(crate) frozen_records: SecretBytes,
     /// The entry that the last output of each ended or frozen unit waits for.
     removals: FxHashMap<ConnectionKey, EntryNumber>,
+    /// Those of them that are handshakes, whose entry tells the standby of their arrival.
+    arrived_handshakes: FxHashMap<ConnectionKey, EntryNumber>,
     /// The frozen units that the standby may have taken over. They may neither move nor resume.
     replaced_keys: FxHashSet<ConnectionKey>,
     /// An output mark that covers the released packets of all frozen connections.
@@ -91,6 +93,7 @@ impl Log {
         self.changed_keys.clear();
         self.removed_keys.clear();
         self.removals.clear();
+        self.arrived_handshakes.clear();
         self.frozen_keys.clear();
         self.frozen_records = SecretBytes::default();
         self.enrollment.clear();
@@ -108,6 +111,7 @@ impl Log {
         let count = self.removals.len();
         if count > 0 {
             (self.removals).retain(|_, entry| !self.gate.is_released(*entry));
+            (self.arrived_handshakes).retain(|_, entry| !self.gate.is_released(*entry));
         }
         self.removals.len() < count
     }
@@ -150,7 +154,9 @@ impl Log {
         if !self.is_open {
             return;
         }
-        if self.frozen_keys.contains(&key) || self.is_removal_pending(key) {
+        let may_have_replica =
+            self.is_removal_pending(key) && !self.arrived_handshakes.contains_key(&key);
+        if self.frozen_keys.contains(&key) || may_have_replica {
             self.add_unit(now, key, protection);
         } else if self.enrollment.is_paused {
             self.enrollment.push_unit(now, key);
@@ -164,7 +170,10 @@ impl Log {
     #[inline]
     pub(crate) fn add_handshake(&mut self, key: ConnectionKey) {
         if self.is_open {
-            self.removals.insert(key, self.get_next_entry());
+            let entry = self.get_next_entry();
+            if self.removals.insert(key, entry).is_none() {
+                self.arrived_handshakes.insert(key, entry);
+            }
             self.is_entry_awaited = true;
         }
     }
@@ -237,8 +246,18 @@ impl Log {
     }
 
     /// The units that have no protection, and that the standby may still have.
-    pub(crate) fn list_absent_units(&self) -> impl Iterator<Item = ConnectionKey> {
-        self.removals.keys().chain(&self.frozen_keys).copied()
+    /// It has returned a handshake to its source only if it has missed the entry of its arrival.
+    pub(crate) fn list_absent_units(
+        &self,
+        first_missed_entry: EntryNumber,
+    ) -> impl Iterator<Item = ConnectionKey> {
+        let removals = self.removals.iter().filter(move |(key, entry)| {
+            **entry >= first_missed_entry || self.arrived_handshakes.get(key) != Some(entry)
+        });
+        removals
+            .map(|(key, _)| key)
+            .chain(&self.frozen_keys)
+            .copied()
     }
 
     pub(crate) fn mark_replaced(&mut self, key: ConnectionKey) {

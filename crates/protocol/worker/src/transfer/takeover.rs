@@ -222,14 +222,20 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
     }
 
     /// Ends the log of a worker that its standby has replaced. The held output and every unit that
-    /// the standby may have are dropped, without a packet. It has no entry from `first_missed_entry`
-    /// on. Returns the keys of those units.
-    pub(crate) fn abandon_log(&mut self, first_missed_entry: u64) -> Vec<ConnectionKey> {
-        let mut keys = Vec::from_iter(self.core.log.list_absent_units());
+    /// the standby may have are dropped, without a packet. It has exactly the entries before
+    /// `first_missed_entry`, if that is known. Returns the keys of those units.
+    pub(crate) fn abandon_log(&mut self, first_missed_entry: Option<u64>) -> Vec<ConnectionKey> {
+        let mut keys = Vec::from_iter(
+            self.core
+                .log
+                .list_absent_units(first_missed_entry.unwrap_or(0)),
+        );
         let running_keys = self.core.table.iter().map(|(_, entry)| entry.metadata.key);
         for key in Vec::from_iter(running_keys.chain(self.groups.list_running_groups())) {
             let protection = (self.find_running_unit(key)).and_then(|it| it.protection.as_ref());
-            if protection.is_some_and(|it| it.first_entry < first_missed_entry) {
+            if protection
+                .is_some_and(|it| first_missed_entry.is_none_or(|entry| it.first_entry < entry))
+            {
                 keys.push(key);
             }
         }

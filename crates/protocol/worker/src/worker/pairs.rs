@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_handoff::machine::{HandoffId, Nonce, Preparation};
+use quic_handoff_health::HealthMonitor;
 use quic_handoff_locator::{OwnerCache, Redirect};
 use quic_handoff_peer::{Peer, PeerChannel, PeerOutput, Priority, Route};
 use quic_handoff_replication::machine::WorkerProcess;
@@ -13,7 +14,7 @@ use quic_handoff_replication::{
 };
 use quic_handoff_routing::{DecodedId, Destination, Incarnation, MemberTable, SessionTerm};
 use quic_handoff_snapshot::ReplicaStore;
-use quic_handoff_types::{ConnectionKey, Instant, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, ReplyMode, WorkerId};
 use quic_handoff_worker_messages::ReplicationStatus;
 
 use super::Worker;
@@ -93,16 +94,24 @@ impl Pairs {
 struct PairHost<'a, A: Application, O> {
     worker: WorkerHost<'a, A, O>,
     owners: &'a mut OwnerCache,
+    health: &'a mut HealthMonitor,
     handoff_events: &'a mut Vec<HandoffEvent>,
     takeover_count: &'a mut u64,
 }
 
 impl<A: Application, O: Output> PairHost<'_, A, O> {
     fn record_promotions(&mut self, promoted: Vec<(ConnectionKey, u64)>) {
-        for (key, _) in promoted {
+        for (key, epoch) in promoted {
             self.owners.remove_redirect(key);
             self.owners.index_connection(self.worker.now, key);
-            *self.takeover_count += u64::from(!self.worker.groups.is_group(key));
+            if self.worker.groups.is_group(key) {
+                continue;
+            }
+            *self.takeover_count += 1;
+            // If this node's own replies reach no client, the connection moves on like any arrival.
+            if self.worker.core.egress.reply_mode == ReplyMode::Direct {
+                self.health.record_activation(self.worker.now, key, epoch);
+            }
         }
     }
 }
@@ -186,8 +195,8 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         // The replies that are queued belong to the term that the routers fence.
         worker.core.egress.start_term(now, worker.output);
         worker.core.transport.issuer.0.start_generation();
-        let keys =
-            worker.abandon_log(first_missed_entry.unwrap_or(worker.core.log.get_next_entry()));
+        let next_entry = worker.core.log.get_next_entry();
+        let keys = worker.abandon_log(successor.map(|_| first_missed_entry.unwrap_or(next_entry)));
         for (key, owner) in keys.into_iter().zip(successor.into_iter().cycle()) {
             let redirect = Redirect {
                 owner,
@@ -412,6 +421,7 @@ impl<A: Application> Worker<A> {
         let host = PairHost {
             worker,
             owners: self.protocols.locator.cache_mut(),
+            health: &mut self.protocols.health,
             handoff_events: &mut self.pairs.handoff_events,
             takeover_count: &mut self.pairs.takeover_count,
         };
