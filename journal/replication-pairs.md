@@ -51,3 +51,9 @@ in those, and the simulator found them:
 | A worker took the standby whose dial ended first | Both workers of a node used one peer |
 
 One more was found by reading: a replica that had been invited during one log survived into the next, and so could hold a stale copy.
+
+## Stalls
+
+[The figures](../docs/performance.md#replication) miss the targets under load. In virtual time, every kind of loss of an owner stalls for at most 250 ms at round trips up to
+100 ms, and the loss of a standby for at most 40 ms. With 2,500 connections for each worker, the successor is saturated for 80 to 100 ms, and its profile is flat.
+Clients then still have to repeat the packets that went to the dead owner. Routers could keep those for the length of a detection and send them again; that is not built.
