@@ -19,6 +19,7 @@ from pathlib import Path
 STARTUP_SPREAD_S = 4
 KILL_DELAY_S = 0.3
 RESTART_DELAY_S = 1
+REPORT_TIME_S = 5
 MAX_LOG_LINE_COUNT = 150
 SERIES_PATTERN = re.compile(r"(?m)^quic_handoff_(\S+) (\S+)$")
 
@@ -184,7 +185,7 @@ class Machine:
         end_time = options.window_at + options.duration + options.grace
         if load_thread:
             # A generator reports what it has on SIGTERM.
-            load_thread.join(end_time - options.grace / 2 - self.get_time())
+            load_thread.join(end_time - REPORT_TIME_S - self.get_time())
             self.processes["load"].terminate()
             threads.append(load_thread)
         self.wait_until(end_time)
@@ -255,7 +256,7 @@ def main() -> None:
         "--duration", type=int, default=120, help="of the measurement, in seconds"
     )
     parser.add_argument(
-        "--grace", type=int, default=20, help="seconds for the generators' reports"
+        "--grace", type=int, default=25, help="seconds for the last replies and the reports"
     )
     parser.add_argument(
         "action",
