@@ -43,3 +43,7 @@ It now continues past silent targets, and asks them again at its end. For proces
 | Any loss stops the rollout | With 400 machines, one failure during a rollout is ordinary |
 | Failed nodes only count against `--max-unavailable` | A release that crashes would take 40 nodes' clients before it is stopped |
 | **One machine may fail. A crash beside a running process, or a second machine, stops it** | Chosen. A kernel patch that hangs machines costs two of them |
+
+## Run 3: the new control plane
+
+The question: does the registry start and stay quiet with 480 members, and do the new pace, timeouts and judgment of targets bring the rollout to 54 s?
