@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Replication
 
 - [Pairs, witnesses and fences](replication-pairs.md)
+- [Takeovers on separate machines](replication-on-separate-machines.md)
 
 ## The drain
 

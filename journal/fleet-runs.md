@@ -47,3 +47,39 @@ It now continues past silent targets, and asks them again at its end. For proces
 ## Run 3: the new control plane
 
 The question: does the registry start and stay quiet with 480 members, and do the new pace, timeouts and judgment of targets bring the rollout to 54 s?
+
+`81188a28` with the pace of `9836c486`: **400 nodes patched in 79.8 s, and none of 6,000,000 connections lost.** One handshake had failed before the rollout, on an expired Retry token.
+The hosts were busier than in run 1, and at least two routers' machines and one node machine had 50 to 70% of their time stolen for minutes.
+
+| Measure | Run 1 | Run 3 |
+|---|---|---|
+| Drains ended: half, 90%, last | 43, 81, 97 s | 35, 66, 76 s |
+| One drain: median, 90%, slowest | 5.0, 7.2, 22.2 s | 4.0, 6.2, 30 s, which timed out and was repeated |
+| Drains over 10 s | 14 | 13 |
+| Median turn: checks, moves, until safe to stop, down, join, checks | 0.27, 4.44, 0.45, 1.32, 0.68, 0.22 s | 0.14, 3.17, 0.87, 1.32, 0.76, 0.18 s |
+| Node machines: idle, stolen, nodes, the rest | 41, 12, 18, 28% | 37, 13, 21, 29% |
+| A request's delay: median, 1%, 0.1% | 4.8, 110, 2,023 ms | 5.7, 320, 6,816 ms |
+| The generators' lag, the same | 0.3, 12, 191 ms | 0.3, 45, 510 ms |
+| Largest delay in 20 s, of the median generator: before, during | 265; 211 to 1,480 ms | 4,649; 286 to 971 ms |
+
+**What stands in the way of 54 s.** That allows 5.4 s for a turn, and the median one takes 6.4 s.
+
+- The moves run at 5,200 a second, and follow the freeze time: 6,800 at 6 to 9 ms, 4,100 at 15 to 30 ms, and 1,650 above that. The machines still wait for more than they compute.
+- While one of the 80 routers is slow, each drain waits another 0.5 s for that router's clients.
+- A restarted node waits for the routing lag a second time, which the limit of 27 s does not count.
+- The slowest drain's source was a machine with 70% of its time stolen and 5% idle. It did not keep up with its clients before the drain either.
+
+## Run 4: run 3's build with run 2's faults
+
+The rollout went on, and ended after 134 s with 397 nodes patched. Two of the others were on the dead machine, and one was killed before the rollout had read its last status.
+It reported the losses of the four drains whose target lost power, and no longer those on the target that came back.
+
+96,723 connections were lost. The dead machine's samples could not be collected, so we know only from the times of the losses that **about 70 to 160 were on surviving nodes** (KB660).
+In two drains of a starved machine, 14 and 12 connections timed out on the target about 30 s later, where 15 had been unconfirmed each time.
+
+## Wrong guesses
+
+- We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.
+- `load` reported a lag of 6 s in run 2, and voided its count of lost connections. After an outage an ACK sets the probe timer to a past time, which it had counted as its own delay.
+- We thought that `load` does not notice an idle connection's loss at the end of a run, and added a PING. It does: the summary had left out the connections that were still waiting when
+  the script stopped the generators. There were 948 of those in run 1, when the nodes held 5,999,995 at the rollout's end, and 242 in run 2.
