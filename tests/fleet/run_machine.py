@@ -256,7 +256,10 @@ def main() -> None:
         "--duration", type=int, default=120, help="of the measurement, in seconds"
     )
     parser.add_argument(
-        "--grace", type=int, default=25, help="seconds for the last replies and the reports"
+        "--grace",
+        type=int,
+        default=25,
+        help="seconds for the last replies and the reports",
     )
     parser.add_argument(
         "action",
