@@ -5,6 +5,8 @@ pub mod memory_connection;
 pub mod scripted;
 #[path = "../../../crates/protocol/transport/tests/transport/server.rs"]
 pub mod server;
+#[path = "../../../crates/protocol/transport/tests/transport/standby.rs"]
+pub mod standby;
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
