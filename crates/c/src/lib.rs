@@ -1,6 +1,6 @@
 //! The implementation of `include/quic_handoff.h`.
 //!
-//! Workers and the program meet in one [`hub::Hub`]. A worker's [`bridge::Bridge`] queues events there,
+//! Workers and the program meet in one `Hub`. A worker's `Bridge` queues events there,
 //! and applies the program's calls. A move asks the program for its state, and waits for the answer.
 
 mod bridge;
