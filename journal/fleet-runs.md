@@ -75,7 +75,8 @@ The rollout went on, and ended after 134 s with 397 nodes patched. Two of the ot
 It reported the losses of the four drains whose target lost power, and no longer those on the target that came back.
 
 96,723 connections were lost. The dead machine's samples could not be collected, so we know only from the times of the losses that **about 70 to 160 were on surviving nodes** (KB660).
-In two drains of a starved machine, 14 and 12 connections timed out on the target about 30 s later, where 15 had been unconfirmed each time.
+About 69 belonged to one machine that had 63 to 73% of its time stolen, got six times its usual datagrams during the faults, and dropped them. Its clients heard nothing for 30 s.
+Another 94 timed out after the dead machine's clients had, and we do not know why. We first suspected lookups beside silent nodes, but the simulator finds such clients in 12 of 12 seeds.
 
 ## Wrong guesses
 
