@@ -48,3 +48,4 @@ with data.
 
 Issuing the new IDs only at a client's next packet would approach the bound in this benchmark. We did not build it: it moves the
 same packets past the end of the measurement, and adds a lookup for each client that is silent until the source has stopped.
+[Very large drains](idle-handoffs.md) have done so since.

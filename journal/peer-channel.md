@@ -60,3 +60,12 @@ The first message to a connection still asks every node: a connection that has n
 With groups, each node linked to every other: 79,800 links at 400 nodes. It now links to 16 neighbors on each side, so that small sites keep their keys through a partition, and a join has a third node to go through.
 A worker that lacks another link reports its status at once, and the controller dials. 60 simulated nodes that start together end with 38 keys each. Without a wait of 300 ms they had 48, because each member table of
 the start had other neighbors. Joins that spread over all nodes still make a full mesh in the end.
+
+## What remains
+
+**A drain that saturates its own site.** Five simulated nodes with 24 routers had 30% of spare packet rate behind queues of 500 ms, and one with 930 connections got SIGTERM. With the limit in a policer or in the routers, all moved.
+With it in each member's interface, 192 were still closed at the timeout of 12 s, and with it in the workers' CPU time 62. The drain's first second overflows the queues, the clients' probes keep them full for 5 s, and
+the source then has no target for a while. No timeout aborted a handoff in the second case. A slower start is the next thing to try.
+
+**The code did not shrink.** With the changes that replication and the pace made in them, the files of these protocols went from 6,549 to 7,439 lines, and from 56 to 49 constants of type `Duration`. Most of those pace copies and
+lookups, or limit lifetimes. The streams, pipelined messages and estimates are new code.

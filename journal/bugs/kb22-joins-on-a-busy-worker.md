@@ -11,7 +11,7 @@
 **Failed attempt.** A worker that is 300 ms behind waited for a join's messages, for a quarter of the time that it had just worked. Over eight simulated seeds, failed joins went from 36 to 28 at 5 ms
 for each datagram, and from 3 to 6 at 3 ms.
 
-**Still open.** Joins fail, with `JoinFailed`, while a worker is seconds behind: `known_issue_joins_fail_on_a_worker_that_is_seconds_behind`.
+**Since [timeouts follow the round trip](../peer-channel.md)**, no join fails in the four seeds of `joins_succeed_on_a_worker_that_is_seconds_behind`. No other seed or real process has been tried.
 
 At 5 ms for each datagram, two of four seeds also lose a connection. Neither was moving: one pass of the simulated worker's loop took longer than the idle timeout of 5 s.
 

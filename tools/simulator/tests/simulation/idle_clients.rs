@@ -77,3 +77,34 @@ fn idle_clients_return_from_a_target_whose_replies_stop_during_the_drain() {
     let progress = &assert_clients_survive(&scenario).drains[0].progress;
     assert!(progress.returned > 500, "{progress:?}");
 }
+
+/// Over 32 nodes, a lookup depends on the registry. The dead node's clients keep other lookups failing.
+#[test]
+fn clients_that_missed_a_drain_are_found_in_a_large_site_with_a_dead_node() {
+    let mut scenario = create_idle_drain(1, 36);
+    (scenario.defers_arrivals, scenario.has_router_nat) = (false, true);
+    (scenario.client_count, scenario.router_count) = (60, 2);
+    scenario.actions.clear();
+    let cut = Action::CutClients {
+        clients: 0..30,
+        direction: Direction::Both,
+        duration: millis(5_000),
+        rebinds: true,
+    };
+    let stop = Action::Kill {
+        member: Member::Node(1),
+        restart_after: Some(millis(1_000)),
+    };
+    scenario
+        .add_action(START, Action::Connect(200))
+        .add_action(Trigger::Time(millis(1_000)), Action::kill(35))
+        .add_action(Trigger::Time(millis(2_000)), cut)
+        .add_action(Trigger::Time(DRAIN_TIME), Action::drain(1))
+        .add_action(Trigger::Time(millis(4_500)), Action::drain(36))
+        .add_action(Trigger::SafeToStop(36), Action::kill(36))
+        .add_action(Trigger::SafeToStop(1), stop);
+    let outcome = run_passing(&scenario);
+    assert_eq!(outcome.drains[0].progress.unconfirmed, 30);
+    let mut initial_clients = outcome.clients[..scenario.client_count].iter();
+    assert!(initial_clients.all(|it| it.outcome == quic_handoff_load::Outcome::Completed));
+}
