@@ -109,6 +109,7 @@ pub(crate) fn select_worker(key: ConnectionKey, worker_count: usize) -> u8 {
 }
 
 /// The application error codes with which the gateway ends a stream or a connection.
+// A connector's handover serializes the variant's index, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(u16)]
 pub enum ErrorCode {
@@ -126,14 +127,14 @@ pub enum ErrorCode {
     BackendNotAllowed = 0x4706,
     /// Connection: the connector is cordoned, so it opens no new session.
     ConnectorCordoned = 0x4707,
-    /// Connection: the backend has closed it through the connector's `control_socket`.
-    ClosedByBackend = 0x4708,
     /// Stream: the TCP connection to the backend could not be opened.
     BackendUnreachable = 0x4711,
     /// Stream: the TCP connection was reset or failed.
     BackendReset = 0x4712,
     /// Stream, STOP_SENDING only: the backend closed its socket, and takes no more bytes.
     BackendClosed = 0x4713,
+    /// Connection: the backend has closed it through the connector's `control_socket`.
+    ClosedByBackend = 0x4708,
 }
 
 impl ErrorCode {

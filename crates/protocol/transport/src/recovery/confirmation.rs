@@ -83,7 +83,7 @@ impl Recovery {
             was_lossy: match self.restart.requires_full_size {
                 // The losses since the previous restart are this owner's.
                 true => self.restart.was_lossy,
-                false => self.counts.lost * LOSSY_PATH_DIVISOR > self.counts.sent,
+                false => self.counts.lost.saturating_mul(LOSSY_PATH_DIVISOR) > self.counts.sent,
             },
             was_active: now - self.application.received.largest_received_at < self.pto()
                 || self.is_awaiting_ack(),
