@@ -368,3 +368,42 @@ were answered, and the network lost no site datagram, so the 14 of `78d1e89` wer
 
 One more `release-change` on seven machines is void, with 9,590 violations. Its routers had three service addresses, which `8a0f9d9` does not support, so handshakes failed
 before any member ran the new release. The network lost 87 kB in it, so that tunnel does drop datagrams.
+
+## The check of replication
+
+The audit, `chaos` and the interoperability suite got takeovers. Routers fence a replaced owner, so the first two also capture the routers' output, and P3 fails
+if a router sends a packet that left its node after the successor's first. All runs shared one machine whose load average was 70 to 135 on 32 cores. Most
+runs therefore timed few echoes, and say little about P5.
+
+| Finding | Outcome |
+|---|---|
+| A router sent a woken owner's packets, 226 ms after the takeover | [KB635](bugs/kb635-fence-misses-inactive-router-workers.md), fixed |
+| An isolation and a pause lost 106 members of rooms, because a standby refused a whole room for one member's third takeover | KB567, fixed. The same plan then lost none |
+| An owner that could send but not receive was never replaced, and lost its 31 clients | Fixed with KB580 |
+| SIGTERM to all nodes refused a handshake | [KB637](bugs/kb637-handshake-refused-while-all-nodes-drain.md), fixed |
+
+**A wrong first rule.** The audit first permitted any loss that followed a node's wait for a core, and so passed the run that lost the rooms. A connection
+without a standby outlasts a pause on its owner, so that wait and the limit on takeovers now permit a loss only in a crash.
+
+These ran for 100 s each on `bc31d116` with the fix of KB637, and had no violation:
+
+| Plan, mode and load | Connections | Decrypted packets | Takeovers | Lost |
+|---|---|---|---|---|
+| `takeovers`, `relay`, `large` | 13,719 | 2.9 million | 8,587 | 403 in a crash after two takeovers in a minute (KB582), 4 handshakes |
+| `takeovers`, `relay`, `small` | 4,167 | 1.6 million | 2,692 | 1 handshake |
+| `takeovers`, `direct`, `small` | 4,222 | 1.5 million | 1,197 | 3 handshakes |
+| `takeovers`, `relay`, `small-rooms` | 120 | 1.1 million | 401 | 0 |
+| `takeovers`, `relay`, `small-gateway` | 65 | 87,000 | 147 | 15, as in the first row |
+| Without replication, `large`: `random` in `relay` mode, on the fast path and behind ECMP; `repeated-outages`; `maintenance` | 69,801 | 13.1 million | | Only with a crashed owner, and 9 handshakes |
+
+Three rules of the audit were wrong:
+
+| False alarm | Evidence | New rule |
+|---|---|---|
+| A datagram got no reply on overloaded cores | The owner's `expired_datagram_frames` rose by exactly 1 then. The node had processed the packet, and the reply had waited for the congestion window | Each counted expiry explains one reply of that node, if the connection had an echo of 100 ms then. A mutation drops two for one |
+| `drain` exited with 6 and counted no loss | Its report had `has_unknown_losses`, as the documents require after a pause of the source | The status is 6 exactly if any of the four documented fields is set |
+| `drain` exited with 1 | The plan killed the node during that command, because an earlier drain had ended | That power-off permits status 1 |
+
+**Open.** One earlier run lost connections that a recall for overload had moved to a node that then crashed. The guarantees allow that for a batch in doubt, but the audit
+knows only the moves of a node that drains. Eight runs of that seed on three cores did not repeat it, and its records are gone, so the rule is unchanged and can report it again.
+With three runs at once on those cores, clients needed over 10 s for handshakes, which the audit reports too.
