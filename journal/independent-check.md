@@ -396,13 +396,14 @@ These ran for 100 s each on `bc31d116` with the fix of KB637, and had no violati
 | `takeovers`, `relay`, `small-gateway` | 65 | 87,000 | 147 | 15, as in the first row |
 | Without replication, `large`: `random` in `relay` mode, on the fast path and behind ECMP; `repeated-outages`; `maintenance` | 69,801 | 13.1 million | | Only with a crashed owner, and 9 handshakes |
 
-Three rules of the audit were wrong:
+Four rules of the audit were wrong:
 
 | False alarm | Evidence | New rule |
 |---|---|---|
 | A datagram got no reply on overloaded cores | The owner's `expired_datagram_frames` rose by exactly 1 then. The node had processed the packet, and the reply had waited for the congestion window | Each counted expiry explains one reply of that node, if the connection had an echo of 100 ms then. A mutation drops two for one |
 | `drain` exited with 6 and counted no loss | Its report had `has_unknown_losses`, as the documents require after a pause of the source | The status is 6 exactly if any of the four documented fields is set |
 | `drain` exited with 1 | The plan killed the node during that command, because an earlier drain had ended | That power-off permits status 1 |
+| A reply named a node that had sent no 1-RTT packet | That node crashed 2 ms after the request, and its standby sent the committed reply | Only a reply that was outstanding at a takeover may name such a node |
 
 **Open.** One earlier run lost connections that a recall for overload had moved to a node that then crashed. The guarantees allow that for a batch in doubt, but the audit
 knows only the moves of a node that drains. Eight runs of that seed on three cores did not repeat it, and its records are gone, so the rule is unchanged and can report it again.

@@ -40,7 +40,10 @@ TAKEOVER_LIMIT_US = 60_000_000
 def list_takeover_times(history: History, connection: Record) -> list[int]:
     return [
         later["first_us"]
-        for earlier, later in pairwise(history.ranges.get(connection["id"], []))
+        for earlier, later in pairwise(
+            # The first owner may have sent no 1-RTT packet.
+            [{"last_number": 0}, *history.ranges.get(connection["id"], [])]
+        )
         if later["first_number"] - earlier["last_number"] > MIN_TAKEOVER_GAP
     ]
 

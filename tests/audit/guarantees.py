@@ -590,6 +590,7 @@ def check_evidence(history: History, counts: Counts) -> Iterator[str]:
                 f"node-{exchange[-1] % INTERIM_ID_OFFSET}"
                 for exchange in connection["exchanges"]
                 if connection["workload"] != "gateway"
+                and not may_be_sent_by_successor(history, connection, exchange)
             }
             - senders
         ):
@@ -609,6 +610,16 @@ def check_evidence(history: History, counts: Counts) -> Iterator[str]:
         for space in spaces if connection["connected_us"] else ():
             if (connection["id"], space) not in history.handshake_ranges:
                 yield f"{describe_connection(connection)}: no {space} packet was decrypted"
+
+
+def may_be_sent_by_successor(
+    history: History, connection: Record, exchange: list[int]
+) -> bool:
+    """A standby sends the replies that its owner had committed, which name that owner."""
+    return history.has_replication and any(
+        exchange[0] <= time_us <= exchange[1]
+        for time_us in list_takeover_times(history, connection)
+    )
 
 
 def describe_drops(history: History, start_us: int, end_us: int) -> str:

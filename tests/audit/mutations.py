@@ -363,6 +363,7 @@ REPLICATION_MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P3": [relay_packet_of_replaced_owner],
     "P4": [lose_replicated_connection_in_crash, lose_unprotected_connection_in_pause],
     "takeovers": [stall_until_pause_ends],
+    "evidence": [omit_capture],
 }
 MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P1": [alter_crc, repeat_request_count, skip_request_count],
