@@ -29,7 +29,9 @@ impl<H> Context<'_, H> {
             || matches!(reason, MoveReason::Recall | MoveReason::UnreachedClient);
         let tolerated_delay = match is_rescue {
             true => timeout,
-            false => (self.channel.get_client_delay()).max(capacity.get_input_delay(self.now)),
+            false => {
+                (self.channel.get_client_delay()).max(capacity.get_lasting_input_delay(self.now))
+            }
         };
         let budget = config.stall_budget + 2 * timeout.min(tolerated_delay);
         let abort = budget.saturating_sub(rtt / 2);

@@ -516,6 +516,11 @@ impl Capacity {
     pub fn get_input_delay(&self, now: Instant) -> Duration {
         (self.input_watermark).map_or(Duration::ZERO, |watermark| now - watermark)
     }
+
+    /// The same, without the part that a pause has caused, which ends as soon as the worker runs.
+    pub fn get_lasting_input_delay(&self, now: Instant) -> Duration {
+        self.get_input_delay(now).min(self.behind_duration)
+    }
 }
 
 /// The weight with which placement draws a worker that has `spare_fraction` of a core of `speed`.
