@@ -6,7 +6,7 @@ use std::time::Duration;
 use quic_handoff_application::Application;
 use quic_handoff_routing::MemberState;
 use quic_handoff_transport::{Admission as Decision, DatagramHeader};
-use quic_handoff_types::{ConnectionId, Instant, WorkerId};
+use quic_handoff_types::{ConnectionId, Instant, WorkerId, timing};
 use quic_handoff_worker_messages::WorkerLimits;
 
 use super::Admission;
@@ -17,6 +17,8 @@ use crate::packet::{Packet, PacketOrigin};
 /// From half of the Retry threshold on, a client without a token gets a Retry within this time of
 /// the latest handshake. Otherwise a flood's handshakes expire together and restart in one burst.
 const PACED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(4);
+/// If every node starts to drain at once, one of them serves again within this time.
+const MAX_UNSERVED_TIME: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(3);
 
 /// What the worker's CPU time allows for a handshake.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,9 +70,8 @@ impl Admission {
                 Some(_) => is_serving(local_id),
                 None => members.nodes().iter().any(|it| is_serving(it.server_id)),
             };
-            // If every node drains, one of them serves again within a few round trips.
-            let may_serve_again =
-                (members.nodes().iter()).any(|it| it.state == MemberState::Draining);
+            let may_serve_again = now - self.last_accepting_time < MAX_UNSERVED_TIME
+                && (members.nodes().iter()).any(|it| it.state == MemberState::Draining);
             return (forward_by_weight().or_else(forward_to_other_node)).unwrap_or(
                 match has_serving_node || may_serve_again {
                     true => Action::Drop,

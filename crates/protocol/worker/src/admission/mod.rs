@@ -46,6 +46,8 @@ pub(crate) struct Admission {
     pub(crate) worker_count: u8,
     /// Whether the worker starts handshakes. If not, it passes them to a serving node.
     pub(crate) is_accepting: bool,
+    /// When `is_accepting` last became false.
+    last_accepting_time: Instant,
     budget: HandshakeBudget,
     time_share: TimeShare,
     arrivals: InitialQueue,
@@ -61,12 +63,19 @@ impl Admission {
         Self {
             worker_count,
             is_accepting: false,
+            last_accepting_time: Instant::default(),
             budget: HandshakeBudget::default(),
             time_share: TimeShare::default(),
             arrivals: InitialQueue::default(),
             backlog: Backlog::default(),
             is_blocked: false,
             forwarded_ids: RecentIds::new(),
+        }
+    }
+
+    pub(crate) fn set_accepting(&mut self, now: Instant, is_accepting: bool) {
+        if std::mem::replace(&mut self.is_accepting, is_accepting) {
+            self.last_accepting_time = now;
         }
     }
 

@@ -122,7 +122,7 @@ impl<A: Application> Worker<A> {
                 new_connections,
                 handoffs,
             } => {
-                self.admission.is_accepting = new_connections;
+                self.admission.set_accepting(now, new_connections);
                 self.protocols.handoff.set_accepting(handoffs);
             }
             ConnectionCommand::CollectUsage => {

@@ -334,7 +334,7 @@ fn starting_node_serves_a_client_at_its_retransmission_instead_of_refusing_it() 
 }
 
 #[test]
-fn site_without_a_serving_node_refuses_a_client_only_if_no_node_drains() {
+fn site_without_a_serving_node_refuses_a_client_at_once_only_if_no_node_drains() {
     for (state, refused_count) in [(MemberState::Draining, 0), (MemberState::Cordoned, 1)] {
         let mut fixture = Fixture::new(|_| {});
         let node = NodeEntry {
@@ -351,5 +351,8 @@ fn site_without_a_serving_node_refuses_a_client_only_if_no_node_drains() {
         fixture.worker.handle_command(now, command);
         fixture.connect(ADDRESS, 1);
         assert_eq!(count_outcomes(&fixture), (0, refused_count));
+        // The client's retransmission finds that no node has returned to service.
+        fixture.run_for(Duration::from_secs(2));
+        assert_eq!(count_outcomes(&fixture), (0, 1));
     }
 }
