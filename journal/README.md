@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Datagrams lost on separate machines](datagram-losses.md)
 - [What the fixes since f22cd66 cost the reference drain](cost-of-the-fixes.md)
 - [What 0.2.0's changes cost and gain](cost-of-0.2.0.md)
+- [What the new control plane and replication cost and gain](cost-of-the-control-plane.md)
 
 ## Overload and large sites
 

@@ -7,5 +7,6 @@
 **Fix.** A drain holds a connection that has arrived silent, and its group, until the client has confirmed this node, or for four probe timeouts. It does not wait shortly before a close.
 
 **Failed attempt.** Holding every unconfirmed arrival delayed chained drains until the first source recalled its connections, although it had no other target.
+Holding open handshakes too made msquic time out in the interop suite's `handshake_before_flight`, through KB662.
 
 **Test.** `connection_that_leaves_a_node_unconfirmed_does_not_stay_on_a_target_that_cannot_reach_it` lost that client before.

@@ -109,6 +109,7 @@ impl<A: Application> Groups<A> {
     }
 
     /// Whether the unit `key` has a connection that has arrived silent, and [cannot leave](can_leave_node) yet.
+    /// An open handshake does not wait, because it has little time left.
     pub(crate) fn has_silent_arrival(
         &self,
         core: &mut Core<A>,
@@ -117,8 +118,9 @@ impl<A: Application> Groups<A> {
     ) -> bool {
         (self.get_members(key).iter().chain([&key])).any(|&key| {
             may_be_recalled(core, key)
-                && (core.table.get_transport(key))
-                    .is_some_and(|it| it.get_client_response(now).was_silent)
+                && (core.table.get_transport(key)).is_some_and(|it| {
+                    !it.is_handshaking() && it.get_client_response(now).was_silent
+                })
                 && !can_leave_node(core, now, key)
         })
     }
