@@ -408,3 +408,21 @@ Four rules of the audit were wrong:
 **Open.** One earlier run lost connections that a recall for overload had moved to a node that then crashed. The guarantees allow that for a batch in doubt, but the audit
 knows only the moves of a node that drains. Eight runs of that seed on three cores did not repeat it, and its records are gone, so the rule is unchanged and can report it again.
 With three runs at once on those cores, clients needed over 10 s for handshakes, which the audit reports too.
+
+## Review of the tests that changed with the control plane
+
+A model that wrote none of them read the changes to existing tests and checkers since `6059b69f`. Two findings are closed. The test of random loss between distant nodes is back, and passes.
+A trigger that went from 26 to 40 batches only makes up for smaller batches: at 26, the target still fails and nothing is lost, but 253 connections return where the test expects over 300.
+These are weaker than they should be, and still open:
+
+| Where | What | Remedy |
+|---|---|---|
+| `tools/checker`, survival and stall | With replication, a second failure excuses every connection | Require that its owner is one of the failed nodes |
+| `tests/audit`, `descheduled_standby` | With replication, a 20 ms wait for a core on any node excuses a loss | Match the standby, and the owner in the two rules beside it |
+| `tools/chaos`, `trial.rs` | With replication, any node's unrelayed reply is excused after the first fault | Only a replaced owner's |
+| `tests/interop`, takeover cases | They do not check the sequence of owners | Require the expected ones as a subsequence |
+| `connections_move_back_from_a_target_that_falls_behind` | Its target slows later and by less | Assert returns in the earlier workload too |
+| The SIGTERM test of KB143 | It is an expected failure over 24 seeds, which hides a regression | Keep a passing form as well |
+| Three deleted tests of `health` and of path probes | Closes on arrival, silent listeners, and routers with idle workers have no replacement | Port them |
+
+P4 now allows 1,024 connections in doubt, and both checkers still enforce 512.

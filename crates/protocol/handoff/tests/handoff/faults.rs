@@ -231,6 +231,21 @@ fn loss_between_distant_nodes_adds_no_round_trip_to_a_freeze() {
 }
 
 #[test]
+fn random_loss_between_distant_nodes_adds_no_round_trip_to_a_freeze() {
+    let freeze_times = [1, 2, 3].map(|seed| {
+        let mut network = Network::new(4, 2, seed);
+        (network.one_way_delay, network.loss_probability) = (milliseconds(15), 0.001);
+        network.add_connections(0, 15_000, 1_000);
+        let (status, _) = network.drain(0, &[1, 2, 3]);
+        status.freeze_times.0.max() / 1_000
+    });
+    assert!(
+        freeze_times.iter().all(|&ms| ms < 70),
+        "freeze times in ms: {freeze_times:?}"
+    );
+}
+
+#[test]
 fn lost_done_does_not_count_as_freeze_time() {
     let mut network = Network::new(2, 1, 1);
     network.add_connections(0, 1, 1_000);
