@@ -13,6 +13,7 @@ use quic_handoff_load::{Workload, count_cores};
 
 use crate::crash::{CrashReport, run_crash};
 use crate::gateway::measure_gateway;
+use crate::hard_cases::{run_hard_case, table};
 use crate::links::{run_distant_peers, run_downloads};
 use crate::measurements::{
     measure_handoff_cpu, measure_handshakes, measure_reconnection, measure_steady_state,
@@ -198,6 +199,24 @@ enum Part {
     Upgrade,
     /// The same with one node, which is replaced twice
     UpgradeOneNode,
+    /// Drain one worker that has 3,000 players and 42,000 idle connections
+    SaturatedSource,
+    /// Drain 300 players beside 400 downloads that saturate two workers
+    BulkDownloads,
+    /// Drain four workers on which eight connections take 30% of a core each
+    HotConnections,
+    /// Offer one worker twice its capacity for 6 s
+    Overload,
+    /// 15,000 clients connect at once to three busy workers
+    HandshakeStorm,
+    /// Drain 250,000 mostly idle connections from four workers
+    ManyIdle,
+    /// The same with a million. Needs 40 GB
+    MillionIdle,
+    /// Drain 12 of 16 nodes, with 15,000 connections each, as one plan
+    RackEvacuation,
+    /// 2,048 clients on three nodes join one room in 0.5 s
+    RoomJoinStorm,
 }
 
 /// Runs the command. It fails if a byte was wrong, or a connection was lost without a fault.
@@ -349,7 +368,22 @@ fn run_part(
     let mut single_thread_servers = servers.clone();
     (single_thread_servers.iter_mut()).for_each(|server| server.threads = 1);
     single_thread_servers.dedup();
+    let mut record_hard_case = |case| {
+        let first_count = arguments.connections.map(|count| count as usize);
+        let report = run_hard_case(case, scenario, arguments.rate_scale, first_count)?;
+        results.hard_cases.0.push(report);
+        anyhow::Ok(())
+    };
     match part {
+        Part::SaturatedSource => record_hard_case(&table::SATURATED_SOURCE)?,
+        Part::BulkDownloads => record_hard_case(&table::BULK_DOWNLOADS)?,
+        Part::HotConnections => record_hard_case(&table::HOT_CONNECTIONS)?,
+        Part::Overload => record_hard_case(&table::OVERLOAD)?,
+        Part::HandshakeStorm => record_hard_case(&table::HANDSHAKE_STORM)?,
+        Part::ManyIdle => record_hard_case(&table::MANY_IDLE)?,
+        Part::MillionIdle => record_hard_case(&table::MILLION_IDLE)?,
+        Part::RackEvacuation => record_hard_case(&table::RACK_EVACUATION)?,
+        Part::RoomJoinStorm => record_hard_case(&table::ROOM_JOIN_STORM)?,
         Part::Drain => results.drain.push(run_variant(&|_| {})?),
         Part::NoDrain => results.no_drain.push(run_variant(&|it| it.drains = false)?),
         Part::SinglePeer => results
@@ -491,6 +525,7 @@ fn select_plot(results: &Results, settle_time: Duration) -> Plot<'_> {
 
 fn check_results(results: &Results) -> Result<()> {
     results.handshakes.check_completion()?;
+    results.hard_cases.check_delivery()?;
     for comparison in [&results.steady, &results.bulk, &results.long_path] {
         comparison.check_delivery()?;
     }

@@ -79,7 +79,7 @@ impl Scenario {
 /// Returns the cores that are left.
 pub(crate) fn pin_threads(cluster: &Cluster) -> Result<CpuSet> {
     let allowed_cores = sched_getaffinity(None)?;
-    let mut free_cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed_cores.is_set(core));
+    let mut free_cores = list_cores(&allowed_cores);
     for threads in list_threads(cluster)? {
         let (busy_threads, other_threads): (Vec<_>, Vec<_>) =
             threads.into_iter().partition(Thread::handles_packets);
@@ -107,10 +107,13 @@ pub(crate) fn pin_threads(cluster: &Cluster) -> Result<CpuSet> {
     Ok(cores)
 }
 
+pub(crate) fn list_cores(cores: &CpuSet) -> impl Iterator<Item = usize> {
+    (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core))
+}
+
 /// Confines the next process of `member` to `cores`.
 pub(crate) fn set_start_cores(member: &mut Member, cores: &CpuSet) {
-    let numbers = (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core));
-    let numbers: Vec<_> = numbers.map(|core| core.to_string()).collect();
+    let numbers: Vec<_> = list_cores(cores).map(|core| core.to_string()).collect();
     (member.command_prefix).extend(["taskset", "-c", &numbers.join(",")].map(Into::into));
 }
 

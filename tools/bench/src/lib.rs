@@ -8,6 +8,7 @@ mod delay_line;
 mod failover;
 mod fault;
 mod gateway;
+mod hard_cases;
 mod links;
 mod measurements;
 mod paths;

@@ -11,6 +11,7 @@ use crate::comparison::Comparison;
 use crate::crash::CrashReport;
 use crate::fault::FAULTY_TARGET;
 use crate::gateway::{GatewayResult, GatewayRun};
+use crate::hard_cases::HardCaseResults;
 use crate::measurements::{HandshakeResult, SteadyResult};
 use crate::paths::PathResults;
 use crate::peak::NodeCapacity;
@@ -49,6 +50,7 @@ pub(crate) struct Results {
     pub scale: Comparison<crate::scale::ScaleResult>,
     pub long_path: Comparison<SteadyResult>,
     pub paths: PathResults,
+    pub hard_cases: HardCaseResults,
 }
 
 /// The values of one figure in all repetitions, shown as their median and range.
@@ -356,6 +358,7 @@ impl Display for Results {
                 Series::collect(&self.handoff_cpu_us, |it| *it)
             )?;
         }
+        self.hard_cases.fmt(formatter)?;
         self.steady.write_steady_state(formatter)?;
         self.scale.fmt(formatter)?;
         self.paths.fmt(formatter)?;

@@ -447,7 +447,10 @@ fn start_new_clients(
 }
 
 /// Cordons every other node. The calls run in parallel, because each waits for the routing lag.
-fn serve_only(cluster: &Cluster, is_serving: impl Fn(usize) -> bool + Sync) -> Result<()> {
+pub(crate) fn serve_only(
+    cluster: &Cluster,
+    is_serving: impl Fn(usize) -> bool + Sync,
+) -> Result<()> {
     let apply = &|index| match is_serving(index) {
         true => cluster.undrain(index).map(drop),
         false => cluster.cordon(index).map(drop),

@@ -71,6 +71,16 @@ impl Utilization {
             })
     }
 
+    /// The mean share in which the busiest worker of any node ran.
+    pub(crate) fn find_busiest_worker_percent(&self) -> f64 {
+        (self.threads.iter())
+            .filter(|thread| matches!(thread.role, Role::Source | Role::Peer))
+            .map(|it| {
+                it.running_percent.iter().sum::<u64>() as f64 / it.running_percent.len() as f64
+            })
+            .fold(0.0, f64::max)
+    }
+
     fn record_interval(&mut self, start: Instant, previous: &Sample, current: &Sample) {
         (self.interval_ends_ms).push((current.time - start).as_millis() as u64);
         let core_times = previous.stolen_ms.iter().zip(&current.stolen_ms);

@@ -57,6 +57,8 @@ pub struct GeneratorOptions {
     pub socket_count: usize,
     /// The most handshakes a second.
     pub handshake_rate: u32,
+    /// Connections of one thread that may be waiting for their first reply.
+    pub max_pending_handshakes: usize,
     /// Determines the schedule, the sizes and the injected faults.
     pub seed: u64,
     /// The `client_id` of the first client. Generators that share a history directory need disjoint
@@ -96,6 +98,7 @@ impl GeneratorOptions {
             balances_threads: false,
             socket_count: 256,
             handshake_rate: 8000,
+            max_pending_handshakes: 128,
             seed: 1,
             first_client_id: 0,
             replaces_failed_connections: false,

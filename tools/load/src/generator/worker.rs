@@ -17,8 +17,6 @@ use super::sockets::SocketSet;
 use super::{GeneratorOptions, Progress};
 use crate::{Client, ClientOptions, ClientProfile, Connector, Outcome, Report, read_client_id};
 
-/// Connections of one thread that may be waiting for their first reply.
-const MAX_PENDING_HANDSHAKES: usize = 128;
 /// Bounds how long new handshakes delay the thread's established connections.
 const MAX_HANDSHAKES_PER_ITERATION: usize = 4;
 /// The resolution of timers, and the period at which a busy thread wakes.
@@ -469,7 +467,7 @@ impl Worker {
             if let Some(slot) = self.reconnect_queue.pop_front() {
                 self.connect_client(slot, None);
             } else if self.next_connect_at <= now
-                && self.pending_handshake_count < MAX_PENDING_HANDSHAKES
+                && self.pending_handshake_count < self.shared.options.max_pending_handshakes
                 && let Some(slot) = self.connect_queue.pop_front()
             {
                 self.next_connect_at += interval;

@@ -41,17 +41,21 @@ impl Timeline {
 
     pub(crate) fn merge(&mut self, other: &Self) {
         for (&start_ms, other) in &other.0 {
-            let bucket = self.0.entry(start_ms).or_default();
-            bucket.message_count += other.message_count;
-            bucket.total_delay_us += other.total_delay_us;
-            bucket.max_delay_us = bucket.max_delay_us.max(other.max_delay_us);
-            bucket.max_lag_us = bucket.max_lag_us.max(other.max_lag_us);
-            bucket.moved_count += other.moved_count;
+            self.0.entry(start_ms).or_default().merge(other);
         }
     }
 }
 
 impl TimelineBucket {
+    /// Adds the messages of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        self.message_count += other.message_count;
+        self.total_delay_us += other.total_delay_us;
+        self.max_delay_us = self.max_delay_us.max(other.max_delay_us);
+        self.max_lag_us = self.max_lag_us.max(other.max_lag_us);
+        self.moved_count += other.moved_count;
+    }
+
     pub(crate) fn record_delay(&mut self, delay: Duration) {
         let delay_us = delay.as_micros() as u64;
         self.message_count += 1;
