@@ -69,7 +69,7 @@ impl<P> OwnerLocator<P> {
     /// Registers the connection `key`, which has been activated here at `epoch`, for as long as
     /// [`LocatorHost::may_use_old_id`].
     pub fn register_connection(&mut self, now: Instant, key: ConnectionKey, epoch: u64) {
-        (self.registrations).schedule(now, key, epoch, Duration::ZERO);
+        self.registrations.schedule(now, key, epoch);
     }
 
     /// Whom to ask for the owner of a packet with `id`, which `may_have_returned` to this worker.

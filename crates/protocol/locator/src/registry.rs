@@ -19,18 +19,49 @@ use crate::lookup::{Search, encode_registrations};
 
 /// By this time after a handoff, most clients have retired the source's IDs.
 const FIRST_INTERVAL: Duration = timing::MAX_STALL.checked_div(2).unwrap();
-/// Due times are multiples of this, so that registrations share their messages.
+/// Due times are multiples of this, so that registrations share their messages. Those of a repetition
+/// are multiples of its interval.
 const GRANULARITY: Duration = FIRST_INTERVAL.checked_div(6).unwrap();
 /// Bounds the time for which one poll delays client packets.
 const MAX_COUNT_PER_POLL: usize = 256;
+
+/// A connection that may need registering.
+#[derive(Clone, Copy)]
+struct Entry {
+    key: ConnectionKey,
+    epoch: u64,
+    /// The process that got the latest registration.
+    registry: Option<Incarnation>,
+    /// When that process gets the next one, and the interval that ends then.
+    renewal_time: Instant,
+    interval: Duration,
+}
+
+impl Entry {
+    /// Returns whether a registration with `registry` is due. If so, it schedules the next one.
+    fn poll_renewal(&mut self, now: Instant, registry: Option<Incarnation>) -> bool {
+        let has_changed = std::mem::replace(&mut self.registry, registry) != registry;
+        if !has_changed && now < self.renewal_time {
+            return false;
+        }
+        let previous_interval = if has_changed {
+            FIRST_INTERVAL
+        } else {
+            self.interval
+        };
+        self.interval = (2 * previous_interval).min(timing::DIRECTORY_RENEWAL_INTERVAL);
+        self.renewal_time = (now + GRANULARITY).round_up(self.interval);
+        true
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Registrations {
     members: Arc<MemberTable>,
     /// The state in which each node was last seen.
     last_states: FxHashMap<ServerId, MemberState>,
-    /// The key, epoch and latest interval of each connection that may need registering, by due time.
-    schedule: BTreeMap<Instant, Vec<(ConnectionKey, u64, Duration)>>,
+    /// By the time at which each is looked at next.
+    schedule: BTreeMap<Instant, Vec<Entry>>,
     /// What waits for the other registrations that are due, so that messages stay full in a large site.
     outbox: BTreeMap<WorkerId, Vec<(ConnectionKey, u64)>>,
 }
@@ -40,7 +71,7 @@ impl Registrations {
         let states = members.nodes().iter().map(|it| (it.server_id, it.state));
         self.last_states.extend(states);
         // A key's new registry worker knows nothing of it, and in a large site the rate limit of
-        // broadcasts leaves a lookup no other way to the owner.
+        // broadcasts leaves a lookup no other way to the owner. The other keys send nothing.
         if !list_serving_processes(&members).eq(list_serving_processes(&self.members)) {
             let due_at = (now + FIRST_INTERVAL).round_up(GRANULARITY);
             for (_, mut entries) in self.schedule.split_off(&due_at) {
@@ -53,18 +84,20 @@ impl Registrations {
         self.members = members;
     }
 
-    /// Registers `key` after twice the `previous_interval`.
-    pub fn schedule(
-        &mut self,
-        now: Instant,
-        key: ConnectionKey,
-        epoch: u64,
-        previous_interval: Duration,
-    ) {
-        let interval =
-            (2 * previous_interval).clamp(FIRST_INTERVAL, timing::DIRECTORY_RENEWAL_INTERVAL);
-        let entries = self.schedule.entry((now + interval).round_up(GRANULARITY));
-        entries.or_default().push((key, epoch, interval));
+    /// Registers `key` after [`FIRST_INTERVAL`].
+    pub fn schedule(&mut self, now: Instant, key: ConnectionKey, epoch: u64) {
+        self.insert_entry(Entry {
+            key,
+            epoch,
+            registry: None,
+            renewal_time: (now + FIRST_INTERVAL).round_up(GRANULARITY),
+            interval: FIRST_INTERVAL,
+        });
+    }
+
+    fn insert_entry(&mut self, entry: Entry) {
+        let entries = self.schedule.entry(entry.renewal_time);
+        entries.or_default().push(entry);
     }
 
     #[inline]
@@ -101,13 +134,18 @@ impl Registrations {
             0 => due.remove(),
             _ => due.get_mut().split_off(remaining_count),
         };
-        for (key, epoch, interval) in entries {
-            if context.host.may_use_old_id(key, epoch) {
-                if let Some(worker) = self.members.route_key(key).filter(|it| *it != local) {
-                    self.outbox.entry(worker).or_default().push((key, epoch));
-                }
-                self.schedule(now, key, epoch, interval);
+        for mut entry in entries {
+            if !context.host.may_use_old_id(entry.key, entry.epoch) {
+                continue;
             }
+            let worker = self.members.route_key(entry.key);
+            let node = worker.and_then(|it| self.members.get_node(it.server_id));
+            if entry.poll_renewal(now, node.map(|it| it.endpoint.incarnation))
+                && let Some(worker) = worker.filter(|it| *it != local)
+            {
+                (self.outbox.entry(worker).or_default()).push((entry.key, entry.epoch));
+            }
+            self.insert_entry(entry);
         }
         let is_last = now < self.next_timeout();
         let is_full = |entries: &Vec<_>| entries.len() >= MAX_COUNT_PER_POLL;
@@ -127,35 +165,82 @@ fn list_serving_processes(members: &MemberTable) -> impl Iterator<Item = Incarna
 
 #[cfg(test)]
 mod tests {
+    use quic_handoff_peer::PeerOutput;
     use quic_handoff_routing::{Endpoint, NodeEntry};
 
     use super::*;
+    use crate::{LocatorConfig, OwnerLocator};
+
+    const NODE_COUNT: u16 = 400;
+
+    /// Records the destination of each message.
+    struct Host(Vec<ServerId>);
+
+    impl PeerOutput for Host {
+        fn send_message(&mut self, destination: WorkerId, _: Route, _: &[u8]) {
+            self.0.push(destination.server_id);
+        }
+    }
+
+    impl LocatorHost for Host {
+        type Packet = ();
+
+        fn find_local_epoch(&mut self, _: ConnectionKey) -> Option<u64> {
+            Some(1)
+        }
+
+        fn may_use_old_id(&mut self, _: ConnectionKey, _: u64) -> bool {
+            true
+        }
+
+        fn forward_packet(&mut self, _: ConnectionKey, _: WorkerId, (): ()) {}
+    }
+
+    /// Node 1 has `incarnation`.
+    fn create_table(incarnation: u64) -> Arc<MemberTable> {
+        let nodes = (1..=NODE_COUNT).map(|id| NodeEntry {
+            server_id: ServerId(id),
+            endpoint: Endpoint {
+                site_address: ([192, 0, 2, 1], 7000 + id).into(),
+                incarnation: Incarnation(if id == 1 { incarnation } else { id.into() }),
+                worker_count: 1,
+            },
+            state: MemberState::Serving,
+            capacity: 1,
+            is_reachable: true,
+        });
+        Arc::new(MemberTable::new(nodes.collect(), Vec::new()))
+    }
 
     #[test]
-    fn restart_of_a_registry_node_brings_the_next_registration_forward() {
-        let (mut registrations, now) = (Registrations::default(), Instant::default());
-        let max_interval = timing::DIRECTORY_RENEWAL_INTERVAL;
-        let mut compute_delay = |incarnation| {
-            let endpoint = Endpoint {
-                site_address: ([192, 0, 2, 1], 7000).into(),
-                incarnation: Incarnation(incarnation),
-                worker_count: 1,
-            };
-            let node = NodeEntry {
-                server_id: ServerId(1),
-                endpoint,
-                state: MemberState::Serving,
-                capacity: 1,
-                is_reachable: true,
-            };
-            registrations.schedule.clear();
-            registrations.schedule(now, ConnectionKey::from_bits(1), 1, max_interval);
-            registrations.set_members(now, Arc::new(MemberTable::new(vec![node], Vec::new())));
-            registrations.next_timeout() - now
+    fn only_the_keys_of_a_restarted_registry_node_are_registered_early() {
+        let local = WorkerId {
+            server_id: ServerId(NODE_COUNT),
+            index: 0,
         };
-        assert_eq!(
-            [1, 1, 2].map(&mut compute_delay),
-            [FIRST_INTERVAL, max_interval, FIRST_INTERVAL]
-        );
+        let mut locator = OwnerLocator::new(local, 1, 1400, LocatorConfig::default());
+        locator.set_table(Instant::default(), create_table(1));
+        for bits in 0..8_000 {
+            locator.register_connection(Instant::default(), ConnectionKey::from_bits(bits), 1);
+        }
+        let list_destinations = |locator: &mut OwnerLocator<()>, end_time| {
+            let mut host = Host(Vec::new());
+            while locator.next_registration_time() <= end_time {
+                locator.poll_registrations(locator.next_registration_time(), &mut host);
+            }
+            host.0
+        };
+        let mut now = Instant::default() + 3 * timing::DIRECTORY_RENEWAL_INTERVAL + FIRST_INTERVAL;
+        list_destinations(&mut locator, now);
+
+        for (incarnation, expected) in [(1, &[][..]), (1000, &[ServerId(1)])] {
+            locator.set_table(now, create_table(incarnation));
+            now += FIRST_INTERVAL + GRANULARITY;
+            assert_eq!(list_destinations(&mut locator, now), expected);
+        }
+        let mut renewed = list_destinations(&mut locator, now + timing::DIRECTORY_RENEWAL_INTERVAL);
+        renewed.sort();
+        renewed.dedup();
+        assert_eq!(renewed.len(), usize::from(NODE_COUNT) - 1);
     }
 }
