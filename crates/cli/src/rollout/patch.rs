@@ -295,7 +295,8 @@ impl<'a> NodePatch<'a> {
                         {
                             check_profile(self.executor, &mut session, &status)?;
                         }
-                        match self.return_to_service(&mut session, status)? {
+                        let status = self.return_to_service(&mut session, status)?;
+                        match wait_until_ready(&mut session, status) {
                             status if status.is_ready || is_held_after_patch(&status) => {
                                 return Ok(status);
                             }
@@ -343,6 +344,19 @@ impl<'a> NodePatch<'a> {
         ));
         session.get_status()
     }
+}
+
+/// Follows a process that waits for the routers, for up to [`MAX_POLL_INTERVAL`]. Returns its latest status.
+fn wait_until_ready(session: &mut Session, mut status: NodeStatus) -> NodeStatus {
+    let deadline = Instant::now() + MAX_POLL_INTERVAL;
+    while !status.is_ready && status.state == NodeState::Serving && Instant::now() < deadline {
+        std::thread::sleep(POLL_INTERVAL);
+        match session.get_status() {
+            Ok(new_status) if new_status.state == NodeState::Serving => status = new_status,
+            _ => break,
+        }
+    }
+    status
 }
 
 /// A process that is draining without a request is shutting down.

@@ -226,7 +226,11 @@ impl ControlThread {
             }
             let membership = self.controller.membership();
             let table = membership.table();
+            // Each step of a join or a drain would wait for the interval.
+            let is_changing_state = self.reported_state.is_none()
+                || self.controller.drain_phase().is_some() && !is_finished;
             if !Arc::ptr_eq(table, &previous_table)
+                && !is_changing_state
                 && membership.list_open_report_requests().is_empty()
             {
                 thread::sleep(TABLE_INTERVAL_PER_NODE * table.nodes().len() as u32);
