@@ -54,7 +54,7 @@ struct Transfer {
 
 pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
     let site = Site::load(&arguments.config)?;
-    let mut nodes = Vec::new();
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
     let members = list_reachable_members(&site)?;
     for member in &members {
         let Some(server_id) = member.server_id else {
@@ -77,7 +77,7 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
         }
         let (_, status) = site.connect(NodeAddress { server_id, address })?;
         if status.state == NodeState::Serving && !is_taking_over(&status) {
-            nodes.push(Node {
+            zones.entry(&member.zone).or_default().push(Node {
                 server_id: status.server_id,
                 connections: status.connections,
                 capacity: status.capacity,
@@ -88,7 +88,9 @@ pub fn run_rebalance(arguments: &Arguments) -> Result<()> {
     let addresses: BTreeMap<_, _> = (select_nodes(&members).into_iter())
         .map(|node| (node.server_id, node))
         .collect();
-    let transfers = plan_transfers(&nodes, arguments.tolerance);
+    // A connection in another zone than its client's router has a longer round trip.
+    let plan_zone = |nodes: &Vec<_>| plan_transfers(nodes, arguments.tolerance);
+    let transfers = Vec::from_iter(zones.values().flat_map(plan_zone));
     let (mut moved, mut max_freeze_ms) = (0, 0.0_f64);
     for transfer in &transfers {
         let Transfer {

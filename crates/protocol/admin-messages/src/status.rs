@@ -238,6 +238,9 @@ pub struct MemberStatus {
     /// The addresses on which a router receives, or from which a node in `direct` mode replies.
     #[serde(default)]
     pub service_addresses: Vec<SocketAddr>,
+    /// Its label `zone`, or an empty string.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
 }
 
 /// How far a node's clients are in replacing their connection IDs.

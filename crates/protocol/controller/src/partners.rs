@@ -232,8 +232,9 @@ fn list_candidates(site: &SiteView) -> (Vec<Candidate>, Vec<Candidate>) {
         let rank = [
             may_leave || member.state != MemberState::Serving,
             owner.shares_machine(&candidate),
+            // Every reply waits for the standby.
+            member.location.is_remote_from(&local.location),
             owner.shares_fate(&candidate),
-            member.location.zone != local.location.zone,
         ];
         Candidate { rank, ..candidate }
     });

@@ -23,6 +23,8 @@ pub(crate) struct Candidate {
     pub(crate) rejection_reason: Option<String>,
     /// Whether the drain already uses it.
     pub(crate) is_current_target: bool,
+    /// Whether it is in another zone.
+    pub(crate) is_remote: bool,
 }
 
 /// A candidate that can take connections.
@@ -94,19 +96,28 @@ pub(crate) fn choose_targets(
         .max_by_key(|target| {
             let candidate = &target.candidate;
             let order = hash_pair(source, candidate.server_id);
-            (is_preferred(target), candidate.is_current_target, order)
+            let is_local = !candidate.is_remote;
+            (
+                is_local,
+                is_preferred(target),
+                candidate.is_current_target,
+                order,
+            )
         })
         .cloned();
-    let preferred_capacity =
-        sum_free_capacity(eligible.iter().filter(|target| is_preferred(target)));
-    if preferred_capacity >= connection_count.max(1) {
-        eligible.retain(is_preferred);
+    let is_local = |target: &Target| !target.candidate.is_remote;
+    for is_in_class in [&is_local as &dyn Fn(&Target) -> bool, &is_preferred] {
+        let class = eligible.iter().filter(|target| is_in_class(target));
+        if sum_free_capacity(class) >= connection_count.max(1) {
+            eligible.retain(is_in_class);
+        }
     }
     // Nodes with about the same room are ordered differently for each source, so that simultaneous
     // drains do not all choose the same targets.
     let capacity_step = (connection_count / 2).max(1);
     eligible.sort_by_cached_key(|target| {
         let rank = (
+            is_local(target),
             is_preferred(target),
             target.candidate.is_current_target,
             target.free_capacity / capacity_step,
@@ -230,6 +241,7 @@ mod tests {
                 load: None,
                 rejection_reason: None,
                 is_current_target: false,
+                is_remote: false,
             })
             .collect()
     }
@@ -269,6 +281,24 @@ mod tests {
         };
         assert_eq!(plan_shares(100, &options, &[100, 900]), [(2, 100)]);
         assert_eq!(plan_shares(200, &options, &[100, 900]), [(2, 20), (3, 180)]);
+    }
+
+    #[test]
+    fn other_zones_are_used_only_if_the_own_zone_lacks_room() {
+        let list_targets = |connection_count| {
+            let mut candidates = create_candidates(&[100, 100, 900]);
+            candidates[2].is_remote = true;
+            let options = DrainOptions {
+                preferred_targets: vec![ServerId(4)],
+                ..DrainOptions::default()
+            };
+            let demand = (connection_count, Demand::default());
+            let plan = choose_targets(ServerId(1), demand, 0, &options, candidates);
+            Vec::from_iter(plan.targets.iter().map(|it| it.server_id.0))
+        };
+        assert_eq!(list_targets(200), [2, 3]);
+        assert_eq!(list_targets(201), [4]);
+        assert_eq!(list_targets(1_000), [2, 3, 4]);
     }
 
     #[test]

@@ -68,6 +68,7 @@ pub(crate) fn select_targets(
                 .and_then(|entry| health.get_exclusion_reason(now, entry))
                 .or_else(|| find_rejection_reason(site, now, server_id, node, allows_partial)),
             is_current_target: current_targets.contains(&server_id),
+            is_remote: (node.location).is_remote_from(&site.membership.local().location),
         });
         let candidates: Vec<_> = candidates.collect();
         let max_free_count = find_max_free_count(options, &candidates);

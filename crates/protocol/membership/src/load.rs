@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_routing::{MemberState, Role};
+use quic_handoff_routing::{HandshakeShare, MemberState, Role};
 use quic_handoff_types::NodeLoad;
 
 use super::peer::Peer;
@@ -13,6 +13,8 @@ use super::{MemberInfo, Membership};
 const FULL_WEIGHT_SPARE_FRACTION: f64 = 0.4;
 /// Even a full node gets 1/64 of its share, so the weights are never all zero.
 const MAX_WEIGHT_SHIFT: u8 = 6;
+/// A node with a greater shift has under about 3% spare. If a whole zone has, its new handshakes overflow to others.
+const MAX_SHIFT_WITH_ROOM: u8 = 3;
 /// How far the ideal shift must be from the announced one. Each change rebuilds every member's
 /// table, and can send a repeated Initial packet to a second node.
 const WEIGHT_SHIFT_HYSTERESIS: f64 = 0.8;
@@ -40,7 +42,8 @@ impl Membership {
             self.announce_change();
         }
         let unavailable = load.total.saturating_sub(load.spare);
-        let spare_fraction = 1.0 - unavailable.compute_fraction_of(load.total);
+        let slot_fraction = f64::from(self.local.load) / f64::from(self.local.capacity.max(1));
+        let spare_fraction = 1.0 - slot_fraction.max(unavailable.compute_fraction_of(load.total));
         let ideal_shift = (FULL_WEIGHT_SPARE_FRACTION / spare_fraction.max(1e-3))
             .log2()
             .clamp(0.0, MAX_WEIGHT_SHIFT.into());
@@ -85,8 +88,12 @@ impl Membership {
 }
 
 impl MemberInfo {
-    /// The node's weight for new handshakes.
-    pub(super) fn compute_handshake_weight(&self) -> u64 {
-        u64::from(self.capacity) << MAX_WEIGHT_SHIFT.saturating_sub(self.weight_shift)
+    /// The node's share of the new handshakes that arrive at the member `local`.
+    pub(super) fn compute_handshake_share(&self, local: &Self) -> HandshakeShare {
+        HandshakeShare {
+            weight: u64::from(self.capacity) << MAX_WEIGHT_SHIFT.saturating_sub(self.weight_shift),
+            is_remote: self.location.is_remote_from(&local.location),
+            has_room: self.weight_shift <= MAX_SHIFT_WITH_ROOM,
+        }
     }
 }

@@ -128,6 +128,11 @@ impl Location {
         let [zone, rack] = ["zone", "rack"].map(|it| labels.get(it).cloned().unwrap_or_default());
         Self { zone, rack }
     }
+
+    /// Whether both zones are known, and differ.
+    pub fn is_remote_from(&self, other: &Self) -> bool {
+        !self.zone.is_empty() && !other.zone.is_empty() && self.zone != other.zone
+    }
 }
 
 /// The progress of the local member's join.

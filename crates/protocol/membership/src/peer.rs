@@ -98,6 +98,8 @@ pub(super) struct PeerSummary {
     state_version: u32,
     capacity: u32,
     weight_shift: u8,
+    /// A process never changes its zone, but an entry of a member list lacks it.
+    has_zone: bool,
     id_keys_fingerprint: u32,
     is_reachable: bool,
     is_routable: bool,
@@ -431,6 +433,7 @@ impl Peer {
             state_version: self.state_version,
             capacity: self.info.capacity,
             weight_shift: self.info.weight_shift,
+            has_zone: !self.info.location.zone.is_empty(),
             id_keys_fingerprint: self.info.keyring_fingerprints.connection_id_keys,
             is_reachable: self.is_reachable(),
             is_routable: self.is_routable(),

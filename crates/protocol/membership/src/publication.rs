@@ -150,9 +150,14 @@ impl Membership {
                 Some(entry)
             }))
             .collect();
-        let weights: FxHashMap<_, _> = (peers.iter().rev().map(|peer| &peer.info))
+        let shares: FxHashMap<_, _> = (peers.iter().rev().map(|peer| &peer.info))
             .chain([&self.local])
-            .map(|info| (info.role.server_id(), info.compute_handshake_weight()))
+            .map(|info| {
+                (
+                    info.role.server_id(),
+                    info.compute_handshake_share(&self.local),
+                )
+            })
             .collect();
 
         let local_keys = self.local.keyring_fingerprints.connection_id_keys;
@@ -166,7 +171,7 @@ impl Membership {
             .map(|info| info.endpoint.incarnation);
         let mut table = MemberTable::new(nodes, self.select_routers())
             .without_key_routes_to(&nodes_with_other_keys)
-            .with_handshake_weights(|server_id| weights[&Some(server_id)])
+            .with_handshake_shares(|server_id| shares[&Some(server_id)])
             .with_router_entries(self.list_router_entries())
             .with_disabled_processes(disabled_processes.collect())
             .with_deaths(self.deaths().clone())
@@ -224,6 +229,7 @@ impl Membership {
                 ingress,
                 is_reachable: router.is_reachable(),
                 is_preferred: router.is_preferred_router(),
+                is_remote: router.info.location.is_remote_from(&self.local.location),
             }));
         }
         entries

@@ -31,4 +31,6 @@ pub use site::{
     RecordKind, Records, SITE_MTU_RANGE, SessionTerm, SiteKey, SiteKeyring, SiteReceiver,
     SiteSender,
 };
-pub use table::{MemberState, MemberTable, NodeEntry, Relay, Role, Route, RouterEntry, mix_bits};
+pub use table::{
+    HandshakeShare, MemberState, MemberTable, NodeEntry, Relay, Role, Route, RouterEntry, mix_bits,
+};

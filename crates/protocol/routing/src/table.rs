@@ -73,6 +73,17 @@ pub struct NodeEntry {
     pub is_reachable: bool,
 }
 
+/// What decides a node's share of new handshakes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HandshakeShare {
+    /// Its weight in hashing.
+    pub weight: u64,
+    /// Whether it is in another zone than the local member.
+    pub is_remote: bool,
+    /// False if it is nearly full.
+    pub has_room: bool,
+}
+
 /// One service address of a router that has joined, and that may have died since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RouterEntry {
@@ -86,6 +97,8 @@ pub struct RouterEntry {
     pub is_reachable: bool,
     /// Whether it is also serving, and has missed no recent heartbeat.
     pub is_preferred: bool,
+    /// Whether it is in another zone than the local member.
+    pub is_remote: bool,
 }
 
 /// A member that reaches both the local node and one whose direct link is cut.
@@ -142,6 +155,8 @@ pub struct MemberTable {
     key_cache: RouteCache,
     /// Chooses the node for a new handshake, by connection limit and spare capacity.
     handshake_hash: Rendezvous,
+    /// The same among the serving nodes of other zones.
+    remote_hash: Rendezvous,
 }
 
 /// Weighted rendezvous hashing.
@@ -181,6 +196,7 @@ impl MemberTable {
             disabled_processes: Vec::new(),
             deaths: Arc::default(),
             handshake_hash: key_hash.clone(),
+            remote_hash: Rendezvous::default(),
             key_hash,
             key_cache: RouteCache::default(),
         }
@@ -225,9 +241,19 @@ impl MemberTable {
         self
     }
 
-    /// Replaces each node's weight for new handshakes.
-    pub fn with_handshake_weights(mut self, get_weight: impl Fn(ServerId) -> u64) -> Self {
-        self.handshake_hash = Rendezvous::new(&self.nodes, |node| get_weight(node.server_id));
+    /// Replaces each node's share of new handshakes. Nodes of other zones get none while a serving node
+    /// of the local zone has room. [`Self::route_key`] ignores zones, because all members must agree on it.
+    pub fn with_handshake_shares(mut self, get_share: impl Fn(ServerId) -> HandshakeShare) -> Self {
+        let get_weight = |node: &NodeEntry| get_share(node.server_id).weight;
+        let (remote_nodes, local_nodes): (Vec<_>, Vec<_>) = (self.nodes.iter().copied())
+            .filter(|node| node.state == MemberState::Serving)
+            .partition(|node| get_share(node.server_id).is_remote);
+        let has_room = |node: &NodeEntry| node.is_reachable && get_share(node.server_id).has_room;
+        self.handshake_hash = match local_nodes.iter().any(has_room) {
+            true => Rendezvous::new(&local_nodes, get_weight),
+            false => Rendezvous::new(&self.nodes, get_weight),
+        };
+        self.remote_hash = Rendezvous::new(&remote_nodes, get_weight);
         self
     }
 
@@ -426,9 +452,12 @@ impl MemberTable {
 
     /// The worker for a connection ID that a client chose.
     pub fn route_foreign_id(&self, id: &[u8]) -> Option<WorkerId> {
-        let hash = hash_bytes(id);
-        let index = self.handshake_hash.select_index(hash)?;
-        Some(self.handshake_hash.candidates[index].select_worker(hash))
+        self.handshake_hash.select_worker(hash_bytes(id))
+    }
+
+    /// Like [`Self::route_foreign_id`], but among the serving nodes of other zones.
+    pub fn route_to_other_zone(&self, id: &[u8]) -> Option<WorkerId> {
+        self.remote_hash.select_worker(hash_bytes(id))
     }
 }
 
@@ -461,6 +490,10 @@ impl Rendezvous {
             candidates,
             weight_classes,
         }
+    }
+
+    fn select_worker(&self, hash: u64) -> Option<WorkerId> {
+        Some(self.candidates[self.select_index(hash)?].select_worker(hash))
     }
 
     fn get_heaviest(&self) -> &[Candidate] {

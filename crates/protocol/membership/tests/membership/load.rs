@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quic_handoff_membership::Membership;
 use quic_handoff_routing::{MemberState, MemberTable, Role};
 use quic_handoff_types::{ConnectionKey, Cost, KeyringFingerprints, NodeLoad, ServerId};
 
@@ -49,6 +50,51 @@ fn busy_node_gets_fewer_handshakes_and_keeps_its_share_of_old_ids() {
 
     site.members[0].set_measured_load(create_load(0.07));
     site.run_while_asserting(LAG, |site| *site.members[ROUTER].table() == after);
+}
+
+#[test]
+fn handshakes_leave_the_zone_of_their_router_only_while_it_has_no_room() {
+    let mut site = VirtualSite::start(2, 1, Duration::ZERO);
+    let roles = [
+        Role::Node(ServerId(0)),
+        Role::Node(ServerId(1)),
+        Role::Router,
+    ];
+    site.seed_count = roles.len();
+    for (index, zone) in ["a", "b", "a"].into_iter().enumerate() {
+        site.start_member_with(index, roles[index], |info| {
+            (info.capacity, info.location.zone) = (1_000, zone.into());
+        });
+        site.run_for(2 * LAG);
+    }
+    let mut count_after = |change: &dyn Fn(&mut Membership)| {
+        change(&mut site.members[0]);
+        site.run_for(LAG);
+        let [table, remote_table] = [ROUTER, 1].map(|index| site.members[index].table());
+        assert_eq!(count_handshakes(remote_table), 0);
+        if site.members[0].local().state == MemberState::Serving {
+            for key in (0..100).map(ConnectionKey::from_bits) {
+                assert_eq!(table.route_key(key), remote_table.route_key(key));
+            }
+        }
+        count_handshakes(table)
+    };
+    assert_eq!(
+        count_after(&|it| it.set_measured_load(create_load(0.06))),
+        1_000
+    );
+    assert!(count_after(&|it| it.set_measured_load(create_load(0.0))) < 40);
+    assert_eq!(
+        count_after(&|it| it.set_measured_load(create_load(0.5))),
+        1_000
+    );
+    assert_eq!(count_after(&|it| it.set_state(MemberState::Cordoned)), 0);
+    assert_eq!(count_after(&|it| it.set_state(MemberState::Serving)), 1_000);
+    let reach_limit = |node: &mut Membership| {
+        node.set_load(995);
+        node.set_measured_load(create_load(0.5));
+    };
+    assert!(count_after(&reach_limit) < 40);
 }
 
 #[test]

@@ -82,6 +82,13 @@ impl Admission {
 
         let quotas = &core.table.quotas;
         let connection_count = quotas.count_connections(arrival.client_address);
+        let forward_to_other_zone = || forward_to(members.route_to_other_zone(id));
+        // The nodes of a zone fill up together, sooner than their weights reach the routers.
+        if quotas.is_full()
+            && let Some(action) = forward_to_other_zone()
+        {
+            return action;
+        }
         if quotas.is_full() || connection_count >= quotas.get_address_limit() {
             return Action::Answer(Decision::Refuse);
         }
@@ -95,7 +102,9 @@ impl Admission {
         }
 
         let is_too_late = self.backlog.is_too_late(now, priority, packet);
-        let forwarding = if is_too_late {
+        let forwarding = if is_too_late && !members.has_emptier_node(local_id) {
+            forward_to_other_zone().or_else(forward_to_other_node)
+        } else if is_too_late {
             forward_to_other_node()
         } else if members.has_emptier_node(local_id) && core.decode_id(packet.bytes).is_none() {
             // An external balancer ignores the weights, and a router's may be stale. An ID of the

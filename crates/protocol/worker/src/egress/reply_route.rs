@@ -202,8 +202,9 @@ impl RouterSockets {
 #[cold]
 fn select_routers(entries: &[RouterEntry], ingress: IngressId) -> Vec<Destination> {
     let is_ingress = |entry: &RouterEntry| entry.ingress == Some(ingress);
-    let classes: [&dyn Fn(&RouterEntry) -> bool; 5] = [
+    let classes: [&dyn Fn(&RouterEntry) -> bool; 6] = [
         &|entry| entry.is_preferred && is_ingress(entry),
+        &|entry| entry.is_preferred && !entry.is_remote && has_address_of(entry, ingress),
         &|entry| entry.is_preferred && has_address_of(entry, ingress),
         &|entry| entry.is_reachable && is_ingress(entry),
         &|entry| entry.is_reachable && has_address_of(entry, ingress),
@@ -273,6 +274,7 @@ mod tests {
             ingress: Some(get_ingress(router, 443 + router)),
             is_reachable: router > 1,
             is_preferred: router > 1,
+            is_remote: false,
         });
         let table = MemberTable::new(
             Vec::new(),
@@ -304,6 +306,7 @@ mod tests {
             ingress: Some(get_ingress(router, port)),
             is_reachable: true,
             is_preferred: true,
+            is_remote: false,
         });
         let routers = RouterSockets {
             entries: entries.into(),
@@ -331,6 +334,7 @@ mod tests {
                 ingress: Some(get_ingress(router, port)),
                 is_reachable: !dead_routers.contains(&router),
                 is_preferred: !dead_routers.contains(&router),
+                is_remote: false,
             });
             let table = MemberTable::new(Vec::new(), vec![entries[2].endpoint]);
             let mut routers = RouterSockets::default();

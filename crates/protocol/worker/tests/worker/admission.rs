@@ -37,8 +37,13 @@ fn create_pair(peer_weight: u64, edit_limits: fn(&mut WorkerLimits)) -> [Fixture
         capacity: 1,
         is_reachable: true,
     });
-    let table = MemberTable::new(nodes.into(), Vec::new())
-        .with_handshake_weights(|id| if id.0 == 2 { peer_weight } else { 1 });
+    let table = MemberTable::new(nodes.into(), Vec::new()).with_handshake_shares(|id| {
+        quic_handoff_routing::HandshakeShare {
+            weight: if id.0 == 2 { peer_weight } else { 1 },
+            is_remote: false,
+            has_room: true,
+        }
+    });
     let mut first = Fixture::with_server_id(1, edit_limits);
     (first.worker).handle_command(first.network.now, SiteCommand::SetMembers(table.into()));
     [first, Fixture::with_server_id(2, |_| {})]

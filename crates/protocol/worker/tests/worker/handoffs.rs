@@ -331,6 +331,7 @@ fn records_for_an_unreachable_node_avoid_a_silent_router() {
         ingress: None,
         is_reachable: false,
         is_preferred: false,
+        is_remote: false,
     };
     let table = MemberTable::new(nodes.into(), vec![router.endpoint]);
     let command = Command::Site(SiteCommand::SetMembers(

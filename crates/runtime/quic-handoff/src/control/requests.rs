@@ -338,5 +338,6 @@ fn describe_member(member: &MemberInfo) -> MemberStatus {
         release: member.release.clone(),
         keyring_fingerprints: member.keyring_fingerprints,
         service_addresses: member.service_addresses.clone(),
+        zone: member.location.zone.clone(),
     }
 }
