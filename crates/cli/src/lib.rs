@@ -22,6 +22,7 @@ mod program;
 mod rebalance;
 mod registry;
 mod rollout;
+mod routers;
 mod serve;
 mod site;
 mod site_check;

@@ -8,6 +8,7 @@ use quic_handoff_gateway::connector::ConnectorRequest;
 use crate::connector::{call_selected_connector, print_connector_state};
 use crate::node_set::{NodeSet, call_concurrently};
 use crate::output::print_outcome;
+use crate::routers::describe_router;
 use crate::site::NodeSelection;
 
 pub fn run_undrain(nodes: &NodeSet) -> Result<()> {
@@ -30,12 +31,17 @@ fn change_state(
         }
         return Ok(());
     }
-    let results = call_concurrently(&mut nodes.connect()?.0, |node| {
+    let is_undrain = matches!(connector_request, ConnectorRequest::Uncordon);
+    let mut selection = nodes.connect(is_undrain)?;
+    let results = call_concurrently(&mut selection.nodes, |node| {
         let result = request(&mut node.client).map(|status| print_state(&status));
         result.map_err(|error| format!("node {}: {error}", node.status.server_id))
     });
     let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
+    // The nodes come first, so that the routers' new clients find some in their zone.
+    selection.relay.undrain(&mut selection.routers)?;
+    (selection.routers.iter().map(describe_router)).for_each(print_outcome);
     Ok(())
 }
 

@@ -1,13 +1,14 @@
-//! Selects several nodes of a site, by server ID or by label, and sends each a request at the same time.
+//! Selects nodes and routers of a site, by ID, address or label, and sends the nodes a request at the same time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use quic_handoff_admin::{Client, MemberStatus, NodeStatus};
+use quic_handoff_admin::{Client, MemberStatus, NodeStatus, RouterStatus};
 use quic_handoff_types::ServerId;
 
 use crate::output::format_list;
+use crate::routers::{RouterPattern, RouterRelay, iter_routers, takes_router_requests};
 use crate::site::{NodeSelection, Site, parse_server_id, select_nodes};
 
 /// The arguments that select one node or several.
@@ -19,9 +20,31 @@ pub struct NodeSet {
     /// The server IDs of the nodes to act on [default: the node of --config]
     #[arg(long = "node", value_name = "ID", value_delimiter = ',', value_parser = parse_server_id)]
     server_ids: Vec<ServerId>,
-    /// Act on the nodes that have all of these labels
+    /// Act on the nodes and routers that have all of these labels
     #[arg(long = "select", value_name = "NAME=VALUE", value_delimiter = ',', value_parser = parse_label, conflicts_with = "server_ids")]
     labels: Vec<(String, String)>,
+    /// Select only nodes, or only routers
+    #[arg(long, requires = "labels")]
+    role: Option<SelectedRole>,
+    /// The site addresses of the routers to act on, instead of nodes
+    #[arg(long = "router", value_name = "IP[:PORT]", value_delimiter = ',', value_parser = RouterPattern::parse, conflicts_with_all = ["server_ids", "labels"])]
+    routers: Vec<RouterPattern>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum SelectedRole {
+    Node,
+    Router,
+}
+
+/// The selected members, which have all answered.
+pub struct Selection {
+    /// By server ID.
+    pub nodes: Vec<ConnectedNode>,
+    pub routers: Vec<RouterStatus>,
+    pub relay: RouterRelay,
+    /// All members of the site.
+    pub members: Vec<MemberStatus>,
 }
 
 /// A node that has answered.
@@ -33,17 +56,93 @@ pub struct ConnectedNode {
 impl NodeSet {
     /// The selection, unless it can have several nodes.
     pub fn to_single_node(&self) -> Option<NodeSelection> {
-        (self.labels.is_empty() && self.server_ids.len() <= 1).then(|| NodeSelection {
-            config: self.config.clone(),
-            node: self.server_ids.first().copied(),
+        (self.labels.is_empty() && self.routers.is_empty() && self.server_ids.len() <= 1).then(
+            || NodeSelection {
+                config: self.config.clone(),
+                node: self.server_ids.first().copied(),
+            },
+        )
+    }
+
+    pub fn has_only_routers(&self) -> bool {
+        self.role == Some(SelectedRole::Router) || !self.routers.is_empty()
+    }
+
+    /// Fails unless every member that could be selected answers, because a partial selection would
+    /// look like a whole one.
+    pub fn connect(&self, includes_routers: bool) -> Result<Selection> {
+        ensure!(
+            includes_routers || !self.has_only_routers(),
+            "a router holds no connection, so it can only be drained whole, or undrained"
+        );
+        let (nodes, members) = self.connect_nodes()?;
+        let mut relay = RouterRelay::new(Site::load(&self.config)?);
+        let routers = match includes_routers && self.role != Some(SelectedRole::Node) {
+            true => self.find_routers(&mut relay, &members)?,
+            false => Vec::new(),
+        };
+        ensure!(
+            !nodes.is_empty() || !routers.is_empty(),
+            "no live {} of site {} has the labels {}",
+            if self.has_only_routers() {
+                "router"
+            } else {
+                "node"
+            },
+            relay.site().name,
+            format_list(self.labels.iter().map(|it| format!("{}={}", it.0, it.1)))
+        );
+        Ok(Selection {
+            nodes,
+            routers,
+            relay,
+            members,
         })
     }
 
-    /// Returns the selected nodes by server ID, and the site's members. It fails unless every node
-    /// that could be selected answers, because a partial selection would look like a whole one.
-    pub fn connect(&self) -> Result<(Vec<ConnectedNode>, Vec<MemberStatus>)> {
+    fn find_routers(
+        &self,
+        relay: &mut RouterRelay,
+        members: &[MemberStatus],
+    ) -> Result<Vec<RouterStatus>> {
+        for pattern in &self.routers {
+            ensure!(
+                iter_routers(members).any(|it| pattern.matches(it.address)),
+                "site {} has no live router at {pattern}; its live routers are {}",
+                relay.site().name,
+                format_list(iter_routers(members).map(|it| it.address))
+            );
+        }
+        let mut routers = Vec::new();
+        for router in iter_routers(members) {
+            let MemberStatus {
+                address, release, ..
+            } = router;
+            let is_named = self.routers.iter().any(|it| it.matches(*address));
+            ensure!(
+                takes_router_requests(router) || !is_named,
+                "router {address} runs release {release}, which drains only at SIGTERM"
+            );
+            if is_named || !self.labels.is_empty() && takes_router_requests(router) {
+                let status = relay.get_status(*address);
+                let status = status.context("nothing has been changed")?;
+                routers.extend(self.has_labels(&status.labels).then_some(status));
+            }
+        }
+        Ok(routers)
+    }
+
+    fn has_labels(&self, labels: &BTreeMap<String, String>) -> bool {
+        (self.labels.iter()).all(|(name, value)| labels.get(name) == Some(value))
+    }
+
+    /// Returns the selected nodes, if there are any, and the site's members.
+    pub fn connect_nodes(&self) -> Result<(Vec<ConnectedNode>, Vec<MemberStatus>)> {
         let site = Site::load(&self.config)?;
         let members = site.list_members()?;
+        if self.has_only_routers() {
+            return Ok((Vec::new(), members));
+        }
         let mut addresses = select_nodes(&members);
         let live_ids = BTreeSet::from_iter(addresses.iter().map(|node| node.server_id));
         let absent_ids = BTreeSet::from_iter(self.server_ids.iter().copied());
@@ -63,16 +162,10 @@ impl NodeSet {
         let mut nodes = Vec::new();
         for result in results {
             let (client, status) = result.context("nothing has been changed")?;
-            if (self.labels.iter()).all(|(name, value)| status.labels.get(name) == Some(value)) {
+            if self.has_labels(&status.labels) {
                 nodes.push(ConnectedNode { client, status });
             }
         }
-        ensure!(
-            !nodes.is_empty(),
-            "no live node of site {} has the labels {}",
-            site.name,
-            format_list(self.labels.iter().map(|it| format!("{}={}", it.0, it.1)))
-        );
         Ok((nodes, members))
     }
 }

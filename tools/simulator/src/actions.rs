@@ -40,6 +40,11 @@ impl Simulation<'_> {
                 self.send_request(node, ControlInput::Drain(targets))
             }
             Action::Undrain(node) => self.send_request(node, ControlInput::Undrain),
+            Action::DrainRouter(index) => {
+                if let Some(Some(process)) = self.routers.get_mut(usize::from(index)) {
+                    process.start_drain();
+                }
+            }
             Action::Cordon(node) => self.send_request(node, ControlInput::Cordon),
             Action::Terminate(node) => self.send_request(node, ControlInput::Terminate),
             Action::Kill {
@@ -308,11 +313,15 @@ impl Simulation<'_> {
                 }
             }
             Member::Router(index) => {
-                if self.routers[usize::from(index)].take().is_none() {
+                let Some(process) = self.routers[usize::from(index)].take() else {
                     return;
+                };
+                if process.is_drained() {
+                    (self.simulation).log(format_args!("router {index} stops after its drain"));
+                } else {
+                    self.record_fault(FaultKind::Router, restart_after.unwrap_or(DETECTION_TIME));
+                    self.simulation.recorder.record_faulty_router(index);
                 }
-                self.record_fault(FaultKind::Router, restart_after.unwrap_or(DETECTION_TIME));
-                self.simulation.recorder.record_faulty_router(index);
             }
         }
         if let Some(delay) = restart_after {

@@ -23,17 +23,23 @@ impl Simulation<'_> {
         let hash = FxBuildHasher.hash_one(client_address) as usize;
         if simulation.scenario.ingress != Ingress::Ecmp {
             let check_time = simulation.now - simulation.scenario.routing_lag;
-            let is_used = |router: &RouterProcess| check_time < router.disconnection_time;
-            let live_count = self
-                .routers
-                .iter()
-                .flatten()
-                .filter(|it| is_used(it))
-                .count();
+            let scenario = simulation.scenario;
+            let is_healthy = |router: &RouterProcess| {
+                check_time < router.disconnection_time.min(router.withdrawal_time)
+                    // An anycast route is announced only by a router that has joined.
+                    && (scenario.second_zone.is_empty() || router.count_nodes() > 0)
+            };
+            let is_remote = |index| scenario.is_in_second_zone(Member::Router(index));
+            let healthy_indices = (0..)
+                .zip(&self.routers)
+                .filter(|(_, it)| it.as_ref().is_some_and(is_healthy))
+                .map(|(index, _)| index);
+            let uses_remote = healthy_indices.clone().all(is_remote);
+            let live_count = (healthy_indices.filter(|&it| is_remote(it) == uses_remote)).count();
             let mut live_routers = (0..)
                 .zip(&mut self.routers)
                 .filter_map(|(index, it)| Some((index, it.as_mut()?)))
-                .filter(|(_, it)| is_used(it));
+                .filter(|(index, it)| is_healthy(it) && is_remote(*index) == uses_remote);
             if let Some((index, router)) = live_routers.nth(hash % live_count.max(1)) {
                 (simulation.recorder).record_router_client(simulation.now, index, client_address);
                 (simulation.traffic)

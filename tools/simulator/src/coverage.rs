@@ -68,6 +68,7 @@ fn classify_action(action: &Action) -> String {
         Action::Starve { node, .. } | Action::SlowDown { node, .. } => {
             (get_node_role(node), "CPU starvation")
         }
+        Action::DrainRouter(_) => ("router", "drain"),
         Action::DisconnectRouter(_) => ("router", "cut off from clients"),
         Action::SlowDownRouter { .. } => ("router", "CPU starvation"),
         Action::JumpClock { node, .. } => (get_node_role(node), "clock jump"),

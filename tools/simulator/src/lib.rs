@@ -31,6 +31,7 @@ mod scenario;
 mod simulation;
 mod simulation_state;
 mod traffic;
+mod zones;
 
 pub use command::{Arguments, run_simulate};
 pub use coverage::Coverage;

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use quic_handoff_admin::RouterAction;
 use quic_handoff_membership::Membership;
-use quic_handoff_router::Forwarder;
-use quic_handoff_routing::{Channel, IngressId};
+use quic_handoff_router::{BalancerView, Forwarder, RouterDrain};
+use quic_handoff_routing::{Channel, IngressId, MemberState};
 use quic_handoff_types::{Ecn, Instant};
 
 use crate::Member;
@@ -17,6 +18,7 @@ use crate::simulation_state::SimulationState;
 
 /// The most datagrams that a router with a CPU limit reads from one socket before it sends.
 const BATCH_SIZE: usize = 16;
+const BALANCER_QUIET_PERIOD: Duration = Duration::from_secs(1);
 
 /// The socket that a datagram arrived on.
 pub(crate) enum Origin {
@@ -30,6 +32,10 @@ pub(crate) struct RouterProcess {
     ingress: IngressId,
     membership: Membership,
     forwarder: Forwarder,
+    drain: RouterDrain,
+    /// Since when its drain has failed `/ready`, or [`Instant::NEVER`].
+    pub withdrawal_time: Instant,
+    last_client_packet: Instant,
     inbox: Vec<(Origin, Vec<u8>)>,
     /// Datagrams that cost CPU time wait in these until `idle_time`, when the earlier ones are handled.
     tunnel_queue: VecDeque<(Origin, Vec<u8>)>,
@@ -61,6 +67,9 @@ impl RouterProcess {
                 &mut simulation.random,
             ),
             membership: Membership::new(config, simulation.now, &mut simulation.random),
+            drain: RouterDrain::new(Default::default(), BALANCER_QUIET_PERIOD),
+            withdrawal_time: Instant::NEVER,
+            last_client_packet: Instant::default(),
             inbox: Vec::new(),
             tunnel_queue: VecDeque::new(),
             client_queue: VecDeque::new(),
@@ -81,6 +90,14 @@ impl RouterProcess {
         );
     }
 
+    pub(crate) fn start_drain(&mut self) {
+        (self.drain).apply_action(RouterAction::Drain, &mut self.membership);
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        self.membership.local().state == MemberState::Drained
+    }
+
     pub(crate) fn count_nodes(&self) -> usize {
         self.membership.table().nodes().len()
     }
@@ -91,6 +108,9 @@ impl RouterProcess {
         origin: Origin,
         bytes: Vec<u8>,
     ) {
+        if matches!(origin, Origin::Client(_)) {
+            self.last_client_packet = simulation.now;
+        }
         let cpu = simulation.capacity.router_cpu;
         let queue = match origin {
             Origin::Client(_) if simulation.now >= self.disconnection_time => return,
@@ -172,6 +192,15 @@ impl RouterProcess {
         self.idle_time = self.idle_time.max(now) + datagram_cost * datagram_count;
         (simulation.disks).finish_write(now, member, self.membership.registry_mut());
         self.membership.handle_timeout(now);
+        let balancer = BalancerView {
+            is_health_checked: true,
+            has_clients: now - self.last_client_packet < BALANCER_QUIET_PERIOD,
+        };
+        self.drain.poll(now, &mut self.membership, balancer, false);
+        self.withdrawal_time = match self.drain.is_withdrawn() {
+            true => self.withdrawal_time.min(now),
+            false => Instant::NEVER,
+        };
         if let Some(table) = self.membership.poll_table(now) {
             self.forwarder.set_table(table);
             (self.forwarder).flush(now, |gso_batch| simulation.send_batch(member, gso_batch));

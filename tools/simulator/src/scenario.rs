@@ -23,6 +23,10 @@ pub struct Scenario {
     /// Whether a client gets only the replies of the router that had its latest packet, as behind a NAT
     /// on each router.
     pub has_router_nat: bool,
+    /// The members with the label `zone = "b"`. If there are any, the others have `zone = "a"`.
+    pub second_zone: Vec<Member>,
+    /// The round trip between the zones.
+    pub zone_round_trip: Duration,
     /// The layout of connection IDs.
     pub id_format: IdFormat,
     /// How late routers or the external balancer apply changes.
@@ -96,6 +100,8 @@ impl Scenario {
             router_count: 1,
             ingress: Ingress::Relay,
             has_router_nat: false,
+            second_zone: Vec::new(),
+            zone_round_trip: Duration::ZERO,
             id_format: IdFormat::Encrypted,
             routing_lag: Duration::ZERO,
             drain_duration: Duration::ZERO,
@@ -291,11 +297,13 @@ pub enum Action {
     Drain { node: u16, targets: Vec<u16> },
     /// Cancels or ends the node's drain.
     Undrain(u16),
+    /// Drains a router. The balancer follows its readiness after the routing lag.
+    DrainRouter(u8),
     /// Cordons a node.
     Cordon(u16),
     /// SIGTERM: the node drains, and then exits.
     Terminate(u16),
-    /// Power-off. It is a fault unless the member is a node that is safe to stop.
+    /// Power-off. It is a fault unless the member is safe to stop.
     Kill {
         member: Member,
         restart_after: Option<Duration>,

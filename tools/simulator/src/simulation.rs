@@ -385,6 +385,7 @@ impl Simulation<'_> {
                 simulation
                     .network
                     .draw_arrival_times(time, (sender, member), bytes.len(), &mut simulation.random)
+                    .map(|time| time + simulation.scenario.get_zone_delay(sender, member))
                     .collect()
             }
         };

@@ -169,7 +169,10 @@ impl<'a> SimulationState<'a> {
             worker_count,
         };
         MembershipConfig {
-            local: MemberInfo::new(role, endpoint),
+            local: MemberInfo {
+                location: self.scenario.get_location(member),
+                ..MemberInfo::new(role, endpoint)
+            },
             seeds: SEED_NODES
                 .map(|server_id| get_site_address(Member::Node(server_id)))
                 .into(),

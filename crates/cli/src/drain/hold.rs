@@ -44,7 +44,7 @@ pub fn store_holds(nodes: &NodeSet, reason: String) -> Result<()> {
 
 fn connect_nodes(nodes: &NodeSet) -> Result<Vec<ConnectedNode>> {
     let Some(selection) = nodes.to_single_node() else {
-        return Ok(nodes.connect()?.0);
+        return Ok(nodes.connect_nodes()?.0);
     };
     let (client, status) = selection.connect()?;
     Ok(vec![ConnectedNode { client, status }])

@@ -6,27 +6,40 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use quic_handoff_admin::{
     DrainOptions, DrainPhase, DrainPlan, DrainProgress, MemberStatus, NodeState, PlannedTarget,
-    TimeoutAction,
+    RouterStatus, TimeoutAction,
 };
 use quic_handoff_types::{Cost, ServerId};
 use serde::Serialize;
 
+use super::routers::drain_routers;
 use super::{Arguments, drain_node, report_plan, report_progress};
-use crate::node_set::call_concurrently;
+use crate::node_set::{Selection, call_concurrently};
 use crate::output::{format_list, print_progress};
+use crate::routers::list_refusals;
 
 /// The sums and maxima of all nodes, and each node's own result.
 #[derive(Serialize)]
-struct JointResult<T> {
+struct JointResult<'a, T> {
     #[serde(flatten)]
     total: T,
     nodes: BTreeMap<ServerId, T>,
+    routers: &'a [RouterStatus],
 }
 
 pub fn run_joint_drain(arguments: &Arguments, mut options: DrainOptions) -> Result<ExitCode> {
-    let (mut nodes, mut remaining_members) = arguments.nodes.connect()?;
+    let Selection {
+        mut nodes,
+        mut routers,
+        mut relay,
+        members: mut remaining_members,
+    } = arguments.nodes.connect(options.limit.is_none())?;
+    let list_routers = || routers.iter().map(|it| (it.address, it.is_health_checked));
+    let router_refusals = list_refusals(list_routers(), &remaining_members);
     let server_ids = Vec::from_iter(nodes.iter().map(|node| node.status.server_id));
-    let subject = format!("nodes {}", format_list(&server_ids));
+    let subject = match server_ids.is_empty() {
+        true => format!("routers {}", format_list(list_routers().map(|it| it.0))),
+        false => format!("nodes {}", format_list(&server_ids)),
+    };
     for node in &nodes {
         let server_id = node.status.server_id;
         ensure!(
@@ -54,10 +67,12 @@ pub fn run_joint_drain(arguments: &Arguments, mut options: DrainOptions) -> Resu
         ))
     });
     let plans = plans.into_iter().collect::<Result<BTreeMap<_, _>>>()?;
-    let plan = JointResult {
+    let mut plan = JointResult {
         total: combine_plans(&plans, &remaining_members, &options),
         nodes: plans,
+        routers: &routers,
     };
+    plan.total.reasons.extend(router_refusals);
     if arguments.dry_run {
         return report_plan(arguments, &subject, &plan.total, &plan);
     } else if !plan.total.reasons.is_empty() {
@@ -68,7 +83,11 @@ pub fn run_joint_drain(arguments: &Arguments, mut options: DrainOptions) -> Resu
             ..DrainProgress::default()
         };
         let nodes = BTreeMap::new();
-        let result = JointResult { total, nodes };
+        let result = JointResult {
+            total,
+            nodes,
+            routers: &routers,
+        };
         return report_progress(arguments, &subject, &result.total, &result);
     }
 
@@ -86,8 +105,15 @@ pub fn run_joint_drain(arguments: &Arguments, mut options: DrainOptions) -> Resu
         }
     }
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
-    let total = combine_progress(&nodes);
-    let result = JointResult { total, nodes };
+    let mut total = combine_progress(&nodes);
+    if total.phase.is_success() || !total.phase.is_finished() {
+        drain_routers(arguments, &mut relay, &mut routers, &mut total)?;
+    }
+    let result = JointResult {
+        total,
+        nodes,
+        routers: &routers,
+    };
     report_progress(arguments, &subject, &result.total, &result)
 }
 
@@ -128,7 +154,10 @@ fn combine_plans(
 
     let serving = members.iter().filter(|it| it.state == NodeState::Serving);
     let (serving_count, minimum) = (serving.clone().count(), total.min_serving_nodes.max(1));
-    if serving_count < minimum && (options.limit.is_none() || serving_count == 0) {
+    if !plans.is_empty()
+        && serving_count < minimum
+        && (options.limit.is_none() || serving_count == 0)
+    {
         total.reasons.push(format!(
             "together the drains would leave {serving_count} serving nodes, but drain.min_serving_nodes is {minimum}"
         ));
@@ -167,7 +196,7 @@ fn combine_progress(nodes: &BTreeMap<ServerId, DrainProgress>) -> DrainProgress 
     let phases = nodes.values().map(|it| it.phase);
     let phase = phases.min_by_key(|it| (it.is_success(), !it.is_finished()));
     let mut total = DrainProgress {
-        phase: phase.unwrap_or_default(),
+        phase: phase.unwrap_or(DrainPhase::SafeToStop),
         moved: sum(|it| it.moved),
         confirmed: sum(|it| it.confirmed),
         unconfirmed: sum(|it| it.unconfirmed),

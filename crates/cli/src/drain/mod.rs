@@ -2,6 +2,7 @@
 
 mod hold;
 mod joint;
+mod routers;
 
 use std::collections::BTreeSet;
 use std::process::ExitCode;
@@ -49,7 +50,7 @@ pub struct Arguments {
     /// Return once the drain has started. `status` shows its progress
     #[arg(long, conflicts_with = "dry_run")]
     detach: bool,
-    /// Keep the nodes drained through restarts and rollouts, until `undrain`
+    /// Keep the members drained through restarts and rollouts, until `undrain`
     #[arg(long, conflicts_with_all = ["dry_run", "limit"])]
     hold: bool,
     /// What `status` shows for the hold, such as a ticket's number
@@ -59,7 +60,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct DeadlineOptions {
-    /// The deadline of a drain [default: 30s]
+    /// The deadline of a drain [default: 30s, and 2m for a router]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
     /// What happens to connections that remain at the deadline [default: keep]
@@ -78,6 +79,11 @@ enum OnTimeout {
 impl DeadlineOptions {
     pub fn to_drain_options(&self) -> DrainOptions {
         self.override_options(DrainOptions::default())
+    }
+
+    /// How long a balancer may take to remove or add a router.
+    pub fn get_router_timeout(&self) -> Duration {
+        (self.timeout).unwrap_or(quic_handoff_config::RouterDrainConfig::default().balancer_timeout)
     }
 
     fn override_options(&self, options: DrainOptions) -> DrainOptions {

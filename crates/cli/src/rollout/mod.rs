@@ -10,6 +10,7 @@ mod machine_failures;
 mod monitor;
 mod patch;
 mod report;
+mod routers;
 mod schedule;
 mod session;
 mod state;
@@ -43,8 +44,17 @@ pub struct Arguments {
     config: PathBuf,
     /// The shell command that patches and restarts one drained node. Its environment has
     /// QUIC_HANDOFF_SERVER_ID, QUIC_HANDOFF_HOST (the node's IP address) and QUIC_HANDOFF_ADDRESS
-    #[arg(long = "exec", value_name = "COMMAND")]
+    #[arg(
+        long = "exec",
+        value_name = "COMMAND",
+        required_unless_present = "router_command",
+        default_value = "",
+        hide_default_value = true
+    )]
     command: String,
+    /// The same for each router, one at a time after the nodes. It has no QUIC_HANDOFF_SERVER_ID
+    #[arg(long = "router-exec", value_name = "COMMAND")]
+    router_command: Option<String>,
     /// The most nodes that are drained or down at one time
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
     max_unavailable: u16,
@@ -93,26 +103,15 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
     // Two rollouts at once would exceed `--max-unavailable`, and one could stop a node that the
     // other has just returned to service.
     let _lock = lock_path(&arguments.config, "rollout")?;
-    // With two lists, a node that joins between them would be neither patched nor absent.
-    let members = site.list_members()?;
-    let state = prepare_state(arguments, &site, &members, &state_path)?;
-    let mut silent_ids = site.find_silent_nodes(&members)?;
-    silent_ids.retain(|server_id| !state.nodes.contains_key(server_id));
-    let absent = find_absent_nodes(arguments, &site, &members, &state, &silent_ids)?;
-    silent_ids.retain(|server_id| !arguments.skip.contains(server_id));
-    state.save(&state_path)?;
-
-    let mut report = match report_dead_patched_nodes(arguments, &site, &state)? {
-        Some(report) => report,
-        None => Executor::new(arguments, &site, &state_path, state, members, roots).patch_nodes(),
+    let routers = routers::RouterRollout::prepare(arguments, &state_path)?;
+    let has_nodes = routers.is_none() || !arguments.command.is_empty();
+    let mut report = match has_nodes {
+        true => patch_nodes(arguments, &site, &state_path, roots)?,
+        false => Report::default(),
     };
-    report.failures.extend(absent.iter().map(|address| {
-        format!("no live node is at {address}; start it, or remove it from the configuration file")
-    }));
-    report.failures.extend(silent_ids.iter().map(|server_id| {
-        format!("node {server_id} is silent; start it, or run `declare-dead` if it is down")
-    }));
-    report.absent.extend(absent);
+    if let Some(routers) = routers.filter(|_| report.failures.is_empty()) {
+        routers.patch_routers(&mut report);
+    }
     report.elapsed_ms = start_time.elapsed().as_secs_f64() * 1e3;
     if arguments.json {
         print_json_outcome(&report)?;
@@ -120,8 +119,10 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
         print_outcome(&report);
     }
     if report.failures.is_empty() {
-        std::fs::remove_file(&state_path)
-            .with_context(|| format!("cannot remove {}", state_path.display()))?;
+        if has_nodes {
+            std::fs::remove_file(&state_path)
+                .with_context(|| format!("cannot remove {}", state_path.display()))?;
+        }
         return Ok(ExitCode::SUCCESS);
     }
     print_progress(format_args!(
@@ -130,6 +131,35 @@ pub fn run_rollout(arguments: &Arguments) -> Result<ExitCode> {
         state_path.display()
     ));
     Ok(ExitCode::FAILURE)
+}
+
+fn patch_nodes(
+    arguments: &Arguments,
+    site: &Site,
+    state_path: &Path,
+    roots: Roots,
+) -> Result<Report> {
+    // With two lists, a node that joins between them would be neither patched nor absent.
+    let members = site.list_members()?;
+    let state = prepare_state(arguments, site, &members, state_path)?;
+    let mut silent_ids = site.find_silent_nodes(&members)?;
+    silent_ids.retain(|server_id| !state.nodes.contains_key(server_id));
+    let absent = find_absent_nodes(arguments, site, &members, &state, &silent_ids)?;
+    silent_ids.retain(|server_id| !arguments.skip.contains(server_id));
+    state.save(state_path)?;
+
+    let mut report = match report_dead_patched_nodes(arguments, site, &state)? {
+        Some(report) => report,
+        None => Executor::new(arguments, site, state_path, state, members, roots).patch_nodes(),
+    };
+    report.failures.extend(absent.iter().map(|address| {
+        format!("no live node is at {address}; start it, or remove it from the configuration file")
+    }));
+    report.failures.extend(silent_ids.iter().map(|server_id| {
+        format!("node {server_id} is silent; start it, or run `declare-dead` if it is down")
+    }));
+    report.absent.extend(absent);
+    Ok(report)
 }
 
 /// Merges the record of an unfinished rollout with the nodes that are live now.

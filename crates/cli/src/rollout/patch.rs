@@ -1,6 +1,5 @@
 //! Patches one node: drains it, runs the operator's command, and waits until it serves again.
 
-use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,6 +10,7 @@ use super::executor::Executor;
 use super::handshakes::{check_profile, record_baseline};
 use super::hold::{HoldWatcher, get_hold_count, is_held, is_withdrawn};
 use super::in_place::is_taking_over;
+use super::routers::create_operator_command;
 use super::schedule::Assignment;
 use super::session::{Probe, Session};
 use super::state::{NodeRecord, Stage};
@@ -243,13 +243,8 @@ impl<'a> NodePatch<'a> {
     }
 
     fn run_operator_command(&self) -> Result<()> {
-        let status = Command::new("sh")
-            .args(["-c", &self.arguments.command])
+        let status = create_operator_command(&self.arguments.command, self.node.address)
             .env("QUIC_HANDOFF_SERVER_ID", self.node.server_id.to_string())
-            .env("QUIC_HANDOFF_HOST", self.node.address.ip().to_string())
-            .env("QUIC_HANDOFF_ADDRESS", self.node.address.to_string())
-            .stdin(Stdio::null())
-            .stdout(std::io::stderr())
             .status()
             .context("cannot start sh")?;
         ensure!(

@@ -10,6 +10,7 @@ use serde::Serialize;
 #[derive(Default, Serialize)]
 pub struct Report {
     pub patched: Vec<ServerId>,
+    pub patched_routers: Vec<SocketAddr>,
     pub remaining: Vec<ServerId>,
     /// The nodes that were left out of service, because an operator has drained or cordoned them.
     pub held: Vec<ServerId>,
@@ -66,6 +67,9 @@ impl fmt::Display for Report {
             self.closed,
             self.max_freeze_ms
         )?;
+        for address in &self.patched_routers {
+            write!(formatter, "\npatched: router {address}")?;
+        }
         for (server_ids, fate) in [
             (&self.held, "stays out of service for an operator"),
             (&self.stopped, "has drained and stopped meanwhile"),

@@ -30,6 +30,7 @@ mod replication;
 mod rollout;
 mod room_joins;
 mod rooms;
+mod router_drains;
 mod scale;
 mod site_network;
 mod soak;

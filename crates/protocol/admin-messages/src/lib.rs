@@ -4,6 +4,7 @@ mod drain;
 mod drain_summary;
 mod handshake;
 mod request;
+mod router;
 mod status;
 
 pub use drain::{
@@ -12,6 +13,7 @@ pub use drain::{
 };
 pub use handshake::HandshakeSettings;
 pub use request::{Request, Response};
+pub use router::{RouterAction, RouterCommand, RouterMessage, RouterStatus, find_unserved_address};
 pub use status::{
     IdRotationStatus, MemberRole, MemberStatus, MissingNode, MissingState, NodeState, NodeStatus,
     ProcessStatus, RegistryStatus,

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DrainOptions, DrainPlan, DrainProgress, HandshakeSettings, IdRotationStatus, MemberStatus,
-    NodeStatus,
+    NodeStatus, RouterCommand, RouterStatus,
 };
 
 /// A request to a node. The method of the admin crate's `Client` with the same name describes it.
@@ -43,6 +43,10 @@ pub enum Request {
     SetHold {
         reason: String,
     },
+    CallRouter {
+        address: std::net::SocketAddr,
+        command: Option<RouterCommand>,
+    },
     ListConnections {
         limit: usize,
     },
@@ -63,6 +67,8 @@ pub enum Request {
 pub enum Response {
     /// The node's status, after the request took effect.
     Status(Box<NodeStatus>),
+    /// A router's status, after the command if that applied.
+    Router(Box<RouterStatus>),
     /// The live members.
     Members(Vec<MemberStatus>),
     /// What a drain would do.

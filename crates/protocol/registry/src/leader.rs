@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use prost::Message as _;
 use quic_handoff_routing::{Endpoint, Incarnation};
+use quic_handoff_types::Instant;
 use quic_handoff_types::mutation::Mutation;
-use quic_handoff_types::{Instant, ServerId};
 
 use crate::lease::{compute_outage_delay, compute_silence_limit};
 use crate::message::{SyncRequest, SyncResponse};
@@ -43,7 +43,7 @@ pub(crate) struct Leader {
     /// The processes whose eviction is proposed. They get no lease.
     evictions: BTreeSet<Incarnation>,
     /// The holds that nodes have asked for since the latest proposal.
-    holds: BTreeMap<ServerId, HoldValue>,
+    holds: BTreeMap<u64, HoldValue>,
     voter_selector: VoterSelector,
 }
 
@@ -90,8 +90,7 @@ impl Leader {
         (self.proven_deaths).extend(request.predecessors.iter().copied().map(Incarnation));
 
         if let Some(hold) = request.hold.as_ref().filter(|_| !is_dead) {
-            let server_id = ServerId(request.held_server_id.try_into().ok()?);
-            self.holds.insert(server_id, hold.clone());
+            self.holds.insert(request.hold_key, hold.clone());
         }
 
         let is_same_registry = request.registry_id == replica.registry_id.0;
@@ -146,8 +145,8 @@ impl Leader {
             self.leases.entry(*incarnation).or_default().request_tick = self.tick;
         }
         let records: Vec<_> = (std::mem::take(&mut self.holds).into_iter())
-            .filter(|(server_id, hold)| state.get_hold(*server_id) != *hold)
-            .map(|(server_id, hold)| hold.to_record(server_id))
+            .filter(|(key, hold)| state.get_hold(*key) != *hold)
+            .map(|(key, hold)| hold.to_record(key))
             .chain(changes.into_values().map(|it| it.to_record()))
             .collect();
         replica.update_endpoints(members);

@@ -263,12 +263,21 @@ impl Registry {
                     .map_or(is_listed, |it| is_listed && it.is_voter()))
     }
 
-    /// The reason of the local node's hold, if its copy has one.
+    /// The reason of the local member's hold, if its copy has one.
     pub fn get_hold(&self) -> Option<String> {
-        self.follower.copy.get_hold(self.role.server_id()?).reason
+        self.follower.copy.get_hold(self.get_hold_key()).reason
     }
 
-    /// Asks the leader to store the local node's hold, or with `None` to end it, until its copy shows that.
+    /// A router has no server ID, so its hold belongs to its site address.
+    fn get_hold_key(&self) -> u64 {
+        let hash_address = || {
+            let bytes = quic_handoff_routing::encode_address(self.local.site_address);
+            quic_handoff_routing::hash_bytes(&bytes) | 1 << 63
+        };
+        (self.role.server_id()).map_or_else(hash_address, |id| id.0.into())
+    }
+
+    /// Asks the leader to store the local member's hold, or with `None` to end it, until its copy shows that.
     pub fn request_hold(&mut self, reason: Option<String>) -> Result<(), String> {
         if let Some(length) =
             (reason.as_ref().map(String::len)).filter(|&it| it > MAX_REASON_LENGTH)

@@ -66,12 +66,12 @@ pub(crate) struct SyncRequest {
     /// Set by the member that passes the request on.
     #[prost(message, optional, tag = "8")]
     pub requester: Option<Contact>,
-    /// The hold that the requester's node must get.
+    /// The hold that the requester must get.
     #[prost(message, optional, tag = "9")]
     pub hold: Option<HoldValue>,
-    /// That node. A process that has drained before any leader heard it is not registered.
-    #[prost(uint32, tag = "10")]
-    pub held_server_id: u32,
+    /// That hold's key. A process that has drained before any leader heard it is not registered.
+    #[prost(uint64, tag = "10")]
+    pub hold_key: u64,
 }
 
 /// One page of changes. The last one grants the lease.

@@ -21,7 +21,7 @@ pub(crate) enum Table {
     Processes = 0,
     /// One [`VoterList`].
     Voters = 1,
-    /// A [`HoldValue`] for each server ID.
+    /// A [`HoldValue`] for each server ID, and for each hash of a router's site address.
     Holds = 2,
 }
 
@@ -177,7 +177,7 @@ struct VoterList {
     addresses: BTreeMap<u64, Vec<u8>>,
 }
 
-/// An operator's order to keep a node out of service, or without a `reason` its end.
+/// An operator's order to keep a member out of service, or without a `reason` its end.
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct HoldValue {
     #[prost(string, optional, tag = "1")]
@@ -185,13 +185,8 @@ pub(crate) struct HoldValue {
 }
 
 impl HoldValue {
-    pub(crate) fn to_record(&self, server_id: ServerId) -> Record {
-        Record::new(
-            Table::Holds,
-            server_id.0.into(),
-            self,
-            self.reason.is_none(),
-        )
+    pub(crate) fn to_record(&self, key: u64) -> Record {
+        Record::new(Table::Holds, key, self, self.reason.is_none())
     }
 }
 
@@ -238,8 +233,8 @@ impl State {
         &self.voters
     }
 
-    pub(crate) fn get_hold(&self, server_id: ServerId) -> HoldValue {
-        let version = (self.versions).get(&(Table::Holds as u32, server_id.0.into()));
+    pub(crate) fn get_hold(&self, key: u64) -> HoldValue {
+        let version = (self.versions).get(&(Table::Holds as u32, key));
         let record = version.and_then(|it| self.records.get(it));
         (record.and_then(|it| HoldValue::decode(&*it.value).ok())).unwrap_or_default()
     }

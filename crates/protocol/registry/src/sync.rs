@@ -72,8 +72,7 @@ impl Registry {
             predecessors: predecessors.collect(),
             requester: None,
             hold: self.requested_hold.clone(),
-            held_server_id: (self.requested_hold.as_ref().and(self.role.server_id()))
-                .map_or(0, |id| id.0.into()),
+            hold_key: (self.requested_hold.as_ref()).map_or(0, |_| self.get_hold_key()),
         };
         self.outbox.push((recipient, Body::SyncRequest(request)));
         self.follower.attempt_count += 1;

@@ -32,5 +32,6 @@ pub use site::{
     SiteSender,
 };
 pub use table::{
-    HandshakeShare, MemberState, MemberTable, NodeEntry, Relay, Role, Route, RouterEntry, mix_bits,
+    HandshakeShare, MemberState, MemberTable, NodeEntry, Relay, Role, Route, RouterEntry,
+    hash_bytes, mix_bits,
 };

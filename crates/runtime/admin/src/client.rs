@@ -188,6 +188,15 @@ impl Client {
         call!(self, Request::SetHold { reason }, Status).map(|status| *status)
     }
 
+    /// Passes `command`, if there is one, to the router with the site address `address`, and returns its status.
+    pub fn call_router(
+        &mut self,
+        address: SocketAddr,
+        command: Option<crate::RouterCommand>,
+    ) -> Result<crate::RouterStatus, Error> {
+        call!(self, Request::CallRouter { address, command }, Router).map(|status| *status)
+    }
+
     /// Replaces a registry that has lost its quorum with one whose first voter is this node.
     pub fn recover_registry(&mut self) -> Result<NodeStatus, Error> {
         call!(self, Request::RecoverRegistry, Status).map(|status| *status)

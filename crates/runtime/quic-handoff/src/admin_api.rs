@@ -176,6 +176,10 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                         | Request::DeclareDead { .. }
                         | Request::RecoverRegistry
                         | Request::SetHold { .. }
+                        | Request::CallRouter {
+                            command: Some(_),
+                            ..
+                        }
                         | Request::ReloadConfig
                 ) {
                     tracing::info!(?request, "received an admin request");

@@ -6,6 +6,7 @@
 
 mod active_workers;
 mod counters;
+mod drain;
 mod forwarder;
 mod pressure;
 mod process;
@@ -14,6 +15,7 @@ mod rerouting;
 mod stop;
 
 pub use counters::{Counter, Counters};
+pub use drain::{BalancerView, RouterDrain};
 pub use forwarder::Forwarder;
 pub use process::{RunningRouter, run_router, take_over_router};
 pub use stop::BalancerTimeoutError;

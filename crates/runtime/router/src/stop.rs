@@ -71,6 +71,13 @@ impl StopTimer {
         }
     }
 
+    /// Whether a client's packet has arrived within the quiet period.
+    pub(crate) fn has_clients(&self, now: Instant) -> bool {
+        let quiet_period =
+            (self.client_arrivals).compute_quiet_period(self.config.balancer_quiet_period);
+        (self.client_arrivals.latest_arrival()).is_some_and(|time| now - time < quiet_period)
+    }
+
     pub(crate) fn is_stopping(&self) -> bool {
         self.request.is_some()
     }
@@ -92,11 +99,7 @@ impl StopTimer {
         is_announced: bool,
     ) -> Option<Result<(), BalancerTimeoutError>> {
         let (start_time, initial_count) = self.request?;
-        let quiet_period =
-            (self.client_arrivals).compute_quiet_period(self.config.balancer_quiet_period);
-        let has_clients =
-            (self.client_arrivals.latest_arrival()).is_some_and(|time| now - time < quiet_period);
-        if has_alternative && has_clients {
+        if has_alternative && self.has_clients(now) {
             let error = BalancerTimeoutError {
                 timeout: self.config.balancer_timeout,
                 packet_count: self.traffic.client_packet_count - initial_count,

@@ -39,6 +39,7 @@ mod sources;
 mod stability;
 mod target_health;
 mod targets;
+mod zones;
 
 use std::time::Duration;
 

@@ -127,6 +127,11 @@ impl Controller {
         self.site.membership.registry_mut()
     }
 
+    /// The membership, for [`Membership::send_admin_message`] and its responses.
+    pub fn membership_mut(&mut self) -> &mut Membership {
+        &mut self.site.membership
+    }
+
     /// See [`Membership::recover_registry`].
     pub fn recover_registry(&mut self, now: Instant) -> Result<(), String> {
         self.site.membership.recover_registry(now)

@@ -14,6 +14,10 @@ impl Membership {
             self.push_death_record(&relayed.decode_recipient()?, &relayed.payload);
             return Some(());
         }
+        if let Some(bytes) = &message.admin_message {
+            self.receive_admin_message(message.decode_sender()?, bytes);
+            return Some(());
+        }
         if let Some(bytes) = &message.registry_message {
             return match self.join_status {
                 JoinStatus::Joined => {

@@ -74,6 +74,9 @@ pub(super) struct Message {
     /// If set, the message is only this one of the registry.
     #[prost(bytes = "vec", optional, tag = "18")]
     pub registry_message: Option<Vec<u8>>,
+    /// If set, the message is only this request to a router, or its response.
+    #[prost(bytes = "vec", optional, tag = "30")]
+    pub admin_message: Option<Vec<u8>>,
 }
 
 #[derive(Clone, prost::Message)]

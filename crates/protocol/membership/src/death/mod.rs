@@ -5,6 +5,7 @@
 //! delayed message proves nothing false. One node then coordinates a [`SurvivorQuery`], and sends every
 //! member the result. Its cost is a few messages for each member, whatever the number of connections.
 
+mod admin_messages;
 mod agreement;
 mod coordinator;
 mod declaration;
@@ -67,6 +68,7 @@ pub(super) struct Deaths {
     /// The local state version at which the drained processes were last passed on.
     passed_version: u32,
     outbox: Outbox,
+    admin_inbox: Vec<(Endpoint, Vec<u8>)>,
     has_work: bool,
     has_report_request_change: bool,
     last_tick: u64,

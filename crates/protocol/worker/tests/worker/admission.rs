@@ -26,6 +26,14 @@ fn count_outcomes(fixture: &Fixture) -> (usize, usize) {
 
 /// Nodes 1 and 2, whose weights for handshakes are 1 and `peer_weight`.
 fn create_pair(peer_weight: u64, edit_limits: fn(&mut WorkerLimits)) -> [Fixture; 2] {
+    create_pair_in_zones(peer_weight, false, edit_limits)
+}
+
+fn create_pair_in_zones(
+    peer_weight: u64,
+    is_peer_remote: bool,
+    edit_limits: fn(&mut WorkerLimits),
+) -> [Fixture; 2] {
     let nodes = [1, 2].map(|id| NodeEntry {
         server_id: ServerId(id),
         endpoint: Endpoint {
@@ -40,7 +48,7 @@ fn create_pair(peer_weight: u64, edit_limits: fn(&mut WorkerLimits)) -> [Fixture
     let table = MemberTable::new(nodes.into(), Vec::new()).with_handshake_shares(|id| {
         quic_handoff_routing::HandshakeShare {
             weight: if id.0 == 2 { peer_weight } else { 1 },
-            is_remote: false,
+            is_remote: is_peer_remote && id.0 == 2,
             has_room: true,
         }
     });
@@ -179,6 +187,20 @@ fn only_the_excess_of_a_backlog_goes_to_an_equally_loaded_node() {
         assert_eq!(count_outcomes(&source).1, 0);
         let count = count_forwarded_handshakes(source, peer);
         assert!(expected_counts.contains(&count), "{client_count}: {count}");
+    }
+}
+
+#[test]
+fn full_node_passes_new_clients_to_another_zone_instead_of_refusing_them() {
+    for (is_peer_remote, expected_counts) in [(true, (0, 3)), (false, (3, 0))] {
+        let [mut full, peer] = create_pair_in_zones(1, is_peer_remote, |it| it.max_connections = 2);
+        for address in [ADDRESS, OTHER_ADDRESS] {
+            assert_eq!(full.connect(address, 1), 1);
+        }
+        assert_eq!(full.connect("192.0.2.3", 3), 0);
+        let refused_count = count_outcomes(&full).1;
+        let forwarded_count = count_forwarded_handshakes(full, peer);
+        assert_eq!((refused_count, forwarded_count), expected_counts);
     }
 }
 

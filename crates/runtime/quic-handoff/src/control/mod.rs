@@ -4,6 +4,7 @@
 mod fence;
 mod requests;
 mod reservation;
+mod router_calls;
 
 use std::io;
 use std::ops::ControlFlow;
@@ -92,6 +93,7 @@ pub(crate) struct ControlThread {
     socket_counters: Vec<SocketCounters>,
     forwarders: quic_handoff_fast_path::RecentForwarders,
     application_metrics: Vec<crate::Metrics>,
+    router_calls: router_calls::RouterCalls,
     rejected_heartbeat_count: u64,
     start_time: Instant,
     is_shutting_down: bool,
@@ -148,6 +150,7 @@ impl ControlThread {
             events,
             pending_requests: Vec::new(),
             accepted_links: Vec::new(),
+            router_calls: Default::default(),
             rejected_heartbeat_count: 0,
             start_time: read_clock(),
             is_shutting_down: false,
@@ -191,6 +194,7 @@ impl ControlThread {
             self.save_state(false);
             self.publish_state();
             self.answer_requests(now);
+            (self.router_calls).poll(now, self.controller.membership_mut());
             self.send_output(now);
             (self.interim_prover).poll(now, self.controller.membership(), &self.shared);
             if let JoinStatus::Duplicate { site_address } =

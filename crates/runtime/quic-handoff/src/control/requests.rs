@@ -112,6 +112,9 @@ impl ControlThread {
                 };
                 return drop(reply.send(response));
             }
+            Request::CallRouter { address, command } => {
+                return self.router_calls.start_call(now, address, command, reply);
+            }
             Request::ListMembers => {
                 return drop(reply.send(Response::Members(self.list_members())));
             }

@@ -23,6 +23,7 @@ use signal_hook::consts::SIGHUP;
 use super::shared::Shared;
 use crate::Counter;
 use crate::active_workers::ActiveWorkers;
+use crate::drain::{BalancerView, RouterDrain, has_node};
 use crate::stop::{BalancerTimeoutError, StopTimer, Traffic};
 
 const BATCH_SIZE: usize = 32;
@@ -42,7 +43,9 @@ pub(super) struct ControlThread<'a> {
     batch: ReceiveBatch,
     is_reload_requested: Arc<AtomicBool>,
     stop_timer: StopTimer,
-    /// The latest result of `find_alternative`, which makes system calls for each router.
+    drain: RouterDrain,
+    /// The latest results of `find_router_on_same_sockets`, which makes system calls, and of `find_alternative`.
+    shares_sockets: bool,
     has_alternative: bool,
     next_alternative_check: Instant,
     active_workers: ActiveWorkers,
@@ -97,6 +100,8 @@ impl<'a> ControlThread<'a> {
             batch: ReceiveBatch::new(BATCH_SIZE, ReceiveBatch::MAX_SLOT_SIZE),
             is_reload_requested,
             stop_timer: StopTimer::new(config.drain),
+            drain: RouterDrain::new(config.labels.clone(), config.drain.balancer_quiet_period),
+            shares_sockets: false,
             has_alternative: false,
             next_alternative_check: Instant::default(),
         })
@@ -160,7 +165,8 @@ impl<'a> ControlThread<'a> {
                 wakers.iter().for_each(Waker::wake);
             }
             // The machine stays ready while another process takes this one's place.
-            let is_ready = self.has_node()
+            let is_ready = has_node(&self.membership)
+                && !self.drain.is_withdrawn()
                 && !self.membership.is_isolated()
                 && (!self.stop_timer.is_stopping() || self.shared.is_replaced());
             self.shared.is_ready.store(is_ready, Ordering::Relaxed);
@@ -246,9 +252,21 @@ impl<'a> ControlThread<'a> {
         self.stop_timer.record_traffic(now, traffic);
         let lifecycle = &self.shared.lifecycle;
         lifecycle.check_successor();
-        if !lifecycle.is_stop_requested.load(Ordering::Relaxed) && !self.shared.is_replaced() {
+        let is_stopping =
+            lifecycle.is_stop_requested.load(Ordering::Relaxed) || self.shared.is_replaced();
+        let is_leaving = is_stopping || self.membership.local().state != MemberState::Serving;
+        if is_leaving && now >= self.next_alternative_check {
+            self.next_alternative_check = now + timing::HEARTBEAT_INTERVAL;
+            self.shares_sockets = self.find_router_on_same_sockets();
+            self.has_alternative = self.find_alternative();
+        }
+        let balancer = BalancerView {
+            is_health_checked: self.shared.is_health_checked(now),
+            has_clients: self.stop_timer.has_clients(now) && !(is_leaving && self.shares_sockets),
+        };
+        (self.drain).poll(now, &mut self.membership, balancer, is_stopping);
+        if !is_stopping {
             self.stop_timer.cancel_stop();
-            self.membership.set_state(MemberState::Serving);
             return None;
         }
         if !self.stop_timer.is_stopping() {
@@ -263,40 +281,36 @@ impl<'a> ControlThread<'a> {
                 notify_supervisor("STOPPING=1");
                 notify_supervisor(&format!("EXTEND_TIMEOUT_USEC={micros}"));
             }
-            self.membership.set_state(MemberState::Draining);
             self.stop_timer.start_stop(now);
         }
         let is_announced = self.membership.is_state_applied_by_nodes()
             && !self.membership.is_handing_over_vote(now);
-        if now >= self.next_alternative_check {
-            self.next_alternative_check = now + timing::HEARTBEAT_INTERVAL;
-            self.has_alternative = self.find_alternative();
-        }
         (self.stop_timer).poll_exit(now, self.has_alternative, is_announced)
     }
 
-    /// Whether the clients of this router need a balancer to move them to another one. The kernel
-    /// moves them at once to a router that shares this one's sockets.
+    /// Whether the clients of this router need a balancer to move them to another one.
     fn find_alternative(&self) -> bool {
-        let mut routers = (self.membership.members())
-            .filter(|it| it.role == Role::Router && it.state == MemberState::Serving)
-            .peekable();
-        let shares_sockets = |router: &MemberInfo| {
-            let mut addresses = self.config.service.addresses.iter();
-            addresses.all(|it| router.service_addresses.contains(it))
-                && is_local_address(router.endpoint.site_address).unwrap_or(false)
-        };
         // One that falls silent during the wait may only be paused.
         let has_lost_router =
             self.has_alternative && self.membership.list_unused_routers().next().is_some();
         self.shared.is_receiving()
-            && self.has_node()
-            && (routers.peek().is_some() || has_lost_router)
-            && !routers.any(shares_sockets)
+            && has_node(&self.membership)
+            && (self.iter_serving_routers().next().is_some() || has_lost_router)
+            && !self.shares_sockets
     }
 
-    fn has_node(&self) -> bool {
-        (self.membership.table().nodes().iter()).any(|node| node.state != MemberState::Drained)
+    /// The kernel moves this router's clients to such a router at once when it exits.
+    fn find_router_on_same_sockets(&self) -> bool {
+        self.iter_serving_routers().any(|router| {
+            let mut addresses = self.config.service.addresses.iter();
+            addresses.all(|it| router.service_addresses.contains(it))
+                && is_local_address(router.endpoint.site_address).unwrap_or(false)
+        })
+    }
+
+    fn iter_serving_routers(&self) -> impl Iterator<Item = &MemberInfo> {
+        (self.membership.members())
+            .filter(|it| it.role == Role::Router && it.state == MemberState::Serving)
     }
 }
 

@@ -19,6 +19,7 @@ use super::reply_queue::{SharedBatches, create_shared_batches};
 use super::service_port::bind_service_socket;
 use super::takeover::Lifecycle;
 use crate::active_workers::Work;
+use crate::drain::HealthChecks;
 use crate::{Counter, Counters};
 
 /// A worker that has not reported for this long fails the liveness check.
@@ -62,6 +63,7 @@ pub(super) struct Shared {
     pub heartbeat_count: AtomicU64,
     pub has_backlog: AtomicBool,
     pub is_ready: AtomicBool,
+    health_checks: Mutex<HealthChecks>,
     pub should_stop: AtomicBool,
     pub lifecycle: Arc<Lifecycle>,
 }
@@ -100,6 +102,7 @@ impl Shared {
             heartbeat_count: AtomicU64::new(0),
             has_backlog: AtomicBool::new(false),
             is_ready: AtomicBool::new(false),
+            health_checks: Mutex::default(),
             should_stop: AtomicBool::new(false),
             lifecycle,
         })
@@ -134,6 +137,10 @@ impl Shared {
 
     pub(super) fn is_replaced(&self) -> bool {
         self.lifecycle.is_replaced.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn is_health_checked(&self, now: Instant) -> bool {
+        lock(&self.health_checks).are_regular(now)
     }
 
     pub(super) fn get_keyrings(&self) -> RoutingKeyrings {
@@ -182,6 +189,7 @@ impl Monitored for Monitor {
     }
 
     fn is_ready(&self) -> bool {
+        lock(&self.0.health_checks).record_check(read_clock());
         self.0.is_ready.load(Ordering::Relaxed)
     }
 
