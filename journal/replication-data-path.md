@@ -14,8 +14,8 @@ How a worker finds its changes, what waits for the standby, and what that costs.
 - **Datagrams write nothing.** A record reserves 1,024 server packet numbers and 96 of the client's. A successor sends above the first range, and counts it against the AEAD limit.
   The second is small because a successor must be able to expand the client's truncated numbers.
 - **Every callback passes `ConnectionHandle::run_callback`,** and every packet `Log::check_connection`. The design's `ConnectionTable::modify` would have marked each read too.
-- **A successor is unprotected for 500 ms,** in which its client repeats the input that may have crashed the owner. After two takeovers, that lasts until a minute after the first.
-  With the design's one takeover a minute, two failures of different machines would have lost every connection. The count does not move with a handoff.
+- **A successor is unprotected** until its client has repeated the input that may have crashed the owner ([KB582](bugs/kb582-unprotected-after-two-takeovers.md)).
+  With the design's one takeover a minute, two failures of different machines would have lost every connection. The probation does not move with a handoff.
 - **The gateway uses the same log.** Its link's frames wait for the commit. The connector as the standby would save a copy of each byte, and was not built.
 
 ## What the tests found
@@ -53,6 +53,4 @@ Prefetching a connection's `Protection` and the standby's buffers gained less th
 - `simulate --replication` fails about 1% of its seeds with `rooms` or `matches`. Four of five that were read are in `direct` mode, where the clients time out before
   a proof of death. In the other, a paused owner was replaced by a standby that had just restarted and had only some of its connections, and clients were lost.
 - HTTP/3 and WebTransport sessions write their whole state after each callback.
-- A successor does not know which packets with only datagrams its owner has read. If one reaches both, the application gets its datagrams twice.
-  Seeds 466 and 554 of 600 of `simulate --replication --application matches` showed that, both after a pause of the owner. The likely source is a forwarded packet that was repeated.
-  Ignoring the reserved numbers instead would lose up to 96 packets' datagrams in every takeover.
+- A successor ignores a round trip of DATAGRAM frames ([KB581](bugs/kb581-datagram-twice-in-a-takeover.md)).

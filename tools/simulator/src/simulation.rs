@@ -18,7 +18,7 @@ use crate::replication::check_survival;
 use crate::router::{Origin, RouterProcess};
 use crate::simulation_state::SimulationState;
 use crate::traffic::TrafficMeter;
-use crate::{Ingress, Member, Outcome, Scenario, Trigger};
+use crate::{Action, Ingress, Member, Outcome, Scenario, Trigger};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// No phase of a correct run comes near this duration.
@@ -301,6 +301,12 @@ impl Simulation<'_> {
                 }
                 if self.simulation.scenario.has_rooms() {
                     self.check_groups();
+                }
+                if self.simulation.scenario.fatal_stream_offset.is_some()
+                    && (self.nodes.get(&server_id))
+                        .is_some_and(|node| node.workers[usize::from(index)].is_killed())
+                {
+                    self.perform_action(Action::kill(server_id));
                 }
             }
         }

@@ -39,7 +39,10 @@ const ITEM_BUFFER_SIZE: usize = 256 << 10;
 enum Copy {
     /// It has not answered yet.
     Invited,
+    /// It has every unit that the log has enrolled, because the log began with it.
     Partial,
+    /// It lacks units that earlier entries have enrolled, so it must not be eligible.
+    Incomplete,
     /// All of them, once it has the item with this index.
     Whole(u64),
 }
@@ -95,7 +98,10 @@ impl Owner {
         };
         self.machine.handle_ack(replica.id, index);
         if replica.copy == Copy::Invited {
-            replica.copy = Copy::Partial;
+            replica.copy = match self.is_log_open {
+                true => Copy::Incomplete,
+                false => Copy::Partial,
+            };
             self.is_log_open = true;
             context.host.start_enrollment();
         }
@@ -178,7 +184,9 @@ impl Owner {
             self.send_item(context, index);
         }
         if self.is_log_open && context.host.is_enrollment_complete() {
-            for replica in (self.replicas.iter_mut()).filter(|it| it.copy == Copy::Partial) {
+            let is_filling =
+                |it: &&mut Replica| matches!(it.copy, Copy::Partial | Copy::Incomplete);
+            for replica in self.replicas.iter_mut().filter(is_filling) {
                 replica.copy = Copy::Whole(self.machine.last_index());
             }
         }
@@ -371,14 +379,17 @@ impl Owner {
         if !self.machine.remove_replica(self.replicas[position].id) {
             return;
         }
-        let standby = self.replicas.remove(position).standby.id;
+        let replica = self.replicas.remove(position);
+        let standby = replica.standby.id;
         if has_failed {
             tracing::info!(%standby, "a standby has failed or left");
             // A standby that fails again soon after each copy waits twice as long each time.
             (self.failures)
                 .retain(|_, (until, delay)| context.now < *until + HALF_LIFE.max(4 * *delay));
-            let delay = (self.failures.get(&standby))
-                .map_or(timing::MAX_STALL, |it| (2 * it.1).min(ISOLATION_TIMEOUT));
+            let factor = if replica.copy == Copy::Invited { 1 } else { 2 };
+            let delay = (self.failures.get(&standby)).map_or(timing::MAX_STALL, |it| {
+                (factor * it.1).min(ISOLATION_TIMEOUT)
+            });
             self.failures.insert(standby, (context.now + delay, delay));
             self.preferred.take_if(|it| it.id == standby);
         }
@@ -481,7 +492,7 @@ impl Owner {
         let current = self.machine.configuration();
         let mut candidates = self.replicas.iter().filter(|it| {
             let lag = it.sender.measure_lag(context.running_time);
-            it.copy != Copy::Invited
+            matches!(it.copy, Copy::Partial | Copy::Whole(_))
                 && !current.eligible.contains(&it.id)
                 && lag < compute_standby_timeout(context, it) / 2
         });

@@ -15,7 +15,7 @@ use quic_handoff_checker::{Drain, FaultKind};
 use quic_handoff_controller::{
     self, Capabilities, Controller, ControllerConfig, DrainPolicy, Environment, Link,
 };
-use quic_handoff_history::ApplicationHistory;
+use quic_handoff_history::{ApplicationHistory, ApplicationRecord};
 use quic_handoff_probe::Probe;
 use quic_handoff_rooms::Rooms;
 use quic_handoff_routing::Incarnation;
@@ -465,7 +465,13 @@ fn start_worker(
         is_killed.clone(),
     );
     let checks_histories = simulation.scenario.checks_histories;
+    let fatal_offset = simulation.scenario.fatal_stream_offset;
     let history = ApplicationHistory::from_sink(move |record| {
+        if let ApplicationRecord::Received { offset, length, .. } = record
+            && fatal_offset.is_some_and(|it| (offset..offset + length).contains(&it))
+        {
+            is_muted.store(true, Ordering::Relaxed);
+        }
         if checks_histories && !is_muted.load(Ordering::Relaxed) {
             sender
                 .send(record)

@@ -117,7 +117,12 @@ fn run_lossless(scenario: &Scenario) -> Outcome {
 }
 
 fn describe_run(scenario: &Scenario, outcome: &Outcome) -> String {
-    let log: Vec<_> = outcome.log.lines().take(200).collect();
+    let log: Vec<_> = outcome
+        .log
+        .lines()
+        .filter(|it| !it.contains("reaches"))
+        .take(200)
+        .collect();
     format!(
         "seed {}, {:?}\n{}\n{outcome}{} lost, {} unfired, {:?}",
         scenario.seed,

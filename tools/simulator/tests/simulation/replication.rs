@@ -4,7 +4,7 @@ use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Outcome, Scenario, Trigger,
-    generate_scenario,
+    generate_scenario, run_scenario,
 };
 use quic_handoff_types::Purpose;
 
@@ -311,8 +311,7 @@ fn moved_handshake_outlives_a_short_isolation_of_its_target() {
 }
 
 #[test]
-#[should_panic(expected = "repeated or unsolicited")]
-fn known_issue_datagram_is_delivered_twice_across_a_takeover() {
+fn datagram_is_delivered_once_at_most_across_a_takeover() {
     let text =
         "class = [{ name = 'voice', rtt_ms = 20, datagrams = { rate_hz = 100, bytes = 80 } }]";
     let mut scenario = create_site(3);
@@ -324,4 +323,49 @@ fn known_issue_datagram_is_delivered_twice_across_a_takeover() {
     };
     scenario.add_action(at_time(1_000), Action::kill(1));
     run_passing(&scenario);
+}
+
+#[test]
+fn connections_survive_six_takeovers_within_eight_seconds() {
+    for has_rooms in [false, true] {
+        let mut scenario = create_site(2);
+        if has_rooms {
+            scenario.enable_rooms();
+        }
+        scenario.routing_lag = millis(0);
+        // Each fault hits the node that has taken over, which the other replaces again.
+        for round in 0..6 {
+            let node = round % 2 + 1;
+            let fault = match round % 3 {
+                0 => pause(Member::Node(node), 700),
+                1 => isolate(node, Direction::Both, 700),
+                _ => restart(Member::Node(node), 20),
+            };
+            scenario.add_action(at_time(100 + 1_500 * u64::from(round)), fault);
+        }
+        let takeover_count = run_lossless(&scenario).totals.takeover_count;
+        assert!(
+            takeover_count >= 6 * CLIENT_COUNT as u64,
+            "{takeover_count}"
+        );
+    }
+}
+
+#[test]
+fn input_that_crashes_its_owner_crashes_only_one_successor() {
+    for round_trip_ms in [10, 100, 400, 900] {
+        let text = format!(
+            "class = [{{ name = 'fatal', rtt_ms = {round_trip_ms}, echo = {{ rate_hz = 5, request_bytes = 100, response_bytes = 100 }} }}]"
+        );
+        let mut scenario = create_site(8);
+        (scenario.workload, scenario.client_count) = (Workload::parse(&text).unwrap(), 1);
+        (scenario.fatal_stream_offset, scenario.min_duration) = (Some(2_000), millis(30_000));
+        let outcome = run_scenario(&scenario);
+        let crash_count = outcome.log.matches("Kill").count();
+        assert!(
+            crash_count == 2 && outcome.count_lost_connections() == 1,
+            "{crash_count} crashes at {round_trip_ms} ms in {}",
+            describe_run(&scenario, &outcome)
+        );
+    }
 }

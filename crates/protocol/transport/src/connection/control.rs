@@ -6,6 +6,7 @@ use super::final_flight::FinalFlight;
 use super::local_ids::LocalIds;
 use super::remote_ids::RemoteIds;
 use super::session::TlsParameters;
+use super::takeover::Takeover;
 use crate::buffer::{BufferPool, SendBuffer};
 use crate::codec::Writer;
 use crate::frame::write_crypto_header;
@@ -32,6 +33,7 @@ pub(super) struct Control {
     pub(super) local_ids: LocalIds,
     pub(super) remote_ids: RemoteIds,
     pub(super) final_flight: Option<Box<FinalFlight>>,
+    pub(super) takeover: Option<Box<Takeover>>,
 }
 
 impl Control {
@@ -47,6 +49,7 @@ impl Control {
             local_ids: LocalIds::new(local_id, reset_token),
             remote_ids: RemoteIds::new(remote_id),
             final_flight: None,
+            takeover: None,
         }
     }
 

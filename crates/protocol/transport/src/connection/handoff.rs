@@ -17,6 +17,7 @@ use super::paths::Paths;
 use super::qlog::Qlog;
 use super::remote_ids::RemoteIds;
 use super::session::TlsParameters;
+use super::takeover::Takeover;
 use super::{Connection, Phase};
 use crate::buffer::BufferPool;
 use crate::context::Context;
@@ -107,6 +108,7 @@ impl Connection {
             are_reset_tokens_changed: _,
             has_control_change: _,
             has_authentication_failure: _,
+            has_takeover: _,
             handshake,
             closing,
             qlog,
@@ -125,6 +127,7 @@ impl Connection {
             local_ids,
             remote_ids,
             final_flight,
+            takeover,
         } = &**control;
         prefetch_value(self);
         self.prefetch_saved_allocations();
@@ -142,6 +145,7 @@ impl Connection {
             final_flight: final_flight.as_ref().map(|flight| flight.to_snapshot()),
             qlog: qlog.as_ref().map(|qlog| qlog.to_snapshot(base)),
             handshake: (handshake.as_ref()).map(|open| open.to_snapshot(base)),
+            datagram_floor: takeover.as_ref().map_or(0, |it| it.datagram_floor),
             close: closing.as_deref().and_then(Closing::to_snapshot),
         }
     }
@@ -303,6 +307,7 @@ impl Prepared {
         context: &mut Context,
     ) -> Result<Self, InvalidField> {
         let snapshot::Transport {
+            datagram_floor,
             recovery,
             ack_frequency,
             streams,
@@ -355,6 +360,7 @@ impl Prepared {
             are_reset_tokens_changed: true,
             has_control_change: false,
             has_authentication_failure: false,
+            has_takeover: *datagram_floor > 0,
             handshake,
             closing: (close.as_ref()).map(|saved| Box::new(Closing::from_snapshot(saved))),
             qlog: qlog
@@ -382,6 +388,7 @@ impl Prepared {
             )?
             .with_frame_limits(frame_limits),
             control: Box::new(Control {
+                takeover: Takeover::restore(*datagram_floor),
                 key,
                 session,
                 local_ids: LocalIds::from_snapshot(require_present(local_ids, "local_ids")?)?,

@@ -25,6 +25,7 @@ mod reset_tokens;
 mod retention;
 mod send_limits;
 mod session;
+mod takeover;
 mod transmit;
 mod transmit_handshake;
 
@@ -75,6 +76,8 @@ pub struct Connection {
     /// and whether a packet has failed authentication.
     has_control_change: bool,
     has_authentication_failure: bool,
+    /// Whether `control` has a takeover, so that other connections' packets need not read it.
+    has_takeover: bool,
     /// Present until the handshake is confirmed.
     handshake: Option<Box<Handshake>>,
     /// Present in every phase after [`Phase::Established`].
@@ -125,6 +128,7 @@ impl Connection {
             are_reset_tokens_changed: false,
             has_control_change: false,
             has_authentication_failure: false,
+            has_takeover: false,
             closing: None,
             qlog: None,
             idle: IdleTimer::new(context.config.idle_timeout),

@@ -338,6 +338,12 @@ impl Connection {
             let (frame_type, frame) = Frame::parse(&mut reader)?;
             is_ack_eliciting |= frame.is_ack_eliciting();
             is_probing &= frame.is_probing();
+            if self.has_takeover
+                && matches!(frame, Frame::Datagram { .. })
+                && self.may_repeat_datagrams(number)
+            {
+                continue;
+            }
             let frame_size = unread_length - reader.remaining().len();
             self.handle_frame(context, arrival, space, &frame, frame_size)
                 .map_err(|error| TransportError {
@@ -346,6 +352,9 @@ impl Connection {
                 })?;
             if self.is_closed() {
                 return Ok(());
+            }
+            if self.has_takeover && matches!(frame, Frame::Ack(_)) {
+                self.lower_datagram_floor(now, number, previous_largest_acked);
             }
         }
 

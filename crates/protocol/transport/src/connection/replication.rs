@@ -125,6 +125,7 @@ impl<'a> ReplayedTransport<'a> {
         keys.sealed_count = self.sealed_count[0].checked_add(RESERVED_SENT_COUNT)?;
         keys.failure_count = keys.failure_count.checked_add(RESERVED_FAILURE_COUNT)?;
         base.datagrams = Some(snapshot::Datagrams::default());
+        base.datagram_floor = recovery::compute_reserved_received_end(self.recovery)?;
         let idle_timer = base.idle_timer.as_mut()?;
         idle_timer.expiry_micros = idle_timer
             .expiry_micros

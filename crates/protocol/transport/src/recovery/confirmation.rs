@@ -140,8 +140,14 @@ impl Recovery {
     fn is_restart_confirmed(&self) -> bool {
         match self.restart.requires_full_size {
             true => self.restart.is_full_size_acked,
-            false => self.application.sent.largest_acked >= Some(self.restart.first_number),
+            false => self.has_ack_since_restart(),
         }
+    }
+
+    /// Whether the client has acknowledged a packet that was sent after the restart.
+    #[inline]
+    pub fn has_ack_since_restart(&self) -> bool {
+        self.application.sent.largest_acked >= Some(self.restart.first_number)
     }
 
     pub fn awaits_full_size_confirmation(&self) -> bool {

@@ -64,6 +64,12 @@ impl Recovery {
     }
 }
 
+/// The first packet number of the client that the delta with `fields` has not reserved.
+pub(crate) fn compute_reserved_received_end(fields: RecoveryFields) -> Option<u64> {
+    let [_, _, _, end, ..] = fields;
+    end.checked_add(RESERVED_RECEIVED_COUNT)
+}
+
 /// Makes `saved`, the recovery state of a base, that of a successor, `elapsed` after the delta with
 /// `fields`. It has no packet in flight, and so sees no loss of its predecessor's packets.
 pub(crate) fn complete_snapshot(

@@ -30,7 +30,9 @@ use self::confirmation::Restart;
 use self::congestion::{Bbr, Cubic};
 pub use self::congestion::{CongestionController, INITIAL_WINDOW};
 pub use self::delta::PacketNumbers;
-pub(crate) use self::delta::{RESERVED_SENT_COUNT, RecoveryFields, complete_snapshot};
+pub(crate) use self::delta::{
+    RESERVED_SENT_COUNT, RecoveryFields, complete_snapshot, compute_reserved_received_end,
+};
 use self::ecn::EcnValidator;
 use self::loss_detection::LONG_PTO_MICROS;
 use self::loss_history::LossHistory;

@@ -12,6 +12,12 @@ impl Streams {
         halves.map(|half| half.count_unread_input()).sum()
     }
 
+    /// Whether any stream lacks a byte below its largest received offset.
+    pub fn has_receive_gap(&self) -> bool {
+        let mut halves = self.table.iter().filter_map(|it| it.receive.as_ref());
+        halves.any(|half| !half.is_discarding() && half.has_gap())
+    }
+
     /// Raises the readable event again for each stream that has unread input.
     pub fn repeat_readable_events(&mut self) {
         for slot in 0..self.count_streams() {

@@ -423,7 +423,7 @@ impl<A: Application> Core<A> {
             log: &mut self.log,
             is_stateless: false,
         });
-        (self.log).add_local_unit(now, metadata.key, &mut metadata.protection);
+        (self.log).add_local_unit(metadata.key, &mut metadata.protection);
         self.table
             .replace_session(slot, ApplicationSession::Established(state));
         self.counters.accepted_connections += 1;
@@ -455,6 +455,16 @@ impl<A: Application> Core<A> {
         {
             protection.is_membership_changed = true;
             self.log.record_state_change(key, protection);
+        }
+    }
+
+    /// Queues the connection `key`, which has left a group that may not be enrolled yet.
+    pub(crate) fn enroll_former_member(&mut self, key: ConnectionKey) {
+        if self.log.is_open()
+            && let Some(entry) = self.table.get_by_key(key)
+            && (entry.metadata.protection.is_none() || !self.log.enrollment.is_complete())
+        {
+            self.log.enrollment.push_unit(key);
         }
     }
 

@@ -263,7 +263,7 @@ impl<A: Application> Groups<A> {
                 let mut entry = GroupEntry::new(id, name, 0, now, Duration::ZERO);
                 tracing::debug!(group = ?entry.name, key = %entry.metadata.key, "group created");
                 entry.group = Some(group);
-                (core.log).add_unit(now, entry.metadata.key, &mut entry.metadata.protection);
+                (core.log).add_unit(entry.metadata.key, &mut entry.metadata.protection);
                 self.insert(entry);
                 self.wake_joins(id.name);
                 for key in keys.into_iter().take(MAX_FOUNDER_COUNT) {

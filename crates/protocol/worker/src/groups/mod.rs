@@ -359,6 +359,7 @@ impl<A: Application> Groups<A> {
                 members.remove_member(member);
             });
             self.keys_by_member.remove(&member);
+            core.enroll_former_member(member);
             core.send_notice(now, member, Notice::Left);
             core.set_preparing_freeze(now, member, false);
         }

@@ -189,7 +189,7 @@ impl<A: Application> Groups<A> {
             .get_mut(&key)
             .expect("a suspended group has an entry");
         entry.group = Some(group);
-        core.log.add_unit(now, key, &mut entry.metadata.protection);
+        core.log.add_unit(key, &mut entry.metadata.protection);
         entry.metadata.cooldown_end = now + compute_cooldown(frozen_for);
         let (id, epoch) = (entry.id, entry.metadata.epoch);
         self.directory.hold_group(id, HolderState::Running(epoch));

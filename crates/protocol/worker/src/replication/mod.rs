@@ -6,6 +6,7 @@
 
 mod enrollment;
 mod gate;
+mod probation;
 mod protection;
 
 use quic_handoff_application::CommitProgress;
@@ -15,8 +16,8 @@ use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::enrollment::Enrollment;
-pub(crate) use self::enrollment::TakeoverAges;
 pub(crate) use self::gate::{Effect, HeldDatagram, OutputGate};
+pub(crate) use self::probation::TakeoverHistory;
 pub(crate) use self::protection::Protection;
 
 /// The number of a log entry. It starts at 1, and goes on rising in a later log.
@@ -123,6 +124,7 @@ impl Log {
         if is_new {
             self.protected_count += 1;
             protection.first_entry = self.get_next_entry();
+            self.enrollment.probations.end_probation(key);
         }
         protection.request_start();
         protection.required_entry = self.list_unit(key, protection);
@@ -132,11 +134,10 @@ impl Log {
     #[inline]
     pub(crate) fn add_unit(
         &mut self,
-        now: Instant,
         key: ConnectionKey,
         protection: &mut Option<Box<Protection>>,
     ) {
-        if self.is_open && (self.thaw_unit(key) || !self.enrollment.defer_unit(now, key)) {
+        if self.is_open && (self.thaw_unit(key) || !self.enrollment.defer_unit(key)) {
             self.protect(key, protection);
             protection.iter_mut().for_each(|it| it.first_entry = 0);
         }
@@ -147,7 +148,6 @@ impl Log {
     #[inline]
     pub(crate) fn add_local_unit(
         &mut self,
-        now: Instant,
         key: ConnectionKey,
         protection: &mut Option<Box<Protection>>,
     ) {
@@ -157,10 +157,10 @@ impl Log {
         let may_have_replica =
             self.is_removal_pending(key) && !self.arrived_handshakes.contains_key(&key);
         if self.frozen_keys.contains(&key) || may_have_replica {
-            self.add_unit(now, key, protection);
+            self.add_unit(key, protection);
         } else if self.enrollment.is_paused {
-            self.enrollment.push_unit(now, key);
-        } else if !self.enrollment.defer_unit(now, key) {
+            self.enrollment.push_unit(key);
+        } else if !self.enrollment.defer_unit(key) {
             self.protect(key, protection);
         }
     }
@@ -217,7 +217,7 @@ impl Log {
     #[inline]
     pub(crate) fn finish_handoff(&mut self, key: ConnectionKey) {
         self.take_replaced(key);
-        self.enrollment.forget_takeovers(key);
+        self.enrollment.probations.remove_unit(key);
         if self.is_open && self.thaw_unit(key) {
             self.removed_keys.push(key);
         }

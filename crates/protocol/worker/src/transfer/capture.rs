@@ -62,7 +62,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let connections = (self.core.table.iter().map(|(_, entry)| entry.metadata.key))
             .filter(|&key| self.groups.find_group(key).is_none());
         for key in self.groups.list_running_groups().chain(connections) {
-            enrollment.push_unit(self.now, key);
+            enrollment.push_unit(key);
         }
     }
 
@@ -80,7 +80,14 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         while entry.len() < max_length
             && let Some(key) = self.core.log.pop_enrollment(self.now)
         {
-            if self.groups.find_group(key).is_none() {
+            // A connection may have joined a group that is already enrolled.
+            let is_due = match self.groups.find_group(key) {
+                Some(group) => {
+                    (self.find_running_unit(group)).is_some_and(|it| it.protection.is_some())
+                }
+                None => !self.extend_probation(key),
+            };
+            if is_due {
                 self.protect_unit(key);
                 for member in self.groups.get_members(key).to_vec() {
                     self.protect_unit(member);
@@ -89,6 +96,24 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             }
         }
         self.core.log.finish_entry()
+    }
+
+    /// Returns whether the unit `key` stays on probation, because a client has yet to retransmit its input.
+    fn extend_probation(&mut self, key: ConnectionKey) -> bool {
+        let Core { log, table, .. } = &mut *self.core;
+        let probations = &mut log.enrollment.probations;
+        if probations.get_earliest_end(key).is_none() {
+            return false;
+        }
+        let keys = self.groups.get_members(key).iter().chain([&key]);
+        let next_checks = keys.filter_map(|&key| {
+            let (_, connection, _) = table.get_running(table.find_by_key(key)?)?;
+            let end = connection.estimate_retransmission_end();
+            let answer_delay = connection.estimate_retransmission_delay();
+            probations.check_connection(self.now, key, end, answer_delay)
+        });
+        let next_check = next_checks.max();
+        (next_check.inspect(|&time| log.enrollment.postpone_unit(key, time))).is_some()
     }
 
     /// Releases the output of the entries up to `number`, which the standby has.
@@ -253,7 +278,7 @@ impl<A: Application> Transfers<A> {
             // It may continue on the standby after it has ended here, so its IDs must never be reset.
             core.transport.issuer.0.start_generation();
         }
-        let takeovers = is_start.then(|| core.log.enrollment.get_takeover_ages(key));
+        let takeovers = is_start.then(|| core.log.enrollment.probations.get_history(key));
         let changes = (is_start, protection.is_state_changed);
         let (scratch, source) = (
             &mut self.state_buffer,
@@ -311,7 +336,7 @@ impl<A: Application> Transfers<A> {
             );
             append_base(entry, is_start, key, &Bundle::encode(content, &parts));
         }
-        let takeovers = is_start.then(|| log.enrollment.get_takeover_ages(key));
+        let takeovers = is_start.then(|| log.enrollment.probations.get_history(key));
         let changes = (is_start, protection.is_state_changed);
         append_record(entry, RecordKind::Delta, key, |output| {
             append_unit_fields(output, now, metadata, &mut protection, takeovers);

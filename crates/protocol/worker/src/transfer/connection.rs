@@ -270,10 +270,10 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         let (log, key) = (&mut self.core.log, metadata.key);
         match (&session, is_restored) {
             (ApplicationSession::Established(_), true) => {
-                log.add_unit(now, key, &mut metadata.protection)
+                log.add_unit(key, &mut metadata.protection)
             }
             (ApplicationSession::Established(_), false) => {
-                log.add_local_unit(now, key, &mut metadata.protection)
+                log.add_local_unit(key, &mut metadata.protection)
             }
             (_, true) => log.add_handshake(key),
             (_, false) => {}

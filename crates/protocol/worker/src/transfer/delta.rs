@@ -12,7 +12,7 @@ use quic_handoff_transport::ReplayedTransport;
 use quic_handoff_types::{Instant, StreamId};
 
 use crate::connections::{DelayedClose, Metadata};
-use crate::replication::{Protection, TakeoverAges};
+use crate::replication::{Protection, TakeoverHistory};
 
 /// The kinds of an application's state. A length and bytes follow the last two.
 const UNCHANGED_STATE: u8 = 0;
@@ -34,17 +34,22 @@ pub(super) fn append_unit_fields(
     now: Instant,
     metadata: &Metadata,
     protection: &mut Protection,
-    takeovers: Option<TakeoverAges>,
+    takeovers: Option<TakeoverHistory>,
 ) {
     let timer = Some(metadata.application_timer).filter(|&timer| timer != Instant::NEVER);
-    let [.., latest, earlier] = protection.fields;
-    let [latest, earlier] = takeovers.map_or([latest, earlier], |ages| ages.0.map(encode_age));
+    let [.., refill_age, has_pending_input] = protection.fields;
+    let [refill_age, has_pending_input] = takeovers.map_or([refill_age, has_pending_input], |it| {
+        [
+            it.refill_age.as_micros() as u64,
+            it.has_pending_input.into(),
+        ]
+    });
     let fields = [
         metadata.compute_age(now).as_micros() as u64,
         encode_age(timer.map(|timer| metadata.compute_age(timer))),
         metadata.is_input_discarded.into(),
-        latest,
-        earlier,
+        refill_age,
+        has_pending_input,
     ];
     append_changed_fields(output, &mut protection.fields, &fields);
 }
@@ -114,7 +119,7 @@ pub(super) struct ReplayedUnit<'a> {
     pub(super) age: Duration,
     pub(super) timer_age: Option<Duration>,
     pub(super) is_input_discarded: bool,
-    pub(super) takeovers: TakeoverAges,
+    pub(super) takeovers: TakeoverHistory,
     /// The latest whole state, and the changes since.
     pub(super) state: &'a [u8],
     pub(super) state_changes: Vec<&'a [u8]>,
@@ -148,12 +153,21 @@ impl<'a> ReplayedUnit<'a> {
                 transport.apply_delta(input)?;
             }
         }
-        let [age, timer_age, is_input_discarded, latest, earlier] = fields;
+        let [
+            age,
+            timer_age,
+            is_input_discarded,
+            refill_age,
+            has_pending_input,
+        ] = fields;
         Some(Self {
             age: Duration::from_micros(age),
             timer_age: decode_age(timer_age),
             is_input_discarded: is_input_discarded != 0,
-            takeovers: TakeoverAges([latest, earlier].map(decode_age)),
+            takeovers: TakeoverHistory {
+                refill_age: Duration::from_micros(refill_age),
+                has_pending_input: has_pending_input != 0,
+            },
             ..unit
         })
     }

@@ -199,7 +199,12 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             return Err(error);
         }
         for Successor { key, unit, .. } in &successors {
-            (self.core.log.enrollment).record_takeover(now, *key, unit.age, unit.takeovers);
+            (self.core.log.enrollment.probations).record_takeover(
+                now,
+                *key,
+                unit.age,
+                unit.takeovers,
+            );
         }
         self.activate(key, unit, epoch, Duration::ZERO);
         let promoted = successors.iter().map(|it| (it.key, it.epoch)).collect();
