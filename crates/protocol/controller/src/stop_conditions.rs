@@ -29,6 +29,8 @@ pub(crate) struct StopConditions {
     ready_time: Instant,
     /// Since when every member has acknowledged the `Drained` state.
     acknowledgement_time: Option<Instant>,
+    /// The same for the routers alone.
+    routing_time: Option<Instant>,
     balancer_timer: QuietTimer,
     tunnel_timer: QuietTimer,
 }
@@ -47,6 +49,7 @@ impl StopConditions {
             initial_arrivals: workers.service_arrivals,
             ready_time: drain_start_time,
             acknowledgement_time: None,
+            routing_time: None,
             balancer_timer: QuietTimer::default(),
             tunnel_timer: QuietTimer::default(),
         }
@@ -83,13 +86,17 @@ impl StopConditions {
         );
         self.has_balancer_traffic =
             !is_balancer_quiet && last_service_packet.is_some_and(|it| now - it < quiet_period);
-        let is_acknowledged = site.state() == MemberState::Drained
-            && site.membership.is_state_applied_by_recent_routers()
-            && site.membership.is_state_delivered_to_nodes();
+        let is_applied = site.state() == MemberState::Drained
+            && site.membership.is_state_applied_by_recent_routers();
+        self.routing_time = is_applied.then(|| self.routing_time.unwrap_or(now));
+        let is_acknowledged = is_applied && site.membership.is_state_delivered_to_nodes();
         self.acknowledgement_time =
             is_acknowledged.then(|| self.acknowledgement_time.unwrap_or(now));
         let Some(acknowledgement_time) = self.acknowledgement_time else {
-            return Some("a router or a node has not acknowledged that this node is drained");
+            return Some(match is_applied {
+                true => "a node has not acknowledged that this node is drained",
+                false => "a router has not acknowledged that this node is drained",
+            });
         };
         let is_tunnel_quiet = self.tunnel_timer.poll_expiry(
             (last_tunnel_packet.unwrap_or_default()).max(acknowledgement_time),
@@ -113,9 +120,9 @@ impl StopConditions {
         }
     }
 
-    /// Since when every member has acknowledged the `Drained` state.
-    pub(crate) fn get_acknowledgement_time(&self) -> Option<Instant> {
-        self.acknowledgement_time
+    /// Since when no router uses the drained node.
+    pub(crate) fn get_routing_time(&self) -> Option<Instant> {
+        self.routing_time
     }
 }
 

@@ -16,7 +16,7 @@ pub struct Config {
     /// The least time over which a drain spreads its handoffs. Spare capacity sets the pace, so
     /// this only slows it.
     pub drain_duration: Duration,
-    /// The most connections in a batch, at most 128.
+    /// The most connections in a batch, at most 128. A near target gets no more than 16.
     pub max_batch_count: usize,
     /// The most snapshot bytes in a batch. A larger snapshot travels alone.
     pub max_batch_bytes: usize,
@@ -68,7 +68,7 @@ impl Default for Config {
             limit_divisor: usize::MAX,
             max_message_size: 1_200,
             drain_duration: Duration::ZERO,
-            max_batch_count: 16,
+            max_batch_count: 32,
             max_batch_bytes: 32 << 10,
             batch_cpu_time: Duration::from_micros(300),
             window_bytes: 512 << 10,

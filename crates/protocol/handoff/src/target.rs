@@ -636,6 +636,8 @@ impl<R> Target<R> {
             .payload;
         let entries = decode_offer(&payload)?;
         context.host.reach_step(Step::OfferReceived);
+        let unused_count = usize::from(reservation.connection_count).saturating_sub(entries.len());
+        (context.shared.capacity).refund_grant(context.now, unused_count);
         let health = &*context.health;
         let is_return = health.is_recalling_from(reservation.source.worker.server_id)
             && entries.iter().any(|entry| {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quic_handoff_health::Fault;
 use quic_handoff_health::TargetState::{Failed, Unverified};
+use quic_handoff_health::{Fault, POLICY};
 use quic_handoff_routing::MemberState;
 use quic_handoff_types::Instant;
 
@@ -27,11 +27,16 @@ impl Drain {
         let mut min_start_time = None;
         if self.count_unmoved(workers) == 0 {
             min_start_time =
-                (workers.get_last_commit()).max(self.stop_conditions.get_acknowledgement_time());
+                (workers.get_last_commit()).max(self.stop_conditions.get_routing_time());
         }
         let are_reached = (self.health).poll_paths(now, min_start_time.unwrap_or_default(), site);
-        let are_hash_targets_checked =
-            !self.depends_on_hash_targets(site) || self.health.poll_hash_targets(now, site);
+        // Among so many clients some will be silent, so the check overlaps the moves.
+        let is_check_likely = self.is_full()
+            && !self.is_upgrade(site)
+            && self.health.count_confirmed() >= POLICY.wide_confirmation_count;
+        let is_check_needed = self.depends_on_hash_targets(site);
+        let is_check_running =
+            (is_check_needed || is_check_likely) && !self.health.poll_hash_targets(now, site);
         if self.health.holders.has_absent_process() {
             Some("a target has stopped answering")
         } else if self.health.has_silent_client()
@@ -39,7 +44,7 @@ impl Drain {
             && now < self.health.source_outage.partial_recovery_time
         {
             Some("a router or a node has failed, and no client has confirmed its target")
-        } else if !are_hash_targets_checked {
+        } else if is_check_needed && is_check_running {
             Some("client packets may not reach every serving node")
         } else {
             (!are_reached).then_some("client packets may not reach a target")

@@ -8,6 +8,7 @@ mod rounds;
 mod stage;
 mod transitions;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPhase, DrainProgress, TimeoutAction};
@@ -65,6 +66,8 @@ pub(crate) struct Drain {
     group_order: GroupOrder,
     /// Set while a full drain has announced `Draining`.
     bypass: Option<Bypass>,
+    /// How long each condition has been the first that kept the empty node from being safe to stop.
+    wait_times: BTreeMap<&'static str, Duration>,
 }
 
 /// A period in which the targets' load leaves too little capacity.
@@ -115,6 +118,7 @@ impl Drain {
             health: TargetHealth::new(workers),
             group_order: GroupOrder::default(),
             bypass: None,
+            wait_times: BTreeMap::new(),
             options,
         }
     }
@@ -267,6 +271,7 @@ impl Drain {
             elapsed_ms = progress.elapsed_ms,
             max_freeze_ms = progress.max_freeze_ms,
             reasons = ?progress.reasons,
+            wait_times = ?self.wait_times,
             "the drain has ended"
         );
         self.stage = Stage::Finished(Box::new(progress));

@@ -68,6 +68,9 @@ impl Drain {
         let unmet_condition = (self.stop_conditions).poll_unmet_condition(now, site, workers);
         let unmet_target_condition = self.poll_unmet_target_condition(now, site, workers);
         let unmet_condition = unmet_condition.or(unmet_target_condition);
+        if let (Stage::Emptied, Some(condition)) = (&self.stage, unmet_condition) {
+            *self.wait_times.entry(condition).or_default() += now - self.poll_time;
+        }
         if let DrainKind::Shutdown { balancer_deadline } = self.kind
             && self.is_needed_by_balancer(site)
         {
@@ -230,10 +233,15 @@ impl Drain {
         // Packets of ended connections start lookups until routers stop sending them here, so
         // the announcement must not wait for those.
         if self.is_full() && !workers.have_connections() && !workers.has_pending_recalls() {
-            if self.has_unroutable_unconfirmed_client(now, site, workers)
-                || self.is_needed_as_relay(site)
-            {
+            if self.is_needed_as_relay(site) || self.has_unreached_hash_target(site) {
                 return site.membership.set_bypassed(false);
+            }
+            if self.has_unroutable_unconfirmed_client(now, site, workers) {
+                // A new request would take the whole routing lag, and most late probes are answered soon.
+                if now - workers.get_last_commit().unwrap_or_default() >= timing::MAX_STALL {
+                    site.membership.set_bypassed(false);
+                }
+                return;
             }
             if !self.is_closing()
                 && workers

@@ -401,6 +401,8 @@ impl Capacity {
     /// How many connections of `request`, which together cost `cost`, the worker can take now.
     pub(crate) fn count_grantable(&self, now: Instant, request: &Request, cost: Cost) -> u16 {
         let (burst_time, burst_count) = MAX_GRANT_BURST;
+        // Requests that the source has paced arrive in bunches, as their round trips vary.
+        let burst_time = burst_time.max(request.repeat_interval.min(SAMPLE_INTERVAL));
         let interval = self.compute_interval(now, MAX_TARGET_INTERVAL);
         if self.next_grant_at > now + burst_time.max(interval * burst_count) {
             return 0;
@@ -431,6 +433,12 @@ impl Capacity {
     pub(crate) fn record_grant(&mut self, now: Instant, count: u16) {
         let duration = self.compute_interval(now, MAX_TARGET_INTERVAL) * count.into();
         self.next_grant_at = self.next_grant_at.max(now) + duration;
+    }
+
+    /// Returns the time of `count` granted connections that the source has not offered.
+    pub(crate) fn refund_grant(&mut self, now: Instant, count: usize) {
+        let duration = self.compute_interval(now, MAX_TARGET_INTERVAL) * count as u32;
+        self.next_grant_at = self.next_grant_at - duration;
     }
 
     /// Counts connections of `cost` as part of the load, until the samples show them.
@@ -504,12 +512,13 @@ impl Capacity {
         Duration::from_secs_f64(interval).min(max_interval)
     }
 
-    /// The part of its core that the worker could get, and that its connections do not use.
+    /// The part of the worker's wall-clock time that its connections do not take. A handoff's time is
+    /// measured on the same clock, so it already includes the waits for a shared core.
     pub(crate) fn compute_idle_fraction(&self) -> f64 {
         let departed_cpu = self.departed_cpu.0 + self.departed_cpu.1;
-        let unavailable_cpu =
-            self.load.used.cpu.saturating_sub(departed_cpu) + self.load.withheld_cpu;
-        (1.0 - unavailable_cpu as f64 / self.core_capacity as f64).max(0.0)
+        let used_cpu = self.load.used.cpu.saturating_sub(departed_cpu);
+        let available_cpu = self.core_capacity.saturating_sub(self.load.withheld_cpu);
+        (1.0 - used_cpu as f64 / available_cpu.max(1) as f64).max(0.0)
     }
 
     /// How far the worker is behind its client packets.

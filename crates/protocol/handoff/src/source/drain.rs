@@ -6,6 +6,7 @@ use quic_handoff_locator::get_position;
 use quic_handoff_types::{ConnectionKey, Instant};
 use rustc_hash::FxHashSet;
 
+use super::path::NEAR_BATCH_COUNT;
 use super::queue::{Class, MoveQueue, Rank};
 use super::selection::count_connections;
 use crate::context::{Context, Shared};
@@ -145,10 +146,10 @@ impl DrainRound {
             *paced_count = count_paced(queue, &keys).max(*paced_count);
         } else {
             self.first_listing = Some((context.now, count_paced(queue, &keys)));
-            let (capacity, config) = (&mut context.shared.capacity, &context.shared.config);
+            let capacity = &mut context.shared.capacity;
             capacity.set_drain_size(keys.len());
             // Silent clients need the evidence of the others, and a busy worker needs relief.
-            let count = keys.len().saturating_sub(config.max_batch_count) / 3;
+            let count = keys.len().saturating_sub(NEAR_BATCH_COUNT) / 3;
             self.prompt_quota = (count, capacity.compute_idle_fraction() / 2.0);
         }
         if let Some(limit) = queue.drain_limit {

@@ -600,6 +600,10 @@ impl<F> Source<F> {
             .max_batch_bytes
             .max(plan.byte_count + plan.byte_count / 4);
         let max_size = copy_id.map_or(max_size, |_| usize::MAX);
+        // The rest of a batch that is cut short needs new credit, so only slow applications may cause that.
+        let rtt = context.channel.get_rtt(plan.target.worker.server_id);
+        let deadline =
+            deadline.max(context.now + rtt.min(context.shared.config.compute_frozen_cpu_time()));
         let mut connections = Vec::with_capacity(plan.keys.len());
         let mut snapshots = Vec::with_capacity(plan.keys.len());
         for (index, &key) in plan.keys.iter().enumerate() {

@@ -21,6 +21,8 @@ const TARGET_LATENCY: Duration = Duration::from_millis(10);
 /// The longest round trip at which [`Config::max_in_doubt_count`] does not slow a drain.
 const NEAR_TARGET_RTT: Duration = Duration::from_millis(2);
 const MAX_IN_DOUBT_SCALE: f64 = 8.0;
+/// The connections of a batch for a target within [`NEAR_TARGET_RTT`].
+pub(super) const NEAR_BATCH_COUNT: usize = 16;
 const INITIAL_WINDOW_SCALE: f64 = 0.25;
 /// Takes the role of [`TARGET_LATENCY`] while the window is under half its size.
 const SMALL_WINDOW_LATENCY: Duration = Duration::from_millis(30);
@@ -45,7 +47,7 @@ pub(super) struct Path {
     pub pace: QueueingPace,
     /// The queue position at which the next batch starts, which rotates over the node's workers.
     pub next_position: u32,
-    /// The first round trip of the drain, which none of its snapshots has delayed.
+    /// The mean of the round trips that none of the drain's snapshots has delayed.
     idle_rtt: Option<Duration>,
     /// How long the site then delayed its clients.
     idle_client_delay: Duration,
@@ -74,22 +76,48 @@ impl Path {
         }
     }
 
-    /// Adds the round trip of a REQUEST and its CREDIT. A delay that the site had before the drain is no
-    /// queue that a slower drain would shorten.
+    /// Adds the round trip of a REQUEST and its CREDIT. `is_unloaded` says that the drain has sent too
+    /// little to delay it. A delay that the site has anyway is no queue that a slower drain would shorten.
     pub fn record_credit(
         &mut self,
         now: Instant,
-        rtt: Duration,
+        (rtt, is_unloaded): (Duration, bool),
         channel: &PeerChannel,
         server_id: ServerId,
     ) {
         if self.idle_rtt.is_none() {
-            (self.idle_rtt, self.idle_client_delay) = (Some(rtt), channel.get_client_delay());
+            self.idle_client_delay = channel.get_client_delay();
         }
-        let usual_delay = self.idle_client_delay.max(2 * self.idle_rtt.unwrap_or(rtt));
+        let idle_rtt = self.idle_rtt.get_or_insert(rtt);
+        if is_unloaded {
+            *idle_rtt = (3 * *idle_rtt + rtt) / 4;
+        }
+        let usual_delay = self.idle_client_delay.max(2 * *idle_rtt);
         let peer = channel.get_path(server_id);
         let shows_queue = peer.shows_queue(rtt) && rtt > usual_delay;
-        (self.pace).record_rtt(now, shows_queue, peer.get_min_rtt());
+        (self.pace).record_rtt(now, shows_queue, usual_delay);
+    }
+
+    /// The round trip without the drain's own queue. On busy hosts it is far above the shortest.
+    fn get_usual_rtt(&self, peer: &PeerPath) -> Duration {
+        (self.idle_rtt.unwrap_or_default().min(peer.get_rtt())).max(peer.get_min_rtt())
+    }
+
+    /// The factor by which batches, and the limit of connections in doubt, exceed those of a near target.
+    fn compute_distance(&self, peer: &PeerPath) -> f64 {
+        let distance = self.get_usual_rtt(peer).div_duration_f64(NEAR_TARGET_RTT);
+        distance.clamp(1.0, MAX_IN_DOUBT_SCALE / 2.0)
+    }
+
+    /// The connections of one batch. A larger one shares its messages and wake-ups among more of them, and
+    /// its work adds little to a freeze that consists of round trips. It is also more likely to lose a
+    /// fragment, so the timeout must have room for retransmissions.
+    pub fn compute_batch_count(&self, peer: &PeerPath, config: &Config) -> usize {
+        let count = match 4 * peer.get_rtt() < config.max_ready_timeout {
+            true => NEAR_BATCH_COUNT as f64 * self.compute_distance(peer),
+            false => NEAR_BATCH_COUNT as f64,
+        };
+        (count as usize).min(config.max_batch_count)
     }
 
     pub fn record_free_capacity(&mut self, free_capacity: u32) {
@@ -115,12 +143,10 @@ impl Path {
     }
 
     /// This worker's share of the connections that can be in doubt with the target.
-    pub fn compute_max_in_doubt_count(peer: &PeerPath, config: &Config) -> usize {
-        let distance = peer.get_min_rtt().div_duration_f64(NEAR_TARGET_RTT);
+    pub fn compute_max_in_doubt_count(&self, peer: &PeerPath, config: &Config) -> usize {
         // Two round trips for each limit are at least 10,000 connections a second.
         let delay = peer.get_rtt().div_duration_f64(3 * NEAR_TARGET_RTT);
-        let scale =
-            (distance.min(MAX_IN_DOUBT_SCALE / 2.0).max(delay)).clamp(1.0, MAX_IN_DOUBT_SCALE);
+        let scale = (self.compute_distance(peer)).max(delay.min(MAX_IN_DOUBT_SCALE));
         let count = config.max_in_doubt_count as f64 * scale;
         (count as usize / usize::from(config.get_limit_divisor())).max(1)
     }
@@ -134,20 +160,16 @@ impl Path {
         peer: &PeerPath,
         config: &Config,
     ) {
-        let duration = 2 * peer.get_rtt();
-        let min_interval = duration / Self::compute_max_in_doubt_count(peer, config) as u32;
-        (self.pace).record_batch(
-            now,
-            connection_count,
-            config.get_limit_divisor(),
-            min_interval,
-        );
+        let min_interval =
+            2 * peer.get_rtt() / self.compute_max_in_doubt_count(peer, config) as u32;
+        let divisor = config.get_limit_divisor();
+        (self.pace).record_batch(now, connection_count, divisor, min_interval);
     }
 
     /// The bytes of small snapshots that can be requested or offered, for a configured `share`.
     pub fn compute_small_window(&self, share: usize, peer: &PeerPath) -> usize {
-        let idle_rtt = self.idle_rtt.unwrap_or_default().min(peer.get_rtt());
-        let distance = (peer.get_min_rtt().max(idle_rtt / 2)).div_duration_f64(WINDOW_ROUND_TRIP);
+        let usual_rtt = peer.get_min_rtt().max(self.get_usual_rtt(peer) / 2);
+        let distance = usual_rtt.div_duration_f64(WINDOW_ROUND_TRIP);
         // The drain may cause the rest of the round trip itself. So that only secures a rate of about
         // 10 Mbit/s, which is too low to keep a queue up, and which timeouts reduce further.
         let delay = peer.get_rtt().div_duration_f64(10 * WINDOW_ROUND_TRIP);

@@ -63,7 +63,7 @@ impl Targets {
                 let window_bytes = path.compute_small_window(window_bytes, &peer);
                 // The next small batches get their credit while the previous ones are in doubt.
                 let stage_count = 1 + usize::from(purpose == Purpose::Small);
-                let max_in_doubt_count = Path::compute_max_in_doubt_count(&peer, config);
+                let max_in_doubt_count = path.compute_max_in_doubt_count(&peer, config);
                 let max_count = (stage_count * max_in_doubt_count)
                     .min((context.health).get_allowance(now, server_id, limit_divisor));
                 let choice = Choice {
@@ -71,7 +71,8 @@ impl Targets {
                     worker_count,
                     worker_index: None,
                     max_count: (max_count.saturating_sub(load.connection_count))
-                        .min(max_in_doubt_count),
+                        .min(max_in_doubt_count)
+                        .min(path.compute_batch_count(&peer, config)),
                     max_bytes: window_bytes.saturating_sub(load.small_bytes),
                     weight: path.free_capacity.max(1.0)
                         * (path.spares).compute_weight(now, min_cpu, worker_count)?,

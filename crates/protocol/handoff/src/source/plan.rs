@@ -6,7 +6,7 @@ use quic_handoff_peer::{Peer, Priority, RetryTimer, Route};
 use quic_handoff_types::{ConnectionKey, Cost, Instant, ServerId};
 use rand::RngExt;
 
-use super::path::{Path, count_copy_bytes};
+use super::path::count_copy_bytes;
 use super::selection::{Selection, count_connections};
 use crate::context::Context;
 use crate::host::SourceHost;
@@ -85,13 +85,7 @@ impl Plan {
             byte_count: byte_count - copy_bytes,
             copy_bytes,
             granted_at: None,
-            max_in_doubt_count: match (reason, purpose) {
-                (MoveReason::Drain, Purpose::Small) => {
-                    let path = context.channel.get_path(server_id);
-                    Path::compute_max_in_doubt_count(&path, &context.shared.config)
-                }
-                _ => usize::MAX,
-            },
+            max_in_doubt_count: usize::MAX,
             is_held: false,
             retry: (context.channel).start_request(now, server_id, Priority::Handoff),
             deadline: now + timeout,

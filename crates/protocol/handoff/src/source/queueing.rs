@@ -31,12 +31,12 @@ pub(super) struct QueueingPace {
 }
 
 impl QueueingPace {
-    /// Adds the round trip of a REQUEST and its CREDIT. A change of the pace shows only after one.
-    pub fn record_rtt(&mut self, now: Instant, shows_queue: bool, min_rtt: Duration) {
+    /// Adds the round trip of a REQUEST and its CREDIT. A change of the pace shows only after `usual_delay`.
+    pub fn record_rtt(&mut self, now: Instant, shows_queue: bool, usual_delay: Duration) {
         let (start, is_standing, sample_count) = self.period.get_or_insert((now, true, 0));
         (*is_standing, *sample_count) = (*is_standing && shows_queue, *sample_count + 1);
         let duration = now - *start;
-        if duration < MIN_PERIOD.max(2 * min_rtt) || *sample_count < MIN_SAMPLE_COUNT {
+        if duration < MIN_PERIOD.max(2 * usual_delay) || *sample_count < MIN_SAMPLE_COUNT {
             return;
         }
         self.node_interval = if *is_standing {

@@ -179,7 +179,8 @@ impl Scheduler {
             return;
         };
         let path = self.get_path(context, server_id);
-        path.record_credit(now, rtt, context.channel, server_id);
+        let is_unloaded = context.health.is_unproven(server_id);
+        path.record_credit(now, (rtt, is_unloaded), context.channel, server_id);
         path.record_free_capacity(credit.free_capacity);
         path.is_responsive = (context.compute_timeouts(server_id, MoveReason::Drain)).can_freeze;
         path.refusal = credit.grant.err();
@@ -394,11 +395,8 @@ impl Scheduler {
             return None;
         };
         let (config, capacity) = (&context.shared.config, &context.shared.capacity);
-        let (max_count, max_size) = (config.max_batch_count, config.max_batch_bytes);
-        let limits = (
-            choice.max_count.min(max_count),
-            choice.max_bytes.min(max_size),
-        );
+        let max_size = config.max_batch_bytes;
+        let limits = (choice.max_count, choice.max_bytes.min(max_size));
         // Joins can outnumber the configured pace.
         let pacing_interval = match class {
             Class::Awaited => capacity.compute_handoff_interval(now),
@@ -564,11 +562,15 @@ impl Scheduler {
         selection: Selection,
     ) {
         let target = (context.channel.get_peer(worker)).expect("the target has a link");
-        let plan = Plan::start(context, target, kind, selection);
+        let mut plan = Plan::start(context, target, kind, selection);
         let path = self.get_path(context, worker.server_id);
         path.spares.record_request(worker.index, plan.cost.cpu);
         let peer = context.channel.get_path(worker.server_id);
-        path.record_batch(context.now, plan.keys.len(), &peer, &context.shared.config);
+        let config = &context.shared.config;
+        path.record_batch(context.now, plan.keys.len(), &peer, config);
+        if kind == (MoveReason::Drain, Purpose::Small) {
+            plan.max_in_doubt_count = path.compute_max_in_doubt_count(&peer, config);
+        }
         (loads.entry(worker.server_id).or_default()).add_plan(&plan, plan.copy_bytes);
         self.plans.push(plan);
     }

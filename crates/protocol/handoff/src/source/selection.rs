@@ -6,6 +6,7 @@ use quic_handoff_health::HealthMonitor;
 use quic_handoff_locator::{get_first_position, select_worker};
 use quic_handoff_types::{ConnectionKey, WorkerId};
 
+use super::path::NEAR_BATCH_COUNT;
 use super::queue::{Class, MoveQueue, Rank};
 use crate::context::Context;
 use crate::host::{Candidate, SourceHost};
@@ -84,7 +85,8 @@ impl Selection {
         rank: Rank,
     ) -> Option<(WorkerId, Self)> {
         let config = &context.shared.config;
-        let (max_count, max_bytes) = (config.max_batch_count, config.max_batch_bytes);
+        let max_count = config.max_batch_count.min(NEAR_BATCH_COUNT);
+        let max_bytes = config.max_batch_bytes;
         let (mut selection, mut destination) = (Self::default(), None);
         while selection.keys.len() < max_count && selection.byte_count < max_bytes {
             let Some((_, key)) = queue.list_ready(rank..=rank).next() else {

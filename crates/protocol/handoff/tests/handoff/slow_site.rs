@@ -1,9 +1,9 @@
 //! Drains whose round trips take tens to hundreds of milliseconds.
 
-use quic_handoff_handoff::Refusal;
+use quic_handoff_handoff::{LoadSample, Refusal, SAMPLE_INTERVAL};
 use quic_handoff_types::timing::MAX_STALL;
 
-use crate::network::{Network, milliseconds};
+use crate::network::{Fault, Network, milliseconds};
 
 const TARGETS: [u16; 6] = [1, 2, 3, 4, 5, 6];
 
@@ -62,5 +62,36 @@ fn delays_that_the_site_had_before_do_not_slow_a_drain_to_one_target() {
         let (status, elapsed) = network.drain(0, &[1]);
         assert_eq!(status.moved_count, 16_500);
         assert!(elapsed < milliseconds(max_elapsed_ms), "{elapsed:?}");
+    }
+}
+
+/// Both workers share their cores, a handoff takes 55 µs of wall-clock time, and the target pauses now and then.
+#[test]
+fn drain_between_busy_hosts_is_limited_by_the_time_of_its_handoffs() {
+    for (min_delay_ms, max_delay_ms, max_elapsed_ms) in
+        [(1, 6, 1_700), (1, 20, 2_500), (5, 80, 7_000)]
+    {
+        let mut network = build_site(16_500, min_delay_ms, max_delay_ms);
+        network.router_rtt = milliseconds(4);
+        for process in network.processes.values_mut() {
+            (process.stack.handoff.capacity_mut()).record_sample(LoadSample {
+                duration: SAMPLE_INTERVAL,
+                withheld_fraction: 0.5,
+                handoff_time: milliseconds(55),
+                handoff_count: 1_000,
+                ..LoadSample::default()
+            });
+        }
+        network.start_drain(0, &[1]);
+        for _ in 0..5 {
+            network.run_for(milliseconds(200));
+            network.apply_fault(Fault::Pause(1, milliseconds(25)));
+        }
+        let (status, elapsed) = network.finish_drain(0);
+        assert_eq!(status.moved_count, 16_500);
+        assert!(
+            elapsed < milliseconds(max_elapsed_ms - 1_000),
+            "{elapsed:?}"
+        );
     }
 }
