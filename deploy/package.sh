@@ -20,7 +20,7 @@ install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service dep
 install -D -m 644 deploy/systemd/sysusers.conf "$root/usr/lib/sysusers.d/quic-handoff.conf"
 install -D -m 644 deploy/systemd/sysctl.conf "$root/usr/lib/sysctl.d/60-quic-handoff.conf"
 install -D -m 644 -t "$root/usr/share/doc/quic-handoff" ./*.md LICENSE-* deploy/grafana-dashboard.json \
-    deploy/prometheus/alerts.yml deploy/systemd/own-program.conf
+    deploy/prometheus/alerts.yml deploy/cloud-init.yaml deploy/systemd/own-program.conf
 cp -R docs "$root/usr/share/doc/quic-handoff"
 for role in node router connector; do
     install -D deploy/systemd/needrestart.sh "$root/etc/needrestart/restart.d/quic-handoff-$role.service"
@@ -55,6 +55,8 @@ cat >"$root/DEBIAN/postinst" <<'SCRIPT'
 set -e
 if [ "$1" = configure ] && [ -d /run/systemd/system ]; then
     systemd-sysusers quic-handoff.conf
+    # `join` gives its files the owner of this directory.
+    [ -e /etc/quic-handoff ] || install -d -m 750 -o quic-handoff -g quic-handoff /etc/quic-handoff
     systemctl daemon-reload
     # Other values may have been set at run time, and so may these after the first installation.
     for name in rmem_max wmem_max; do

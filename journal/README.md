@@ -47,6 +47,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A site that lost packets for a second never recovered](overload-collapse.md)
 - [400 nodes and 6 million connections on separate machines](fleet-runs.md)
 - [The registry, and evictions](registry.md)
+- [Joining and removal](joining.md)
 - [Rooms beside a silent node](directory-lanes.md)
 - [Membership under loss](membership-under-loss.md)
 - [Handshake storms](handshake-storms.md)

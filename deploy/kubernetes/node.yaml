@@ -3,8 +3,11 @@
 # It is a Deployment because `kubectl drain` skips the pods of a DaemonSet. The eviction sends SIGTERM,
 # and `kubectl drain` returns once the node has handed its connections off and exited.
 #
-# A node's server ID and certificate belong to its machine, so each machine holds its own node-ID
-# directory from `quic-handoff init --metrics-port 9100` in /etc/quic-handoff.
+# A node's server ID and keys belong to its machine, in /etc/quic-handoff. The site's first nodes get
+# theirs from `quic-handoff init --metrics-port 9100`. Any other machine joins with the token in a Secret:
+#
+#     quic-handoff token create --config site/admin.toml --ttl 1day --uses 20 |
+#         kubectl create secret generic quic-handoff-join --from-file=token=/dev/stdin
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -68,6 +71,21 @@ spec:
             - -ec
             - for file in /proc/sys/net/core/[rw]mem_max; do [ "$(cat $file)" -ge 16777216 ] || echo 16777216 >$file; done
           securityContext: { runAsUser: 0, privileged: true }
+        # It changes nothing, and needs no token, on a machine that has joined.
+        - name: join
+          image: quic-handoff:0.2.0
+          args: [join, --token-file, /run/quic-handoff-join/token, --dir, /etc/quic-handoff]
+          # The directory may belong to the machine's user quic-handoff.
+          securityContext:
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+              add: [CHOWN, DAC_OVERRIDE]
+          volumeMounts:
+            - { name: config, mountPath: /etc/quic-handoff }
+            - { name: token, mountPath: /run/quic-handoff-join, readOnly: true }
       containers:
         - name: node
           image: quic-handoff:0.2.0
@@ -107,6 +125,8 @@ spec:
         - name: runtime
           emptyDir: { medium: Memory }
         - name: config
-          hostPath: { path: /etc/quic-handoff, type: Directory }
+          hostPath: { path: /etc/quic-handoff, type: DirectoryOrCreate }
+        - name: token
+          secret: { secretName: quic-handoff-join, optional: true, defaultMode: 0400 }
         - name: state
           hostPath: { path: /var/lib/quic-handoff-daemonset, type: DirectoryOrCreate }

@@ -54,7 +54,7 @@ fn export_files(path: &Path, directory: &Path) -> Result<()> {
 }
 
 /// Returns a description of the file.
-fn check_config(path: &Path, program: &Program<'_>) -> Result<String> {
+pub fn check_config(path: &Path, program: &Program<'_>) -> Result<String> {
     let name_key = |key| format!("{}: key {key}", path.display());
     let describe_expiry =
         |time: SystemTime| format!("first certificate expiry {}", format_rfc3339_seconds(time));

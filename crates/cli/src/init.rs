@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quic_handoff_config::{
-    AdminConfig, AnyConfig, IdFormat, NodeConfig, ReplyMode, Role, RouterConfig, ServiceConfig,
-    SiteConfig, SiteFiles, SiteKeyring, Validity, count_site_ports, export_config,
+    AdminConfig, AnyConfig, IdFormat, MAX_SEEDS, NodeConfig, ReplyMode, Role, RouterConfig,
+    ServiceConfig, SiteConfig, SiteFiles, SiteKeyring, Validity, count_site_ports, export_config,
 };
 use quic_handoff_types::ServerId;
 
@@ -16,7 +16,6 @@ use crate::lock::lock_path;
 use crate::output::{print_outcome, print_progress};
 
 pub const ADMIN_FILE: &str = "admin.toml";
-const MAX_SEEDS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -11,6 +11,7 @@ mod drain;
 mod gateway;
 mod health;
 mod init;
+mod join;
 mod keys;
 mod lock;
 mod logging;
@@ -21,6 +22,7 @@ mod output;
 mod program;
 mod rebalance;
 mod registry;
+mod remove;
 mod rollout;
 mod routers;
 mod serve;
@@ -28,6 +30,7 @@ mod site;
 mod site_check;
 mod status;
 mod supervision;
+mod token;
 #[cfg(feature = "tools")]
 mod tools;
 mod upgrade;
@@ -61,6 +64,13 @@ enum Command {
     Tool(tools::Command),
     /// Generate a site's credentials and configuration files
     Init(init::Arguments),
+    /// Create, list or revoke the tokens with which machines join a site
+    #[command(subcommand)]
+    Token(token::Command),
+    /// Get the files of a new node or router for this machine from a running site
+    Join(join::Arguments),
+    /// Drain and stop a node or a router, and make the site refuse it from then on
+    Remove(remove::Arguments),
     /// Run a node. SIGTERM drains it and exits, and SIGHUP reloads its credentials
     Node(serve::Arguments),
     /// Run a router. SIGHUP reloads its keyring
@@ -125,6 +135,9 @@ fn run_command(command: Command, program: Program<'_>) -> Result<ExitCode> {
         #[cfg(feature = "tools")]
         Command::Tool(command) => return tools::run_tool(command),
         Command::Init(arguments) => init::run_init(arguments)?,
+        Command::Token(command) => token::run_token(command)?,
+        Command::Join(arguments) => join::run_join(&arguments, &program)?,
+        Command::Remove(arguments) => return remove::run_remove(&arguments),
         Command::Node(arguments) => serve::exit_process(serve::run_node(&arguments, program)),
         Command::Router(arguments) => serve::exit_process(serve::run_router(&arguments, program)),
         Command::Connector(arguments) => {

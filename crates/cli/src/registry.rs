@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use quic_handoff_admin::{NodeStatus, RegistryStatus};
+use quic_handoff_admin::{Client, NodeStatus, RegistryStatus};
+use quic_handoff_types::ServerId;
 
 use crate::output::{format_list, print_outcome};
 use crate::site::Site;
@@ -47,6 +48,22 @@ pub fn run_recover_registry(arguments: &Arguments) -> Result<()> {
         site.name, status.server_id
     ));
     Ok(())
+}
+
+/// Connects to a node that reaches the registry's quorum, and if possible not to `avoided_node`.
+pub fn connect_to_registry(site: &Site, avoided_node: Option<ServerId>) -> Result<Client> {
+    let mut nodes = site.list_nodes()?;
+    nodes.sort_by_key(|node| Some(node.server_id) == avoided_node);
+    let mut fallback = None;
+    for (client, status) in nodes.into_iter().filter_map(|node| site.connect(node).ok()) {
+        match status.registry {
+            Some(registry) if registry.leader.is_some() => return Ok(client),
+            // It waits for a quorum, which a site that has just started gets within seconds.
+            Some(_) => fallback = fallback.or(Some(client)),
+            None => {}
+        }
+    }
+    fallback.with_context(|| format!("no node of site {} that has a registry answers", site.name))
 }
 
 /// The most recent view among those with a quorum, or else among all.

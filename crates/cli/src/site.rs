@@ -175,7 +175,7 @@ impl Site {
         Ok(select_nodes(&self.list_members()?))
     }
 
-    /// The addresses in the configuration file at which none of `members` is.
+    /// The addresses in the configuration file at which none of `members` is, and no node was removed.
     pub fn find_absent_nodes(&self, members: &[MemberStatus]) -> Vec<SocketAddr> {
         // Members know a node by its advertised address, which may be another.
         let answers_as_member = |address| {
@@ -188,6 +188,10 @@ impl Site {
         };
         let mut addresses = self.contact_addresses.clone();
         addresses.retain(|&address| members.iter().all(|member| member.address != address));
+        if !addresses.is_empty() {
+            let removed_addresses = self.list_removed_addresses(members);
+            addresses.retain(|address| !removed_addresses.contains(address));
+        }
         // Each machine that is off takes a connect timeout.
         std::thread::scope(|scope| {
             let probes: Vec<_> = (addresses.into_iter())
@@ -197,6 +201,17 @@ impl Site {
                 .filter_map(|(address, probe)| (!probe.join().unwrap_or(false)).then_some(address))
                 .collect()
         })
+    }
+
+    /// The site addresses of the latest removed members, as the first of `members` that answers knows them.
+    fn list_removed_addresses(&self, members: &[MemberStatus]) -> Vec<SocketAddr> {
+        let mut nodes = select_nodes(members).into_iter();
+        let registry = nodes.find_map(|node| Some(self.connect(node).ok()?.1.registry));
+        let removed_members = registry
+            .into_iter()
+            .flatten()
+            .flat_map(|it| it.removed_members);
+        removed_members.map(|(_, address)| address).collect()
     }
 
     /// The silent nodes that are not among `members`, if the configuration file is a node's. Such a

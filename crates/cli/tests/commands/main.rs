@@ -12,6 +12,7 @@ mod exhaustion;
 mod fast_path;
 mod flood;
 mod id_rotation;
+mod join;
 mod joint_drains;
 mod keys;
 mod load_generator;

@@ -6,6 +6,7 @@ mod handshake;
 mod request;
 mod router;
 mod status;
+mod token;
 
 pub use drain::{
     DrainOptions, DrainPhase, DrainPlan, DrainProgress, PlannedTarget, RejectedTarget,
@@ -18,3 +19,4 @@ pub use status::{
     IdRotationStatus, MemberRole, MemberStatus, MissingNode, MissingState, NodeState, NodeStatus,
     ProcessStatus, RegistryStatus,
 };
+pub use token::{NewToken, TokenStatus};

@@ -1,9 +1,11 @@
+use std::net::SocketAddr;
+
 use quic_handoff_types::{ConnectionKey, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     DrainOptions, DrainPlan, DrainProgress, HandshakeSettings, IdRotationStatus, MemberStatus,
-    NodeStatus, RouterCommand, RouterStatus,
+    NewToken, NodeStatus, RouterCommand, RouterStatus, TokenStatus,
 };
 
 /// A request to a node. The method of the admin crate's `Client` with the same name describes it.
@@ -44,8 +46,18 @@ pub enum Request {
         reason: String,
     },
     CallRouter {
-        address: std::net::SocketAddr,
+        address: SocketAddr,
         command: Option<RouterCommand>,
+    },
+    CreateToken(NewToken),
+    ListTokens,
+    RevokeToken {
+        id: u64,
+    },
+    RemoveMember {
+        /// `None` for a router.
+        server_id: Option<ServerId>,
+        address: Option<SocketAddr>,
     },
     ListConnections {
         limit: usize,
@@ -87,6 +99,8 @@ pub enum Response {
     HandshakeSettings(HandshakeSettings),
     /// The incarnations of processes that are dead.
     Dead(Vec<u64>),
+    /// The registry's join tokens, after the request took effect.
+    Tokens(Vec<TokenStatus>),
     /// Why the request failed.
     Error(String),
 }

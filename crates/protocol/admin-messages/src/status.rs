@@ -119,6 +119,9 @@ pub struct RegistryStatus {
     pub version: (u64, u64),
     /// The silence after which the site evicts the node. There is none after a drain, or beside a node of release 0.1.1.
     pub eviction_timeout_ms: Option<u64>,
+    /// The latest members that have been removed: a node's ID, and the site address.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_members: Vec<(Option<ServerId>, SocketAddr)>,
 }
 
 /// A node process that is no longer heard.

@@ -29,8 +29,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use quic_handoff_registry::{
-    EvictionConfig, Lease, MAX_REASON_LENGTH, ProcessRecord, Registry, RegistryConfig, Storage,
-    StorageWrite,
+    Change, EvictionConfig, FIRST_ALLOCATED_ID, Lease, MAX_REASON_LENGTH, MAX_TOKEN_COUNT,
+    ProcessRecord, Refusal, Registry, RegistryConfig, RemovedNodes, Storage, StorageWrite, Token,
 };
 use quic_handoff_routing::{
     GsoBatch, Incarnation, MemberState, MemberTable, Role, SiteKeyring, SiteReceiver, SiteSender,

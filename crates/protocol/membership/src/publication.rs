@@ -146,6 +146,10 @@ impl Membership {
                 let mut entry = peer.info.to_node_entry(is_direct(peer))?;
                 if is_bypassed(&peer.info) && can_bypass {
                     entry.state = MemberState::Drained;
+                } else if entry.state == MemberState::Serving && self.is_member_removed(&peer.info)
+                {
+                    // It has started without its copy of the registry, and stops once it has one.
+                    entry.state = MemberState::Cordoned;
                 }
                 Some(entry)
             }))

@@ -1,7 +1,7 @@
 //! Keeps a member's copy of the state, which it fetches from the leader in pages.
 
 use quic_handoff_routing::Endpoint;
-use quic_handoff_types::Random;
+use quic_handoff_types::{Instant, Random};
 use rand::seq::IndexedRandom;
 
 use crate::message::SyncResponse;
@@ -20,6 +20,8 @@ pub(crate) struct Follower {
     /// The requests since then.
     pub attempt_count: u32,
     pub next_request_tick: u64,
+    /// When the member sent the latest request that has completed the copy.
+    pub fetch_time: Instant,
 }
 
 #[derive(PartialEq, Eq)]

@@ -11,15 +11,18 @@ use quic_handoff_routing::{Endpoint, Incarnation};
 use quic_handoff_types::Instant;
 use quic_handoff_types::mutation::Mutation;
 
+use crate::admission::Evaluation;
 use crate::lease::{compute_outage_delay, compute_silence_limit};
 use crate::message::{SyncRequest, SyncResponse};
 use crate::replica::Replica;
-use crate::state::{HoldValue, State};
+use crate::state::{HoldValue, Record, State};
 use crate::voters::VoterSelector;
-use crate::{Member, ProcessRecord, SiteView, TICK};
+use crate::{Change, Member, ProcessRecord, SiteView, TICK};
 
 /// With its last record and its headers, a page of this length fits in the smallest datagram.
 const PAGE_LENGTH: usize = 950;
+/// The most changes of one proposal. The requesters fetch their outcomes before those are deleted.
+const MAX_CHANGE_COUNT: usize = 32;
 
 /// What a process's latest request has said. Times are in ticks since the start of the term, which can be negative.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +47,8 @@ pub(crate) struct Leader {
     evictions: BTreeSet<Incarnation>,
     /// The holds that nodes have asked for since the latest proposal.
     holds: BTreeMap<u64, HoldValue>,
+    /// The changes that members have asked for since then.
+    changes: Vec<Change>,
     voter_selector: VoterSelector,
 }
 
@@ -56,6 +61,7 @@ impl Leader {
             proven_deaths: BTreeSet::new(),
             evictions: BTreeSet::new(),
             holds: BTreeMap::new(),
+            changes: Vec::new(),
             voter_selector: VoterSelector::default(),
         }
     }
@@ -91,6 +97,12 @@ impl Leader {
 
         if let Some(hold) = request.hold.as_ref().filter(|_| !is_dead) {
             self.holds.insert(request.hold_key, hold.clone());
+        }
+
+        for change in &request.changes {
+            if self.changes.len() < MAX_CHANGE_COUNT && !self.changes.contains(change) {
+                self.changes.push(change.clone());
+            }
         }
 
         let is_same_registry = request.registry_id == replica.registry_id.0;
@@ -149,9 +161,28 @@ impl Leader {
             .map(|(key, hold)| hold.to_record(key))
             .chain(changes.into_values().map(|it| it.to_record()))
             .collect();
+        let entries = self.evaluate_changes(state, &records);
         replica.update_endpoints(members);
         (self.voter_selector).adjust_voters(self.tick as u64, replica, members);
         replica.propose_records(&records);
+        entries.iter().for_each(|it| replica.propose_records(it));
+    }
+
+    /// The log entries of the requested changes, which follow `earlier_records`. Each change has its own,
+    /// so that a new leader has all of its records or none.
+    fn evaluate_changes(&mut self, state: &State, earlier_records: &[Record]) -> Vec<Vec<Record>> {
+        let mut entries = Vec::new();
+        if !self.changes.is_empty() {
+            let mut state = state.clone();
+            state.apply_entry(earlier_records.to_vec());
+            for change in self.changes.drain(..) {
+                if let Evaluation::Pending(records) = state.evaluate_change(&change) {
+                    state.apply_entry(records.clone());
+                    entries.push(records);
+                }
+            }
+        }
+        entries
     }
 
     fn select_evictions(&self, state: &State, members: &[Member]) -> Vec<ProcessRecord> {

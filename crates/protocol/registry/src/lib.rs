@@ -4,6 +4,7 @@
 //! leases have ended. Every member fetches a copy of the state with the request that renews its lease.
 //! No packet and no handoff waits for the registry.
 
+mod admission;
 mod follower;
 mod founding;
 mod leader;
@@ -26,6 +27,9 @@ use quic_handoff_routing::{Endpoint, Incarnation, Role};
 use quic_handoff_types::{Instant, Random, timing};
 use rand::{RngExt, SeedableRng};
 
+pub use admission::{
+    Change, FIRST_ALLOCATED_ID, MAX_TOKEN_COUNT, Outcome, Refusal, RemovedNodes, Token,
+};
 use follower::Follower;
 use founding::{Founding, RegistryId};
 use leader::Leader;
@@ -109,6 +113,8 @@ pub struct Registry {
     founding: Founding,
     /// The local node's hold, until its copy has it.
     requested_hold: Option<HoldValue>,
+    /// The changes without an outcome, each with the time of its request.
+    requested_changes: Vec<(Change, Instant)>,
     /// What the member's earlier process knew beyond its copy.
     restored_processes: Processes,
     restored_version: u64,
@@ -145,6 +151,7 @@ impl Registry {
             lease: LeaseTimer::new(now),
             founding: Founding::default(),
             requested_hold: None,
+            requested_changes: Vec::new(),
             restored_processes: Processes::new(),
             restored_version: 0,
             unregistered_processes: Processes::new(),
@@ -268,13 +275,9 @@ impl Registry {
         self.follower.copy.get_hold(self.get_hold_key()).reason
     }
 
-    /// A router has no server ID, so its hold belongs to its site address.
     fn get_hold_key(&self) -> u64 {
-        let hash_address = || {
-            let bytes = quic_handoff_routing::encode_address(self.local.site_address);
-            quic_handoff_routing::hash_bytes(&bytes) | 1 << 63
-        };
-        (self.role.server_id()).map_or_else(hash_address, |id| id.0.into())
+        let address = quic_handoff_routing::encode_address(self.local.site_address);
+        state::compute_hold_key(self.role.server_id(), &address)
     }
 
     /// Asks the leader to store the local member's hold, or with `None` to end it, until its copy shows that.

@@ -2,6 +2,7 @@
 
 use quic_handoff_routing::{Endpoint, Incarnation, decode_address, encode_address};
 
+use crate::Change;
 use crate::state::{HoldValue, Record};
 
 /// The messages to send, each with its recipient.
@@ -72,6 +73,8 @@ pub(crate) struct SyncRequest {
     /// That hold's key. A process that has drained before any leader heard it is not registered.
     #[prost(uint64, tag = "10")]
     pub hold_key: u64,
+    #[prost(message, repeated, tag = "11")]
+    pub changes: Vec<Change>,
 }
 
 /// One page of changes. The last one grants the lease.

@@ -23,6 +23,16 @@ pub(crate) enum Table {
     Voters = 1,
     /// A [`HoldValue`] for each server ID, and for each hash of a router's site address.
     Holds = 2,
+    /// A [`Token`](crate::Token) for each token ID, or an empty value after its deletion.
+    Tokens = 3,
+    /// The server ID of each recent admission, or 0 for a router's.
+    Admissions = 4,
+    /// The server ID that was allocated last.
+    LatestId = 5,
+    /// A bitmap of the removed server IDs.
+    RemovedIds = 6,
+    /// One list of the latest removed members.
+    RemovedAddresses = 7,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -190,6 +200,12 @@ impl HoldValue {
     }
 }
 
+/// A router has no server ID, so its hold belongs to its encoded site address.
+pub(crate) fn compute_hold_key(server_id: Option<ServerId>, site_address: &[u8]) -> u64 {
+    let hash_address = || quic_handoff_routing::hash_bytes(site_address) | 1 << 63;
+    server_id.map_or_else(hash_address, |id| id.0.into())
+}
+
 pub(crate) type Voters = BTreeMap<u64, SocketAddr>;
 
 pub(crate) fn encode_voters(voters: &Voters) -> Record {
@@ -234,9 +250,17 @@ impl State {
     }
 
     pub(crate) fn get_hold(&self, key: u64) -> HoldValue {
-        let version = (self.versions).get(&(Table::Holds as u32, key));
-        let record = version.and_then(|it| self.records.get(it));
-        (record.and_then(|it| HoldValue::decode(&*it.value).ok())).unwrap_or_default()
+        (self.get_value(Table::Holds, key)).unwrap_or_default()
+    }
+
+    pub(crate) fn get_value<T: Message + Default>(&self, table: Table, key: u64) -> Option<T> {
+        let record = (self.records).get(self.versions.get(&(table as u32, key))?)?;
+        T::decode(&*record.value).ok()
+    }
+
+    pub(crate) fn iter_keys(&self, table: Table) -> impl Iterator<Item = u64> {
+        let range = (table as u32, 0)..=(table as u32, u64::MAX);
+        self.versions.range(range).map(|((_, key), _)| *key)
     }
 
     /// The number of machines that may hold connections.

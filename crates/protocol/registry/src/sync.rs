@@ -5,6 +5,7 @@ use std::time::Duration;
 use quic_handoff_routing::{Endpoint, MemberState, Role};
 use quic_handoff_types::Instant;
 
+use crate::admission::MAX_CHANGES_PER_REQUEST;
 use crate::follower::PageResult;
 use crate::leader::count_ticks;
 use crate::lease::{compute_renewal_interval, compute_silence_limit};
@@ -73,6 +74,9 @@ impl Registry {
             requester: None,
             hold: self.requested_hold.clone(),
             hold_key: (self.requested_hold.as_ref()).map_or(0, |_| self.get_hold_key()),
+            changes: (self.requested_changes.iter().take(MAX_CHANGES_PER_REQUEST))
+                .map(|it| it.0.clone())
+                .collect(),
         };
         self.outbox.push((recipient, Body::SyncRequest(request)));
         self.follower.attempt_count += 1;
@@ -121,8 +125,9 @@ impl Registry {
             return Some(());
         }
         let leader = (response.leader.as_ref()).map_or(Some(sender), Contact::to_endpoint)?;
-        let lease_start = Instant::from_micros(response.send_time).min(now)
-            - Duration::from_millis(response.quorum_age_ms.min(u32::MAX.into()));
+        let send_time = Instant::from_micros(response.send_time).min(now);
+        let lease_start =
+            send_time - Duration::from_millis(response.quorum_age_ms.min(u32::MAX.into()));
         let (previous_id, previous_version) = (self.follower.copy_id, self.follower.copy.version());
         let result = self.follower.handle_page(response);
         if result == PageResult::Ignored {
@@ -140,6 +145,8 @@ impl Registry {
         let is_registered = self.get_process(self.local.incarnation).is_some();
         self.lease.record_grant(now, lease_start, is_registered);
         self.founding.reset();
+        self.follower.fetch_time = self.follower.fetch_time.max(send_time);
+        self.forget_finished_changes();
         let hold = self.get_hold();
         if self
             .requested_hold
@@ -203,7 +210,8 @@ impl Registry {
     }
 
     fn compute_request_interval(&self) -> u64 {
-        if self.requested_hold.is_some() && self.follower.attempt_count == 0 {
+        let has_request = self.requested_hold.is_some() || !self.requested_changes.is_empty();
+        if has_request && self.follower.attempt_count == 0 {
             return 1;
         }
         let timeout = self.advertisement.get_eviction_timeout();

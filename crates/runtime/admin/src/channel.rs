@@ -23,15 +23,18 @@ pub enum Protocol {
     Admin,
     /// The exchange in which two nodes agree on versions and on a link key.
     PeerLink,
+    /// The admission of a new member.
+    Join,
 }
 
 impl Protocol {
-    const ALL: [Self; 2] = [Self::Admin, Self::PeerLink];
+    const ALL: [Self; 3] = [Self::Admin, Self::PeerLink, Self::Join];
 
     fn alpn(self) -> &'static [u8] {
         match self {
             Self::Admin => b"quic-handoff-admin/1",
             Self::PeerLink => b"quic-handoff-link/1",
+            Self::Join => b"quic-handoff-join/1",
         }
     }
 }
@@ -137,6 +140,12 @@ impl Channel {
     /// The role in the peer's verified certificate.
     pub fn peer_role(&self) -> Role {
         self.peer_role
+    }
+
+    /// The peer's verified certificate, in DER.
+    pub fn peer_certificate(&self) -> &[u8] {
+        let chain = self.connection().peer_certificates();
+        &chain.expect("the peer's role is from its certificate")[0]
     }
 
     /// Fills `key` with a secret that only the two ends know

@@ -6,12 +6,13 @@ use quic_handoff_types::{ConnectionKey, ServerId};
 
 use crate::{
     Channel, DrainOptions, DrainPhase, DrainPlan, DrainProgress, HandshakeSettings,
-    IdRotationStatus, MemberStatus, NodeState, NodeStatus, Protocol, Request, Response, SiteTls,
+    IdRotationStatus, MemberStatus, NewToken, NodeState, NodeStatus, Protocol, Request, Response,
+    SiteTls, TokenStatus,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than any wait that a node imposes by itself.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// A client that gets no progress for this long may have missed the end of its drain.
 const MAX_PROGRESS_DELAY: Duration = PROGRESS_INTERVAL.saturating_mul(2);
@@ -200,6 +201,30 @@ impl Client {
     /// Replaces a registry that has lost its quorum with one whose first voter is this node.
     pub fn recover_registry(&mut self) -> Result<NodeStatus, Error> {
         call!(self, Request::RecoverRegistry, Status).map(|status| *status)
+    }
+
+    /// Stores a join token in the registry.
+    pub fn create_token(&mut self, token: NewToken) -> Result<(), Error> {
+        call!(self, Request::CreateToken(token), Tokens).map(drop)
+    }
+
+    /// The join tokens that have not expired. It needs the registry's quorum.
+    pub fn list_tokens(&mut self) -> Result<Vec<TokenStatus>, Error> {
+        call!(self, Request::ListTokens, Tokens)
+    }
+
+    /// Deletes the join token `id` from the registry.
+    pub fn revoke_token(&mut self, id: u64) -> Result<(), Error> {
+        call!(self, Request::RevokeToken { id }, Tokens).map(drop)
+    }
+
+    /// Removes the drained or dead node `server_id`, or without one the router at `address`.
+    pub fn remove_member(
+        &mut self,
+        server_id: Option<ServerId>,
+        address: Option<SocketAddr>,
+    ) -> Result<(), Error> {
+        call!(self, Request::RemoveMember { server_id, address }, Tokens).map(drop)
     }
 
     /// The keys of up to `limit` (at most 100,000) of the node's connections.

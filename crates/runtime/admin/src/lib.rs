@@ -6,8 +6,10 @@
 mod channel;
 mod client;
 mod deadline_socket;
+mod join;
 
 pub use channel::{Channel, Protocol, SiteTls};
 pub use client::{Client, Error};
 pub use deadline_socket::DeadlineSocket;
+pub use join::{JoinRequest, JoinResponse};
 pub use quic_handoff_admin_messages::*;

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, Validation, require};
-use crate::file::{ConfigFile, save_config};
+use crate::file::{ConfigFile, Secrecy, read_text, save_config};
 use crate::site::validate_site_name;
-use crate::{AnyConfig, NodeConfig, SiteCredentialFiles, SiteCredentials};
+use crate::{AnyConfig, NodeConfig, SiteCredentialFiles, SiteCredentials, write_public_file};
 
 /// What a client of the admin API needs: credentials, and nodes to contact.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +54,15 @@ impl AdminConfig {
     pub fn load_credentials(&self) -> Result<SiteCredentials, ConfigError> {
         SiteCredentials::load(&self.credentials, &self.site_name)
     }
+}
+
+/// Replaces `nodes` in the administrator's file at `path`, and keeps its other text.
+pub fn replace_admin_nodes(path: &Path, nodes: &[SocketAddr]) -> Result<(), ConfigError> {
+    let mut document: toml_edit::DocumentMut = (read_text(path, Secrecy::Public)?.parse())
+        .map_err(|error| ConfigError::invalid(path, error))?;
+    let nodes = toml_edit::Array::from_iter(nodes.iter().map(SocketAddr::to_string));
+    document["nodes"] = toml_edit::value(nodes);
+    write_public_file(path, document.to_string().as_bytes())
 }
 
 impl ConfigFile for AdminConfig {

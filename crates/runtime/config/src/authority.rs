@@ -3,9 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, Certificate, CertificateParams, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PublicKeyData,
 };
+use rustls::pki_types::CertificateDer;
 use zeroize::Zeroizing;
 
 use crate::certificates::{CertificateSummary, read_certificates, read_pem};
@@ -43,7 +44,7 @@ impl CertificateAuthority {
     /// Generates a CA that is valid for ten years, and writes its files.
     pub fn generate(common_name: &str, files: &CertificateFiles) -> Result<Self, ConfigError> {
         let mut parameters = create_parameters(common_name, Vec::new(), Validity::from_days(3650))?;
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = generate_key()?;
         StagedCertificate::create(files, &parameters.self_signed(&key)?, &key)?.commit()?;
@@ -72,9 +73,34 @@ impl CertificateAuthority {
         }
         let certificate =
             selection.map_err(|reason| ConfigError::invalid(&files.certificate, reason))?;
-        let issuer = Issuer::from_ca_cert_der(&certificate, key)
-            .map_err(|error| ConfigError::invalid(&files.certificate, error))?;
-        Ok(Self { issuer })
+        Self::new(&certificate, key)
+            .map_err(|error| ConfigError::invalid(&files.certificate, error))
+    }
+
+    pub(crate) fn new(
+        certificate: &CertificateDer<'_>,
+        key: KeyPair,
+    ) -> Result<Self, rcgen::Error> {
+        Issuer::from_ca_cert_der(certificate, key).map(|issuer| Self { issuer })
+    }
+
+    /// Signs an intermediate CA that can issue only the certificates of the nodes of `site`.
+    pub(crate) fn sign_node_issuer(
+        &self,
+        site: &str,
+        validity: Validity,
+        key: &KeyPair,
+    ) -> Result<Certificate, ConfigError> {
+        let mut parameters = create_parameters("quic-handoff node CA", Vec::new(), validity)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        parameters.use_authority_key_identifier_extension = true;
+        let (domain, other_names) = SiteIdentity::list_node_name_constraints(site);
+        parameters.name_constraints = Some(NameConstraints {
+            permitted_subtrees: vec![GeneralSubtree::DnsName(domain)],
+            excluded_subtrees: Vec::from_iter(other_names.into_iter().map(GeneralSubtree::DnsName)),
+        });
+        Ok(parameters.signed_by(key, &self.issuer)?)
     }
 
     /// Writes a new key, and a certificate with which `identity` authenticates within its site.
@@ -94,10 +120,21 @@ impl CertificateAuthority {
         validity: Validity,
         files: &CertificateFiles,
     ) -> Result<StagedCertificate, ConfigError> {
+        let key = generate_key()?;
+        let certificate = self.sign_site_certificate(identity, validity, &key)?;
+        StagedCertificate::create(files, &certificate, &key)
+    }
+
+    pub(crate) fn sign_site_certificate(
+        &self,
+        identity: &SiteIdentity,
+        validity: Validity,
+        public_key: &impl PublicKeyData,
+    ) -> Result<Certificate, ConfigError> {
         let names = identity.list_dns_names();
         let mut parameters = create_parameters(&identity.role.to_string(), names, validity)?;
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.stage_certificate(parameters, files)
+        self.sign_certificate(parameters, public_key)
     }
 
     /// Writes a new key, and a server certificate for the DNS names and IP addresses in `names`.
@@ -108,20 +145,20 @@ impl CertificateAuthority {
         files: &CertificateFiles,
     ) -> Result<(), ConfigError> {
         let parameters = create_parameters("quic-handoff server", names.to_vec(), validity)?;
-        self.stage_certificate(parameters, files)?.commit()
+        let key = generate_key()?;
+        StagedCertificate::create(files, &self.sign_certificate(parameters, &key)?, &key)?.commit()
     }
 
-    fn stage_certificate(
+    fn sign_certificate(
         &self,
         mut parameters: CertificateParams,
-        files: &CertificateFiles,
-    ) -> Result<StagedCertificate, ConfigError> {
+        public_key: &impl PublicKeyData,
+    ) -> Result<Certificate, ConfigError> {
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.insert_extended_key_usage(ExtendedKeyUsagePurpose::ServerAuth);
         parameters.use_authority_key_identifier_extension = true;
-        let key = generate_key()?;
-        StagedCertificate::create(files, &parameters.signed_by(&key, &self.issuer)?, &key)
+        Ok(parameters.signed_by(public_key, &self.issuer)?)
     }
 }
 
@@ -146,7 +183,7 @@ pub(crate) struct StagedCertificate {
 impl StagedCertificate {
     fn create(
         files: &CertificateFiles,
-        certificate: &rcgen::Certificate,
+        certificate: &Certificate,
         key: &KeyPair,
     ) -> Result<Self, ConfigError> {
         let key_text = Zeroizing::new(key.serialize_pem());
@@ -166,6 +203,6 @@ impl StagedCertificate {
 }
 
 /// P-256, because signing and verifying with rcgen's default, P-384, costs several times as much.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
+pub(crate) fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

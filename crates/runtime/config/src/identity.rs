@@ -23,6 +23,26 @@ pub enum Role {
     Admin,
     /// Holds the gateway application's backend sockets.
     Connector,
+    /// Holds a join token, and may only ask for admission.
+    Joiner(MemberKind),
+}
+
+/// What a machine joins as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemberKind {
+    /// A node.
+    Node,
+    /// A router.
+    Router,
+}
+
+impl fmt::Display for MemberKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Node => "node",
+            Self::Router => "router",
+        })
+    }
 }
 
 impl fmt::Display for Role {
@@ -32,6 +52,7 @@ impl fmt::Display for Role {
             Self::Router => formatter.write_str("router"),
             Self::Admin => formatter.write_str("admin"),
             Self::Connector => formatter.write_str("connector"),
+            Self::Joiner(kind) => write!(formatter, "joining-{kind}"),
         }
     }
 }
@@ -44,6 +65,8 @@ impl FromStr for Role {
             "router" => Ok(Self::Router),
             "admin" => Ok(Self::Admin),
             "connector" => Ok(Self::Connector),
+            "joining-node" => Ok(Self::Joiner(MemberKind::Node)),
+            "joining-router" => Ok(Self::Joiner(MemberKind::Router)),
             _ => text
                 .strip_prefix("node-")
                 .and_then(|digits| digits.parse().ok())
@@ -105,6 +128,15 @@ impl SiteIdentity {
     /// If `site` is not a DNS label.
     pub fn site_server_name(site: &str) -> ServerName<'static> {
         ServerName::try_from(format!("node.{site}.{DOMAIN}")).expect("the site name is a DNS label")
+    }
+
+    /// The domain of the names in `site`, and the names in it that are not those of nodes.
+    pub(crate) fn list_node_name_constraints(site: &str) -> (String, Vec<String>) {
+        let joiners = [MemberKind::Node, MemberKind::Router].map(Role::Joiner);
+        let roles = [Role::Router, Role::Admin, Role::Connector].into_iter();
+        let domain = format!("{site}.{DOMAIN}");
+        let names = roles.chain(joiners).map(|role| format!("{role}.{domain}"));
+        (domain.clone(), names.collect())
     }
 
     /// The DNS names that this identity's certificate must have.

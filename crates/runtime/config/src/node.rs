@@ -252,13 +252,16 @@ fn is_default_balancer_timeout(timeout: &Duration) -> bool {
 }
 
 impl DrainConfig {
-    fn validate(&self) -> Validation {
-        require_range("drain.min_serving_nodes", self.min_serving_nodes, 1, 65535)?;
-        let balancer = RouterDrainConfig {
+    pub(crate) fn get_balancer_settings(&self) -> RouterDrainConfig {
+        RouterDrainConfig {
             balancer_quiet_period: self.balancer_quiet_period,
             balancer_timeout: self.balancer_timeout,
-        };
-        balancer.validate()?;
+        }
+    }
+
+    fn validate(&self) -> Validation {
+        require_range("drain.min_serving_nodes", self.min_serving_nodes, 1, 65535)?;
+        self.get_balancer_settings().validate()?;
         require_range(
             "drain.timeout",
             self.timeout,

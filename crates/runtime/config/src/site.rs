@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::HostAddress;
 use crate::error::{Validation, require, require_range};
 
+/// The most addresses that a generated file has in `site.seeds`.
+pub const MAX_SEEDS: usize = 8;
+
 /// The most worker threads of one process.
 pub const MAX_WORKERS: usize = 255;
 
@@ -168,7 +171,8 @@ impl SiteConfig {
         self.mtu - ip_header_size - 8
     }
 
-    pub(crate) fn validate(&self, worker_count: usize) -> Validation {
+    /// Checks the section of a member with `worker_count` workers.
+    pub fn validate(&self, worker_count: usize) -> Validation {
         validate_site_name("site.name", &self.name)?;
         require_range("workers", worker_count, 1, MAX_WORKERS)?;
         let port_count = count_site_ports(worker_count);
@@ -221,14 +225,19 @@ impl SiteConfig {
 }
 
 /// Whether `address` is on this machine. Binding it proves nothing under `ip_nonlocal_bind`, but the
-/// kernel chooses a local address as the source of the route to itself. No packet is sent.
+/// kernel chooses a local address as the source of the route to itself.
 pub fn is_local_address(address: SocketAddr) -> io::Result<bool> {
+    Ok(find_source_ip(address)? == address.ip() || address.ip().is_loopback())
+}
+
+/// The source address of the route to `address`. No packet is sent.
+pub fn find_source_ip(address: SocketAddr) -> io::Result<IpAddr> {
     let socket = match address {
         SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
         SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
     }?;
     socket.connect(address)?;
-    Ok(address.ip().is_loopback() || socket.local_addr()?.ip() == address.ip())
+    Ok(socket.local_addr()?.ip())
 }
 
 /// A site name is one DNS label, because certificates carry it in a DNS name.

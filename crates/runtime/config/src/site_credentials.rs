@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -13,7 +13,9 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::certificates::{create_crypto_provider, load_certified_key, load_trust_roots};
+use crate::certificates::{
+    CertificateSummary, create_crypto_provider, load_certified_key, load_trust_roots,
+};
 use crate::{ConfigError, Role, SiteIdentity};
 
 /// The `[credentials]` section: PEM files.
@@ -111,6 +113,26 @@ impl SiteCredentials {
             certified_key,
             trust_roots,
             client_verifier,
+        })
+    }
+
+    /// The credentials of a join token. Only the server verifies its certificate.
+    pub(crate) fn from_der(
+        trust_roots: RootCertStore,
+        certificate: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, String> {
+        let (trust_roots, provider) = (Arc::new(trust_roots), create_crypto_provider());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(trust_roots.clone(), provider.clone());
+        Ok(Self {
+            identity: SiteIdentity::from_certificate(&certificate)?,
+            expiry: CertificateSummary::parse(&certificate)?.not_after,
+            certified_key: (CertifiedKey::from_der(vec![certificate], key, &provider))
+                .map_err(|error| error.to_string())?
+                .into(),
+            trust_roots,
+            client_verifier: verifier.build().map_err(|error| error.to_string())?,
         })
     }
 

@@ -2,15 +2,17 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use quic_handoff_types::ServerId;
 
 use crate::site::{get_default_worker_count, validate_site_name};
 use crate::{
-    AdminConfig, ApplicationConfig, CertificateAuthority, CertificateFiles, ConfigError,
-    NodeConfig, NodeKeyring, Role, RouterConfig, ServiceConfig, SiteConfig, SiteCredentialFiles,
-    SiteCredentials, SiteIdentity, SiteKeyring, TlsConfig, Validity,
+    AdminConfig, ApplicationConfig, CertificateAuthority, CertificateFiles, ConfigError, JoinToken,
+    MemberKind, NodeConfig, NodeKeyring, Role, RouterConfig, ServiceConfig, SiteConfig,
+    SiteCredentialFiles, SiteCredentials, SiteIdentity, SiteKeyring, TlsConfig, Validity,
+    WrappingKey, load_trust_roots,
 };
 
 const SITE_CA: &str = "site-ca";
@@ -161,6 +163,17 @@ impl SiteFiles {
             certificate: files.certificate,
             private_key: files.private_key,
         })
+    }
+
+    /// Creates a token without seeds that is valid for `lifetime`, and for a node's the key of its issuer.
+    pub fn create_join_token(
+        &self,
+        kind: MemberKind,
+        lifetime: Duration,
+    ) -> Result<(JoinToken, Option<WrappingKey>), ConfigError> {
+        let roots = load_trust_roots(&name_files(&self.directory, SITE_CA).certificate)?;
+        let (authority, site_name) = (&self.site_authority, &self.site_name);
+        JoinToken::create(authority, &roots, site_name, kind, lifetime, self.validity)
     }
 
     /// Issues a node's credentials, and returns its configuration with default settings.

@@ -11,7 +11,10 @@ use quic_handoff_admin::{
 };
 use quic_handoff_config::{ReplyMode, Role};
 use quic_handoff_io::{ConnectionSlot, TcpServer};
+use quic_handoff_membership::Change;
+use quic_handoff_routing as routing;
 
+use crate::admission::{answer_change, answer_join, check_revocation, create_token};
 use crate::control::{Event, MAX_WAIT, Requester};
 use crate::peer_link::answer_peer;
 use crate::shared::{Shared, THREAD_TIMEOUT};
@@ -80,6 +83,13 @@ pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak
         Request::GetHandshakeSettings => {
             Some(Response::HandshakeSettings(describe_handshakes(shared)))
         }
+        Request::CreateToken(token) => Some(create_token(shared, token)),
+        Request::ListTokens => Some(answer_change(shared, Change::default())),
+        Request::RevokeToken { id } => Some(answer_change(shared, Change::delete_token(id))),
+        Request::RemoveMember { server_id, address } => {
+            let role = server_id.map_or(routing::Role::Router, routing::Role::Node);
+            Some(answer_change(shared, Change::remove_member(role, address)))
+        }
         Request::ReloadConfig => Some(match shared.reload_config() {
             Ok(()) => handle_request(shared, Request::GetStatus, connection),
             Err(error) => Response::Error(error.to_string()),
@@ -147,7 +157,11 @@ fn serve_connection(shared: &Shared, socket: TcpStream, slot: &ConnectionSlot) -
     let channel = shared.get_site_tls().accept(socket, HANDSHAKE_TIMEOUT)?;
     slot.mark_authenticated();
     match (channel.protocol(), channel.peer_role()) {
-        (Some(Protocol::PeerLink), Role::Node(_)) => answer_peer(shared, channel),
+        (Some(Protocol::PeerLink), Role::Node(_)) => {
+            check_revocation(shared, channel.peer_role())?;
+            answer_peer(shared, channel)
+        }
+        (Some(Protocol::Join), Role::Joiner(kind)) => answer_join(shared, channel, kind),
         (Some(Protocol::Admin), Role::Node(_) | Role::Admin) => serve_requests(shared, channel),
         (protocol, role) => Err(io::Error::new(
             io::ErrorKind::PermissionDenied,
@@ -160,10 +174,12 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
     let _span = tracing::info_span!("admin", role = %channel.peer_role()).entered();
     let connection = Arc::new(());
     loop {
-        let response = match channel
-            .receive_message::<serde_json::Value>(IDLE_TIMEOUT)
-            .map(serde_json::from_value)?
-        {
+        let message = channel.receive_message(IDLE_TIMEOUT)?;
+        if let Err(error) = check_revocation(shared, channel.peer_role()) {
+            channel.send_message(&Response::Error(error.to_string()), SEND_TIMEOUT)?;
+            return Err(error);
+        }
+        let response = match serde_json::from_value(message) {
             Ok(request) => {
                 if matches!(
                     request,
@@ -180,6 +196,9 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                             command: Some(_),
                             ..
                         }
+                        | Request::CreateToken(_)
+                        | Request::RevokeToken { .. }
+                        | Request::RemoveMember { .. }
                         | Request::ReloadConfig
                 ) {
                     tracing::info!(?request, "received an admin request");

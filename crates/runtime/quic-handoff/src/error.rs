@@ -72,6 +72,11 @@ pub enum Error {
         "this process was declared dead, by `declare-dead`, site.fence_command or site.eviction_timeout; start the node again"
     )]
     DeclaredDead,
+    /// An operator has removed the node from its site.
+    #[error(
+        "node {0} has been removed from its site; to use this machine again, delete its files and run `quic-handoff join`"
+    )]
+    Removed(ServerId),
     /// The node and most other nodes cannot decode each other's connection IDs.
     #[error(
         "the connection ID keys in this node's keyring do not match those of the running nodes; copy the site's current keyring here"

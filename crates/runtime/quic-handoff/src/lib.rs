@@ -42,6 +42,7 @@
 //! ```
 
 mod admin_api;
+mod admission;
 mod application_metrics;
 mod control;
 mod error;

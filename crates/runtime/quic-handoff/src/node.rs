@@ -175,6 +175,7 @@ impl Node {
             workers: workers.get_mailboxes(),
             fast_path: workers.fast_path.clone(),
             settings: Mutex::new(settings.clone()),
+            removed_nodes: Mutex::default(),
             reload_lock: Mutex::default(),
             is_accepting: false.into(),
             oldest_sample_time: read_clock().as_micros().into(),

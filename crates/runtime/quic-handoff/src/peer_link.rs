@@ -12,6 +12,7 @@ use quic_handoff_controller::{Hello, Link};
 use quic_handoff_types::ServerId;
 use zeroize::Zeroizing;
 
+use crate::admission::check_revocation;
 use crate::control::Event;
 use crate::shared::Shared;
 use crate::worker::Message;
@@ -50,6 +51,7 @@ fn attempt_dial(
     let mut channel = shared
         .get_site_tls()
         .connect(address, Protocol::PeerLink, STEP_TIMEOUT)?;
+    check_revocation(shared, channel.peer_role())?;
     let is_for_peer =
         |role| matches!(role, Role::Node(id) if id == peer || id.to_interim() == Some(peer));
     if !is_for_peer(channel.peer_role()) {

@@ -11,6 +11,7 @@ use quic_handoff_application::Descriptor;
 use quic_handoff_config::NodeConfig;
 use quic_handoff_controller::Hello;
 use quic_handoff_io::{Monitored, read_clock};
+use quic_handoff_membership::RemovedNodes;
 use quic_handoff_types::Instant;
 
 use crate::control::Event;
@@ -29,6 +30,7 @@ pub(crate) struct Shared {
     pub(crate) hello: Hello,
     pub(crate) is_interim: bool,
     pub(crate) process: Mutex<ProcessStatus>,
+    pub(crate) removed_nodes: Mutex<RemovedNodes>,
     pub(crate) control: Mailbox<Event>,
     pub(crate) workers: Vec<Mailbox<worker::Message>>,
     /// Locked only to clone or to replace the pointer.
@@ -73,6 +75,10 @@ impl Shared {
 
     pub(crate) fn lock_process(&self) -> MutexGuard<'_, ProcessStatus> {
         self.process.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn lock_removed_nodes(&self) -> MutexGuard<'_, RemovedNodes> {
+        (self.removed_nodes.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Sets whether the node shares the service address's packets with the machine's other process.

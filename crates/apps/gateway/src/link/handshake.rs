@@ -160,6 +160,10 @@ pub fn accept_tls(
     tls.complete_io(&mut socket).context("TLS handshake")?;
     (tls.alpn_protocol()).context("the peer offered no link protocol version")?;
     let peer = SiteIdentity::read_peer_role(&tls, &identity.site).map_err(anyhow::Error::msg)?;
+    anyhow::ensure!(
+        !matches!(peer, Role::Joiner(_)),
+        "the peer has only a join token"
+    );
     Ok((StreamOwned::new(tls, socket), peer))
 }
 

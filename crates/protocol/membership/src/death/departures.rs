@@ -29,6 +29,7 @@ impl Membership {
         });
         candidates
             .filter(|process| process.incarnation() != self.local.endpoint.incarnation)
+            .filter(|process| !self.registry.is_node_removed(process.server_id))
             .filter(|process| !is_answering(&self.peers, &process.endpoint))
             .map(|process| Departure {
                 server_id: process.server_id,

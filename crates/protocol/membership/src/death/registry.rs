@@ -147,6 +147,20 @@ impl Membership {
         })
     }
 
+    /// Whether an operator has removed the member `info` from the site.
+    pub(crate) fn is_member_removed(&self, info: &MemberInfo) -> bool {
+        match info.role {
+            Role::Node(server_id) => self.registry.is_node_removed(server_id),
+            Role::Router => (self.registry.iter_removed_members())
+                .any(|it| it == (Role::Router, info.endpoint.site_address)),
+        }
+    }
+
+    /// Whether the local router has been removed. The copy on its disk may be from before its latest admission.
+    pub fn is_local_router_removed(&self) -> bool {
+        self.registry.has_synchronized() && self.is_member_removed(&self.local)
+    }
+
     /// Sets whether the node is still in the directory of groups after its drain. Silence then evicts it.
     pub fn set_may_hold_groups(&mut self, may_hold_groups: bool) {
         self.deaths.registry_link.may_hold_groups = may_hold_groups;

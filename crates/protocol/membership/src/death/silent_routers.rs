@@ -35,6 +35,7 @@ impl Membership {
             .map(|(info, end_tick)| (info, end_tick.saturating_sub(self.tick_count) as u32));
         (heard.chain(reported))
             .filter(|(info, _)| info.role == Role::Router && info.state == MemberState::Serving)
+            .filter(|(info, _)| !self.is_member_removed(info))
     }
 
     /// Whether the local member has its own knowledge of the site address of `info`.

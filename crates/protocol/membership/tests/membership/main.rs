@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod admissions;
 mod altered_heartbeats;
 mod congestion;
 mod cut_links;

@@ -1,6 +1,7 @@
 //! The thread that runs the [`Controller`]. It does no file I/O, TLS or per-connection work, so
 //! heartbeats stay punctual however busy the node is.
 
+mod admission;
 mod fence;
 mod requests;
 mod reservation;
@@ -19,7 +20,7 @@ use quic_handoff_controller::{Action, Controller, Hello, Link};
 use quic_handoff_io::{
     Poller, ReceiveBatch, SendQueue, SocketOptions, UdpSocket, notify_supervisor, read_clock,
 };
-use quic_handoff_membership::JoinStatus;
+use quic_handoff_membership::{Change, JoinStatus};
 use quic_handoff_routing::Endpoint;
 use quic_handoff_types::{Ecn, Instant, ServerId};
 use quic_handoff_worker::NodeShared;
@@ -34,6 +35,8 @@ use crate::settings::Settings;
 use crate::shared::Shared;
 use crate::state_files::StateFiles;
 use crate::worker::{Message, SocketCounters};
+pub(crate) use admission::ChangeError;
+use admission::{AdmissionView, Admissions, ChangeReply};
 use fence::FenceRunner;
 pub(crate) use requests::MAX_WAIT;
 use requests::PendingRequest;
@@ -60,6 +63,8 @@ pub(crate) enum Event {
     /// A peer has dialled. The reply comes once the workers have been sent the key.
     LinkAccepted(Box<Link>, Sender<Hello>),
     DialFinished(ServerId, io::Result<Box<Link>>),
+    ChangeRegistry(Change, ChangeReply),
+    GetAdmissionView(Sender<AdmissionView>),
     CollectMetrics(Sender<Metrics>),
     Reload(Arc<Settings>),
     /// Lets an interim node take connections.
@@ -89,6 +94,7 @@ pub(crate) struct ControlThread {
     poller: Poller,
     events: Receiver<Event>,
     pending_requests: Vec<PendingRequest>,
+    admissions: Admissions,
     accepted_links: Vec<Sender<Hello>>,
     socket_counters: Vec<SocketCounters>,
     forwarders: quic_handoff_fast_path::RecentForwarders,
@@ -149,6 +155,7 @@ impl ControlThread {
             poller,
             events,
             pending_requests: Vec::new(),
+            admissions: Admissions::default(),
             accepted_links: Vec::new(),
             router_calls: Default::default(),
             rejected_heartbeat_count: 0,
@@ -190,6 +197,7 @@ impl ControlThread {
             if !self.shared.lock_process().is_taking_over && self.controller.apply_hold(now) {
                 self.shared.lock_process().hold_count += 1;
             }
+            self.advance_admissions(now);
             self.controller.handle_timeout(now);
             self.save_state(false);
             self.publish_state();
@@ -219,6 +227,9 @@ impl ControlThread {
                 self.save_state(true);
                 if self.shared.has_application_panicked.load(Ordering::Relaxed) {
                     return Err(Error::Panic("worker"));
+                }
+                if self.admissions.has_outlived_removal() {
+                    return Err(Error::Removed(self.shared.get_settings().config.server_id));
                 }
                 return match self.count_discarded_inputs(now) {
                     0 if self.controller.has_cut_off_clients() => Err(Error::BalancerTimeout(
@@ -319,6 +330,8 @@ impl ControlThread {
                 self.controller
                     .finish_dial(now, peer, Err(error.to_string()))
             }
+            Event::ChangeRegistry(change, reply) => self.start_change(now, change, reply),
+            Event::GetAdmissionView(reply) => drop(reply.send(self.get_admission_view())),
             Event::CollectMetrics(reply) => drop(reply.send(self.collect_metrics())),
             Event::Reload(settings) => {
                 if let Some(fast_path) = &self.shared.fast_path {

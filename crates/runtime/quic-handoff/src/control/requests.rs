@@ -122,6 +122,10 @@ impl ControlThread {
             | Request::InspectConnection { .. }
             | Request::CollectQlog { .. }
             | Request::GetIdRotation
+            | Request::CreateToken(_)
+            | Request::ListTokens
+            | Request::RevokeToken { .. }
+            | Request::RemoveMember { .. }
             | Request::GetHandshakeSettings
             | Request::ReloadConfig => {
                 unreachable!("the caller's thread answers {request:?}")
@@ -268,6 +272,9 @@ impl ControlThread {
                 version: registry.get_copy_version(),
                 eviction_timeout_ms: (registry.advertisement().get_eviction_timeout())
                     .map(|it| it.as_millis() as u64),
+                removed_members: (registry.iter_removed_members())
+                    .map(|(role, address)| (role.server_id(), address))
+                    .collect(),
             }),
             silent_nodes: controller.membership().list_silent_nodes(),
             missing_nodes: (controller.membership().list_departures(now).iter())

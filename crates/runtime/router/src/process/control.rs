@@ -252,8 +252,10 @@ impl<'a> ControlThread<'a> {
         self.stop_timer.record_traffic(now, traffic);
         let lifecycle = &self.shared.lifecycle;
         lifecycle.check_successor();
-        let is_stopping =
-            lifecycle.is_stop_requested.load(Ordering::Relaxed) || self.shared.is_replaced();
+        let is_removed = self.membership.is_local_router_removed();
+        let is_stopping = is_removed
+            || lifecycle.is_stop_requested.load(Ordering::Relaxed)
+            || self.shared.is_replaced();
         let is_leaving = is_stopping || self.membership.local().state != MemberState::Serving;
         if is_leaving && now >= self.next_alternative_check {
             self.next_alternative_check = now + timing::HEARTBEAT_INTERVAL;
@@ -273,6 +275,7 @@ impl<'a> ControlThread<'a> {
             let timeout = self.config.drain.balancer_timeout;
             tracing::info!(
                 ?timeout,
+                is_removed,
                 "stopping once no balancer uses this router; a second SIGINT stops it at once"
             );
             // The old process may stay if the interim router stops.
