@@ -150,7 +150,8 @@ pub struct Counters {
     /// Datagrams dropped because a buffer was full, the hop limit was reached, or there was no
     /// route.
     pub dropped_packets: u64,
-    /// Client datagrams that an overloaded worker dropped from their connections' queues.
+    /// Client datagrams that an overloaded worker dropped from their connections' queues, and late
+    /// DATAGRAM frames that it kept from the application.
     pub shed_packets: u64,
     /// Client datagrams that belong to no connection of this site.
     pub invalid_packets: u64,

@@ -146,6 +146,21 @@ impl Board {
         }
     }
 
+    /// The CPU time that all workers together can still grant.
+    pub fn sum_grantable_cpu(&self) -> u64 {
+        let reserved_cpu = self.workers.iter().map(|worker| worker.reserved.cpu).sum();
+        self.sum_node_load().spare.cpu.saturating_sub(reserved_cpu)
+    }
+
+    /// The most CPU time that one worker has to spare, before its margin for estimates.
+    pub fn find_max_spare_cpu(&self) -> u64 {
+        let spares = self
+            .workers
+            .iter()
+            .map(|it| it.compute_spare_cpu(&self.machine));
+        spares.max().unwrap_or(0)
+    }
+
     /// What worker `index` can still grant to connections that would otherwise be closed.
     pub fn compute_grantable_reserve(&self, index: usize) -> Cost {
         let reserved = self.workers.iter().map(|worker| worker.reserved).sum();

@@ -16,6 +16,8 @@ use crate::message::Request;
 const MAX_UTILIZATION: f64 = 0.85;
 /// The part that connections may fill whose source is about to close them.
 const MAX_RESERVE_UTILIZATION: f64 = SATURATED_UTILIZATION;
+/// The part of a core between the two. One connection that needs more than this may use it too.
+pub const RESERVE_CORES: f64 = MAX_RESERVE_UTILIZATION - MAX_UTILIZATION;
 /// The part of a core that may be granted to an idle worker and not measured yet.
 const INITIAL_UNMEASURED_LIMIT: f64 = 0.1;
 /// A worker that stays behind while its load is this part of the CPU time that it can get is
@@ -407,11 +409,18 @@ impl Capacity {
         if self.next_grant_at > now + burst_time.max(interval * burst_count) {
             return 0;
         }
-        let grantable = match request.needs_reserve {
-            true => (self.board.lock()).compute_grantable_reserve(self.worker_index),
-            false => self.board.lock().compute_grantable(self.worker_index),
-        };
         let count = f64::from(request.connection_count);
+        let board = self.board.lock();
+        // The node's spare can be so divided among its workers that none has room for a hot connection.
+        let is_hot = count == 1.0
+            && cost.cpu as f64 > RESERVE_CORES * self.core_capacity as f64
+            && cost.cpu <= board.sum_grantable_cpu()
+            && (request.is_directed || cost.cpu > board.find_max_spare_cpu());
+        let grantable = match request.needs_reserve || is_hot {
+            true => board.compute_grantable_reserve(self.worker_index),
+            false => board.compute_grantable(self.worker_index),
+        };
+        drop(board);
         let fitting_count = count / cost.compute_fraction_of(grantable).max(1.0);
         if request.is_directed || cost.cpu == 0 {
             return fitting_count as u16;

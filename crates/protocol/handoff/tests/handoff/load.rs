@@ -271,6 +271,23 @@ fn hot_connections_go_to_the_workers_with_room_and_lookups_find_them_there() {
 }
 
 #[test]
+fn hot_connection_uses_a_reserve_only_if_no_worker_has_room_and_the_node_has() {
+    for (target_cores, expected_loads) in [
+        ([0.6, 0.7], [0.9, 0.7]),
+        ([0.6, 0.5], [0.6, 0.8]),
+        ([0.6, 0.84], [0.6, 0.84]),
+        ([0.68, 0.68], [0.68, 0.68]),
+    ] {
+        let mut site = LoadedSite::new(&[&[0.0, 0.0], &target_cores]);
+        site.add_connections(0, 1, 0.3, 0.3);
+        site.drain_for(&[0], &[1], milliseconds(3_000));
+        let loads = site.list_loads(1).into_iter();
+        let loads = Vec::from_iter(loads.map(|cores| (cores * 100.0).round() / 100.0));
+        assert_eq!(loads, expected_loads);
+    }
+}
+
+#[test]
 fn connection_that_fits_nowhere_does_not_keep_the_others_waiting() {
     let mut site = LoadedSite::new(&[&[0.0], &[0.6]]);
     site.add_connections(0, 1, 0.5, 0.5);

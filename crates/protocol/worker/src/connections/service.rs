@@ -28,6 +28,20 @@ impl<A: Application> Core<A> {
     /// Gives `packet` to the connection in `slot`, or holds it if that is suspended.
     #[inline]
     pub(crate) fn deliver_packet(&mut self, now: Instant, slot: Slot, packet: Packet<'_>) {
+        self.deliver_frames(now, slot, packet, true);
+    }
+
+    /// Without `keeps_datagrams`, the packet is acknowledged and its stream data is delivered, but the
+    /// application gets none of its DATAGRAM frames
+    /// ([RFC 9221 §5.2](https://www.rfc-editor.org/rfc/rfc9221#section-5.2)).
+    #[inline]
+    pub(super) fn deliver_frames(
+        &mut self,
+        now: Instant,
+        slot: Slot,
+        packet: Packet<'_>,
+        keeps_datagrams: bool,
+    ) {
         let Some(entry) = self.table.get_mut(slot) else {
             self.counters.discarded_packets += 1;
             return;
@@ -82,6 +96,10 @@ impl<A: Application> Core<A> {
                     deliver,
                 );
                 core.counters.discarded_packets += u64::from(!is_processed);
+                while !keeps_datagrams && connection.peek_datagram().is_some() {
+                    connection.pop_datagram(&mut core.transport.buffers);
+                    core.counters.shed_packets += 1;
+                }
                 if metadata.is_arrival_deferred && is_processed {
                     metadata.is_arrival_deferred = false;
                     core.resumed_arrivals.push(metadata.key);

@@ -142,7 +142,9 @@ impl<State> ConnectionTable<State> {
 
     #[inline]
     pub(super) fn prefetch_entry(&self, slot: Slot) {
-        prefetch_value(&self.entries[slot as usize]);
+        self.entries
+            .get(slot as usize)
+            .inspect(|entry| prefetch_value(*entry));
     }
 
     #[inline]

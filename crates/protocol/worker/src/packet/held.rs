@@ -31,6 +31,11 @@ impl HeldPacket {
         size_of::<Self>() + self.bytes.len()
     }
 
+    #[inline]
+    pub(crate) fn prefetch_bytes(&self) {
+        quic_handoff_transport::prefetch_value(&*self.bytes);
+    }
+
     /// When the copy was made, or last read.
     pub(crate) fn updated_at(&self) -> Instant {
         self.updated_at

@@ -252,8 +252,9 @@ impl<A: Application> Worker<A> {
             let slots: PrefetchGroup<_> = (group.iter())
                 .filter_map(|(_, id)| self.core.table.find_by_key(id.as_ref()?.key))
                 .collect();
-            if !self.is_queueing_input() {
-                self.core.prefetch_connections(&slots, true);
+            match self.is_queueing_input() {
+                true => self.core.prefetch_flows(&slots),
+                false => self.core.prefetch_connections(&slots, true),
             }
             for (item, id) in group.drain(..) {
                 handle_item(self, item, id);

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use quic_handoff_application::Application;
+use quic_handoff_handoff::RESERVE_CORES;
 use quic_handoff_types::{ConnectionKey, Instant, timing};
 
 use super::Worker;
@@ -41,9 +42,12 @@ impl<A: Application> Worker<A> {
         let Some((index, spare_cores)) = self.find_relief_target() else {
             return timing::LOAD_SAMPLE_INTERVAL;
         };
-        let mut candidates = self.list_relief_candidates(now, spare_cores);
+        // Its target may then need relief too, but is not overloaded, so the connection stays there.
+        let is_overloaded = self.protocols.handoff.capacity().is_overloaded();
+        let max_cores = spare_cores + RESERVE_CORES * f64::from(u8::from(is_overloaded));
+        let mut candidates = self.list_relief_candidates(now, max_cores);
         candidates.retain(|&(key, _)| self.is_cheap_to_move(now, key, output));
-        let keys = select_connections(&candidates, spare_cores);
+        let keys = select_connections(&candidates, spare_cores, max_cores);
         self.move_to_worker(now, index, &keys);
         // A round that has visited every connection in vain is repeated less often.
         ROUND_INTERVAL * (1 + u32::from(keys.is_empty()))
@@ -87,12 +91,18 @@ impl<A: Application> Worker<A> {
     }
 }
 
-/// Those of `candidates` that fit `spare_cores`, and bring the two workers' loads closer.
-fn select_connections(candidates: &[(ConnectionKey, f64)], spare_cores: f64) -> Vec<ConnectionKey> {
+/// Those of `candidates` that fit `spare_cores`, and bring the two workers' loads closer. The first
+/// may have up to `max_cores`, and then moves alone.
+fn select_connections(
+    candidates: &[(ConnectionKey, f64)],
+    spare_cores: f64,
+    max_cores: f64,
+) -> Vec<ConnectionKey> {
     let (mut keys, mut total_cores) = (Vec::new(), 0.0);
     for &(key, cores) in candidates {
         let difference = spare_cores + EXCESS_CORES - 2.0 * total_cores;
-        if total_cores + cores <= spare_cores && cores < difference {
+        let is_hot = keys.is_empty() && (RESERVE_CORES..=max_cores).contains(&cores);
+        if (total_cores + cores <= spare_cores || is_hot) && cores < difference {
             keys.push(key);
             total_cores += cores;
         }
@@ -107,7 +117,14 @@ mod tests {
     fn count_selected(costs: &[f64], spare_cores: f64) -> usize {
         let key = ConnectionKey::from_bits(1);
         let candidates: Vec<_> = costs.iter().map(|&cores| (key, cores)).collect();
-        select_connections(&candidates, spare_cores).len()
+        select_connections(&candidates, spare_cores, spare_cores).len()
+    }
+
+    #[test]
+    fn hot_connection_that_needs_the_reserve_moves_alone() {
+        let keys = [1, 2, 3].map(ConnectionKey::from_bits);
+        let candidates = [(keys[0], 0.3), (keys[1], 0.3), (keys[2], 0.01)];
+        assert_eq!(select_connections(&candidates, 0.25, 0.35), [keys[0]]);
     }
 
     #[test]

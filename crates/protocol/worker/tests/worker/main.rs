@@ -5,5 +5,6 @@ mod application;
 mod handoffs;
 mod isolation;
 mod lookups;
+mod overload;
 mod resets;
 mod support;

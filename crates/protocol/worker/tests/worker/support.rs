@@ -24,9 +24,12 @@ use rand::SeedableRng;
 const PROTOCOL: &[u8] = b"echo";
 pub const STEP: Duration = Duration::from_millis(1);
 
+/// The CPU time that the application spends on a datagram.
+pub const DATAGRAM_COST: Duration = Duration::from_micros(100);
+
 /// Echoes datagrams, and panics at the datagram `panic`.
 pub struct Echo {
-    datagram_count: usize,
+    datagram_count: Rc<Cell<usize>>,
     /// The value of `datagram_count` at the latest flush.
     flushed_count: Rc<Cell<usize>>,
     closes_on_activation: Rc<Cell<bool>>,
@@ -45,12 +48,12 @@ impl Application for Echo {
         if let Event::Datagram(payload) = event {
             assert_ne!(payload, b"panic");
             connection.send_datagram(&[payload]).unwrap();
-            self.datagram_count += 1;
+            self.datagram_count.update(|count| count + 1);
         }
     }
 
     fn flush(&mut self) {
-        self.flushed_count.set(self.datagram_count);
+        self.flushed_count.set(self.datagram_count.get());
     }
 
     fn activate(&mut self, (): &mut (), connection: &mut dyn Connection) {
@@ -84,6 +87,8 @@ pub struct Network {
     pub replies: Vec<(SocketAddr, Vec<u8>)>,
     /// The source channel, the destination and the bytes of each datagram for another member.
     pub site_datagrams: Vec<(Channel, SocketAddr, Vec<u8>)>,
+    /// How many datagrams the application has handled.
+    datagram_count: Rc<Cell<usize>>,
     /// How many datagrams the application has flushed.
     pub flushed_count: Rc<Cell<usize>>,
     /// Each handoff step, with the value of `flushed_count` at that time.
@@ -95,6 +100,10 @@ pub struct Network {
 impl Output for Network {
     fn read_clock(&mut self) -> Instant {
         self.now
+    }
+
+    fn read_meter_clock(&mut self) -> Instant {
+        Instant::default() + DATAGRAM_COST * self.datagram_count.get() as u32
     }
 
     fn send_to_client(
@@ -214,7 +223,7 @@ impl Fixture {
             network.now,
             config,
             Echo {
-                datagram_count: 0,
+                datagram_count: network.datagram_count.clone(),
                 flushed_count: network.flushed_count.clone(),
                 closes_on_activation: closes_on_activation.clone(),
             },
@@ -288,44 +297,49 @@ impl Fixture {
     }
 
     pub fn run_for(&mut self, duration: Duration) {
-        let network = &mut self.network;
         for _ in 0..duration.as_millis() / STEP.as_millis() {
-            network.now += STEP;
-            self.client_now += STEP;
-            for Client {
-                address,
-                connection,
-                endpoint,
-                ..
-            } in &mut self.clients
+            self.run_step(STEP);
+        }
+    }
+
+    /// Advances the clocks by `duration`, and then runs the clients and the worker once.
+    pub fn run_step(&mut self, duration: Duration) {
+        let network = &mut self.network;
+        network.now += duration;
+        self.client_now += duration;
+        for Client {
+            address,
+            connection,
+            endpoint,
+            ..
+        } in &mut self.clients
+        {
+            connection.handle_timeout(self.client_now);
+            while let Some(event) = connection.poll_endpoint_events() {
+                if let Some(event) = endpoint.handle_event(ConnectionHandle(0), event) {
+                    connection.handle_event(event);
+                }
+            }
+            let mut datagram = Vec::new();
+            while connection
+                .poll_transmit(self.client_now, 1, &mut datagram)
+                .is_some()
             {
-                connection.handle_timeout(self.client_now);
-                while let Some(event) = connection.poll_endpoint_events() {
-                    if let Some(event) = endpoint.handle_event(ConnectionHandle(0), event) {
-                        connection.handle_event(event);
-                    }
-                }
-                let mut datagram = Vec::new();
-                while connection
-                    .poll_transmit(self.client_now, 1, &mut datagram)
-                    .is_some()
-                {
-                    self.first_datagram
-                        .get_or_insert_with(|| (*address, datagram.clone()));
-                    self.worker.handle_service_datagram(
-                        network.now,
-                        *address,
-                        Ecn::NotEct,
-                        &mut datagram,
-                        network,
-                    );
-                    datagram.clear();
-                }
+                self.first_datagram
+                    .get_or_insert_with(|| (*address, datagram.clone()));
+                self.worker.handle_service_datagram(
+                    network.now,
+                    *address,
+                    Ecn::NotEct,
+                    &mut datagram,
+                    network,
+                );
+                datagram.clear();
             }
-            self.worker.poll(network.now, false, network);
-            for (address, datagram) in network.replies.drain(..) {
-                self.clients[usize::from(address.port())].receive(self.client_now, &datagram);
-            }
+        }
+        self.worker.poll(network.now, false, network);
+        for (address, datagram) in network.replies.drain(..) {
+            self.clients[usize::from(address.port())].receive(self.client_now, &datagram);
         }
     }
 }

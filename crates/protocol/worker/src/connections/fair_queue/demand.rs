@@ -30,6 +30,8 @@ pub(super) struct Demand {
     peak_micros: f32,
     /// The time for the output of the latest turn.
     output_time: Duration,
+    /// The mean time for a packet without its DATAGRAM frames, in the latest turn that had such packets.
+    late_packet_micros: Option<f32>,
 }
 
 impl Demand {
@@ -48,6 +50,17 @@ impl Demand {
             0 => self.other_micros += micros,
             _ => self.input_micros += micros,
         }
+    }
+
+    pub(super) fn record_late_packets(&mut self, duration: Duration, packet_count: usize) {
+        self.late_packet_micros =
+            Some((duration.as_micros() as f32 / packet_count as f32).max(1.0));
+    }
+
+    /// How many packets without their DATAGRAM frames take as long as one with them.
+    pub(super) fn count_cheap_packets(&self) -> usize {
+        (self.late_packet_micros)
+            .map_or(0, |micros| (self.compute_packet_micros() / micros) as usize)
     }
 
     pub(super) fn record_output(&mut self, now: Instant, duration: Duration) {

@@ -7,10 +7,11 @@
 //! |---|---|
 //! | behind | round robin, and bulk transfers get the time that is left |
 //! | the backlog grows | connections with less demand than most go first, and those with more go last |
-//! | it still grows after a second | the latter lose their oldest packets |
+//! | it still grows after a second | the latter lose their oldest packets, and their late DATAGRAM frames |
 
 mod demand;
 mod growth;
+mod prefetch;
 mod timer;
 mod turn_queue;
 mod turns;
@@ -292,7 +293,8 @@ impl Flow {
         let max_input = MAX_INPUT_TIME.max(output * INPUT_TIME_FACTOR * u32::from(!is_late));
         let input = self.demand.estimate_input_time(self.packets.len());
         TurnTimes {
-            input: input.min(max_input),
+            // A turn takes at least one packet, which can hold dozens of messages.
+            input: input.min(max_input.max(self.demand.estimate_input_time(1))),
             max_input,
             output,
         }

@@ -36,10 +36,43 @@ pub(super) struct Turn {
     pub(super) slot: Slot,
 }
 
+/// Turns by ascending virtual time. Most are added in that order, and those bypass the heap.
+#[derive(Default)]
+struct VirtualOrder {
+    ascending: VecDeque<(u64, Turn)>,
+    others: BinaryHeap<Reverse<(u64, Turn)>>,
+}
+
+impl VirtualOrder {
+    fn len(&self) -> usize {
+        self.ascending.len() + self.others.len()
+    }
+
+    fn peek(&self) -> Option<(u64, Turn)> {
+        let other = self.others.peek().map(|it| it.0);
+        self.ascending
+            .front()
+            .copied()
+            .into_iter()
+            .chain(other)
+            .min()
+    }
+
+    fn pop(&mut self) -> Option<(u64, Turn)> {
+        let next = self.peek()?;
+        (self.ascending.pop_front_if(|it| *it == next)).or_else(|| Some(self.others.pop()?.0))
+    }
+
+    fn retain(&mut self, keeps: impl Fn(Turn) -> bool) {
+        self.ascending.retain(|it| keeps(it.1));
+        self.others.retain(|it| keeps(it.0.1));
+    }
+}
+
 /// Each turn is in both orders. The caller knows which turns are still pending.
 #[derive(Default)]
 pub(super) struct TurnQueue {
-    by_virtual_time: BinaryHeap<Reverse<(u64, Turn)>>,
+    by_virtual_time: VirtualOrder,
     by_request_time: VecDeque<(Instant, Turn)>,
     virtual_time: u64,
     usual_demand: Option<f32>,
@@ -60,7 +93,10 @@ impl TurnQueue {
         let excess = ratio / ratio.clamp(USUAL_DEMAND_FACTOR.recip(), USUAL_DEMAND_FACTOR);
         let interval = ROUND_LENGTH * excess.powi(DEMAND_EXPONENT).min(MAX_ROUND_COUNT);
         let virtual_time = self.virtual_time.saturating_add(interval as u64);
-        self.by_virtual_time.push(Reverse((virtual_time, turn)));
+        match interval == ROUND_LENGTH {
+            true => (self.by_virtual_time.ascending).push_back((virtual_time, turn)),
+            false => (self.by_virtual_time.others).push(Reverse((virtual_time, turn))),
+        }
         self.by_request_time.push_back((now, turn));
     }
 
@@ -74,31 +110,36 @@ impl TurnQueue {
         let is_pending = |turn| estimate_time(turn).is_some();
         while (self.by_request_time.pop_front_if(|it| !is_pending(it.1))).is_some() {}
         let Some(&(request_time, oldest)) = self.by_request_time.front() else {
-            self.by_virtual_time.clear();
+            self.by_virtual_time.retain(|_| false);
             self.virtual_time = 0;
             return None;
         };
         let share = (now - request_time).div_duration_f32(FIFO_WAIT).powi(2);
         let share = share.clamp(MIN_FIFO_SHARE, 1.0);
-        let is_oldest_next = self.by_virtual_time.peek()?.0.1 == oldest;
+        let is_oldest_next = self.by_virtual_time.peek()?.1 == oldest;
         if self.fifo_debt <= 0.0 && !is_oldest_next {
             self.fifo_debt = (1.0 - share) * estimate_time(oldest)?.as_secs_f32();
             // Its other entry may never reach the top of the heap.
             self.fifo_count += 1;
             if 2 * self.fifo_count > self.by_virtual_time.len() {
-                (self.by_virtual_time).retain(|it| it.0.1 != oldest && is_pending(it.0.1));
+                (self.by_virtual_time).retain(|turn| turn != oldest && is_pending(turn));
                 self.fifo_count = 0;
             }
             return Some(oldest);
         }
         loop {
-            let Reverse((virtual_time, turn)) = self.by_virtual_time.pop()?;
+            let (virtual_time, turn) = self.by_virtual_time.pop()?;
             if let Some(duration) = estimate_time(turn) {
                 self.fifo_debt -= share * duration.as_secs_f32();
                 self.virtual_time = virtual_time;
                 return Some(turn);
             }
         }
+    }
+
+    /// The slots of the turns that are next if no connection has an unusual demand.
+    pub(super) fn list_likely_slots(&self) -> impl Iterator<Item = Slot> {
+        self.by_virtual_time.ascending.iter().map(|it| it.1.slot)
     }
 
     /// Moves the usual demand towards the `demand` of a connection whose turn took `duration`.

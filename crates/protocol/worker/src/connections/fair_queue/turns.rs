@@ -8,8 +8,8 @@ use std::time::Duration;
 use quic_handoff_application::Application;
 use quic_handoff_types::Instant;
 
-use super::{Class, find_flow_mut};
-use crate::connections::{Core, PREFETCH_GROUP_SIZE, PrefetchGroup, Slot};
+use super::{Class, SHEDDING_INTERVAL, find_flow_mut};
+use crate::connections::{ApplicationSession, Core, PREFETCH_GROUP_SIZE, PrefetchGroup, Slot};
 use crate::output::Output;
 use crate::packet::HeldPacket;
 
@@ -21,9 +21,12 @@ const MAX_FIRST_GROUP_TIME: Duration = Duration::from_millis(4);
 /// More held packets than this could delay the other connections of a handoff.
 const MAX_UNQUEUED_COUNT: usize = 8;
 /// An overloaded worker drops the packets of a heavy connection that have waited longer. It drops none
-/// of the others, whose retransmissions would only add to the load.
+/// of the others, whose retransmissions would only add to the load. A late packet that it keeps loses
+/// its DATAGRAM frames.
 const MAX_HEAVY_PACKET_WAIT: Duration = Duration::from_millis(250);
-/// A connection keeps this many packets, whose ACK shows its client the loss.
+/// A connection keeps this many packets, whose ACK shows its client the loss. It keeps more if the
+/// application is most of their cost: a loss would slow the client down, which then queues its datagrams,
+/// and sends them for seconds after the overload.
 const MIN_KEPT_COUNT: usize = 4;
 /// Bulk transfers get at least one in this many parts of the time.
 const BULK_SHARE_DIVISOR: u32 = 5;
@@ -33,9 +36,11 @@ impl<A: Application> Core<A> {
     /// it to end before its client's timeout.
     #[inline]
     pub(crate) fn needs_turn(&mut self, slot: Slot) -> bool {
+        // The session is in the table entry. Asking the transport would be another cache miss.
         self.fair_queue.is_active()
-            && (self.table.get_running(slot))
-                .is_some_and(|(_, connection, _)| !connection.is_handshaking())
+            && (self.table.get_running(slot)).is_some_and(|(_, _, session)| {
+                !matches!(session, ApplicationSession::Handshaking { .. })
+            })
     }
 
     /// Queues `packet` for the running connection in `slot`.
@@ -64,11 +69,23 @@ impl<A: Application> Core<A> {
         }
     }
 
+    /// Whether the connection in `slot` is heavy, and the worker is overloaded. Clients whose congestion
+    /// windows are full send nothing, so their packets can age while the backlog shrinks.
+    fn must_shed(&mut self, now: Instant, class: Class, slot: Slot) -> bool {
+        let Some(flow) = find_flow_mut(&mut self.table, slot) else {
+            return false;
+        };
+        let is_stale =
+            (flow.packets.front()).is_some_and(|it| now - it.updated_at() > 2 * SHEDDING_INTERVAL);
+        (flow.demand.compute_micros(now))
+            .is_some_and(|demand| self.fair_queue.turns[class as usize].is_heavy(demand))
+            && (is_stale || self.fair_queue.shedding_detector.has_grown())
+    }
+
     /// Drops the packets of the connection in `slot` that have waited too long in an overload.
     fn shed_packets(&mut self, now: Instant, slot: Slot) {
-        while self.fair_queue.shedding_detector.has_grown()
-            && let Some(flow) = find_flow_mut(&mut self.table, slot)
-            && flow.packets.len() > MIN_KEPT_COUNT
+        while let Some(flow) = find_flow_mut(&mut self.table, slot)
+            && flow.packets.len() > MIN_KEPT_COUNT.max(flow.demand.count_cheap_packets())
             && now - flow.packets[0].updated_at() > MAX_HEAVY_PACKET_WAIT
         {
             self.fair_queue.pop_packet(flow);
@@ -153,6 +170,7 @@ impl<A: Application> Core<A> {
     ) -> Duration {
         let mut total_time = Duration::ZERO;
         loop {
+            self.prefetch_next_turns(class);
             let (mut turns, mut input_time) = (PrefetchGroup::new(), Duration::ZERO);
             while turns.len() < PREFETCH_GROUP_SIZE
                 && total_time + input_time < budget
@@ -167,7 +185,7 @@ impl<A: Application> Core<A> {
             }
             budget = budget.min(SLICE_TIME);
             let slots: PrefetchGroup<_> = turns.iter().map(|turn| turn.0).collect();
-            self.prefetch_connections(&slots, true);
+            self.prefetch_turns(&slots);
             for (slot, max_duration) in turns {
                 total_time += self.handle_queued_input(now, (class, slot), max_duration, output);
             }
@@ -182,24 +200,28 @@ impl<A: Application> Core<A> {
         max_duration: Duration,
         output: &mut impl Output,
     ) -> Duration {
-        let flow = find_flow_mut(&mut self.table, slot);
-        if (flow.and_then(|flow| flow.demand.compute_micros(now)))
-            .is_some_and(|demand| self.fair_queue.turns[class as usize].is_heavy(demand))
-        {
+        let is_shedding = self.must_shed(now, class, slot);
+        if is_shedding {
             self.shed_packets(now, slot);
         }
-        let (start_time, mut packet_count) = (output.read_meter_clock(), 0);
+        let (start_time, mut packet_count, mut late_count) = (output.read_meter_clock(), 0, 0);
+        let mut late_end = start_time;
         while let Some(flow) = find_flow_mut(&mut self.table, slot)
-            && (packet_count == 0 || output.read_meter_clock() - start_time < max_duration)
+            && (packet_count + late_count == 0
+                || output.read_meter_clock() - start_time < max_duration)
             && let Some(mut held) = self.fair_queue.pop_packet(flow)
         {
+            let is_late = is_shedding && now - held.updated_at() > MAX_HEAVY_PACKET_WAIT;
             let packet = held.as_packet(now);
             let length = packet.bytes.len();
             self.meter.start_measurement(output);
             output.start_queued_packet(packet.bytes);
-            self.deliver_packet(now, slot, packet);
+            self.deliver_frames(now, slot, packet, !is_late);
             self.charge_connection(slot, Some(length), output);
-            packet_count += 1;
+            match is_late {
+                true => (late_count, late_end) = (late_count + 1, output.read_meter_clock()),
+                false => packet_count += 1,
+            }
         }
         // A packet that arrived before a timer was due may cancel that timer.
         let next_packet =
@@ -210,7 +232,11 @@ impl<A: Application> Core<A> {
         self.charge_connection(slot, None, output);
         let duration = self.fair_queue.timer.measure_work(start_time, output);
         if let Some(flow) = find_flow_mut(&mut self.table, slot) {
-            flow.demand.record_input(now, duration, packet_count);
+            let late_time = late_end - start_time;
+            if late_count > 0 {
+                flow.demand.record_late_packets(late_time, late_count);
+            }
+            (flow.demand).record_input(now, duration.saturating_sub(late_time), packet_count);
             let turn_time = duration + flow.demand.estimate_output_time();
             if let Some(demand) = flow.demand.compute_micros(now) {
                 self.fair_queue.turns[class as usize].record_turn(demand, turn_time);
