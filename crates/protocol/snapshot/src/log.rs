@@ -4,6 +4,8 @@
 //! key of a connection or group (7 bytes), the length of its body (4 bytes) and that body. Integers
 //! are little-endian. The standby interprets no body before a takeover.
 
+use std::mem::MaybeUninit;
+
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::FxHashMap;
 
@@ -14,6 +16,8 @@ use crate::{Bundle, Group};
 pub const LOG_FORMAT_VERSION: u8 = 1;
 /// The memory of a replica besides its bytes.
 const REPLICA_OVERHEAD: usize = 128;
+/// The CPU prefetches the rest of a longer copy by itself.
+const MAX_PREFETCH_LENGTH: usize = 512;
 
 /// What a record does to the replica of its key. All but `Start` ignore an absent replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,10 +26,12 @@ pub enum RecordKind {
     Start = 1,
     /// Replaces the base: the snapshot of the state that rarely changes.
     Base = 2,
-    /// Adds a delta, which is relative to the previous one since `Start`.
+    /// Adds a delta, which is relative to the previous one since `Start` or `Restart`.
     Delta = 3,
     /// Removes the replica.
     Remove = 4,
+    /// Replaces the deltas with one that is relative to nothing. The base stays.
+    Restart = 5,
 }
 
 /// Appends a record whose body `write_body` appends. Returns the length of that body.
@@ -47,12 +53,12 @@ pub fn append_record(
 
 #[inline]
 fn read_record<'a>(input: &mut &'a [u8]) -> Option<(RecordKind, ConnectionKey, &'a [u8])> {
-    use RecordKind::{Base, Delta, Remove, Start};
+    use RecordKind::{Base, Delta, Remove, Restart, Start};
 
     let (head, rest) = input.split_first_chunk()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    let kind = *[Start, Base, Delta, Remove].get(usize::from(head[0]).checked_sub(1)?)?;
+    let kind = *[Start, Base, Delta, Remove, Restart].get(usize::from(head[0]).checked_sub(1)?)?;
     *input = rest;
     let key = ConnectionKey::from_bits(u64::from_le_bytes(*head) >> 8);
     Some((kind, key, body))
@@ -121,6 +127,19 @@ impl ReplicaStore {
         }
     }
 
+    /// Passes the memory that [`Self::apply_entry`] will write for `entry` to `prefetch`, so that the
+    /// cache misses overlap.
+    #[inline]
+    pub fn prefetch_entry(&mut self, entry: &[u8], prefetch: impl Fn(&[MaybeUninit<u8>])) {
+        let mut records = entry.get(1..).unwrap_or_default();
+        while let Some((kind, key, body)) = read_record(&mut records) {
+            if let (RecordKind::Delta, Some(replica)) = (kind, self.replicas.get_mut(&key)) {
+                let spare = replica.deltas.spare_capacity_mut();
+                prefetch(&spare[..body.len().min(spare.len()).min(MAX_PREFETCH_LENGTH)]);
+            }
+        }
+    }
+
     /// Applies all records of `entry`, or none.
     pub fn apply_entry(&mut self, now: Instant, entry: &[u8]) -> Result<(), ReplicaError> {
         let Some((&LOG_FORMAT_VERSION, mut records)) = entry.split_first() else {
@@ -129,14 +148,8 @@ impl ReplicaStore {
         let (mut unchecked, mut size) = (records, self.size + records.len());
         while !unchecked.is_empty() {
             let offset = entry.len() - unchecked.len();
-            let (kind, key, _) =
+            let (kind, ..) =
                 read_record(&mut unchecked).ok_or(ReplicaError::Malformed(offset))?;
-            // These loads are independent, so the cache misses of the appends overlap.
-            std::hint::black_box(
-                self.replicas
-                    .get(&key)
-                    .and_then(|it| it.deltas.last().copied()),
-            );
             size += usize::from(kind == RecordKind::Start) * REPLICA_OVERHEAD;
         }
         if size > self.max_size {
@@ -165,17 +178,19 @@ impl ReplicaStore {
             (_, None) => return,
         };
         self.size -= replica.count_bytes();
+        if matches!(kind, RecordKind::Start | RecordKind::Restart) {
+            // The next series of deltas is about as long as the previous one.
+            if replica.deltas.capacity() > 4 * replica.deltas.len() {
+                replica.deltas.shrink_to(2 * replica.deltas.len());
+            }
+            replica.deltas.clear();
+        }
         match kind {
-            RecordKind::Delta => {
+            RecordKind::Delta | RecordKind::Restart => {
                 replica.deltas.extend_from_slice(body);
                 replica.updated_at = now;
             }
             _ => replica.base = body.to_vec().into(),
-        }
-        if kind == RecordKind::Start {
-            // The next series of deltas is about as long as the previous one.
-            replica.deltas.shrink_to(replica.deltas.len() * 2);
-            replica.deltas.clear();
         }
         self.size += replica.count_bytes();
     }
@@ -233,7 +248,7 @@ impl ReplicaStore {
 
 #[cfg(test)]
 mod tests {
-    use super::RecordKind::{Base, Delta, Remove, Start};
+    use super::RecordKind::{Base, Delta, Remove, Restart, Start};
     use super::*;
 
     const KEY: ConnectionKey = ConnectionKey::from_bits(7);
@@ -259,6 +274,20 @@ mod tests {
         store.apply_entry(NOW, &second).unwrap();
         let replica = store.take_replica(KEY).unwrap();
         assert_eq!([&replica.base[..], &replica.deltas], [&b"c"[..], b"23"]);
+        assert_eq!(store.count_bytes(), 0);
+    }
+
+    #[test]
+    fn restart_keeps_the_base_and_creates_no_replica() {
+        let mut store = ReplicaStore::new(1000);
+        let restart = encode_entry(&[(Restart, b"2"), (Delta, b"3")]);
+        store.apply_entry(NOW, &restart).unwrap();
+        assert!(store.is_empty());
+        let first = encode_entry(&[(Start, b"a"), (Delta, b"1")]);
+        store.apply_entry(NOW, &first).unwrap();
+        store.apply_entry(NOW, &restart).unwrap();
+        let replica = store.take_replica(KEY).unwrap();
+        assert_eq!([&replica.base[..], &replica.deltas], [&b"a"[..], b"23"]);
         assert_eq!(store.count_bytes(), 0);
     }
 

@@ -33,6 +33,11 @@ pub struct LoggedState {
 impl LoggedState {
     /// The bytes at its start that [`Connection::has_durable_change`] reads.
     pub const HOT_LENGTH: usize = std::mem::offset_of!(Self, sealed_count);
+
+    /// Makes the next delta relative to nothing. The base stays valid.
+    pub fn forget_deltas(&mut self) {
+        (self.sealed_count, self.recovery, self.streams) = Default::default();
+    }
 }
 
 impl Connection {

@@ -18,7 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::enrollment::Enrollment;
 pub(crate) use self::gate::{Effect, HeldDatagram, OutputGate};
 pub(crate) use self::probation::TakeoverHistory;
-pub(crate) use self::protection::Protection;
+pub(crate) use self::protection::{Protection, Series};
 
 /// The number of a log entry. It starts at 1, and goes on rising in a later log.
 pub(crate) type EntryNumber = u64;

@@ -15,7 +15,7 @@ use super::{Transfers, WorkerHost, build_snapshot};
 use crate::connections::{ApplicationSession, Core, Metadata, Slot};
 use crate::groups::Groups;
 use crate::output::Output;
-use crate::replication::EntryNumber;
+use crate::replication::{EntryNumber, Series};
 
 /// Bounds the time that an entry waits for groups whose callbacks keep causing requests.
 const MAX_REQUEST_ROUNDS: usize = 128;
@@ -259,9 +259,10 @@ impl<A: Application> Transfers<A> {
         let Some(mut protection) = metadata.protection.take_if(|it| it.is_listed) else {
             return false;
         };
-        let (key, start) = (metadata.key, entry.len());
-        let is_start = protection.begin_records();
-        let needs_base = is_start
+        let key = metadata.key;
+        let series = protection.begin_records();
+        let is_start = series != Series::Continue;
+        let needs_base = series == Series::Start
             || protection.is_membership_changed
             || connection.needs_base(&protection.transport);
         if needs_base {
@@ -274,7 +275,7 @@ impl<A: Application> Transfers<A> {
             if let Some(join) = groups.save_join(now, key) {
                 base = Bundle::encode(join, &[(key.to_bits(), &base)]);
             }
-            append_base(entry, is_start, key, &base);
+            append_base(entry, series, key, &base);
             // It may continue on the standby after it has ended here, so its IDs must never be reset.
             core.transport.issuer.0.start_generation();
         }
@@ -285,7 +286,8 @@ impl<A: Application> Transfers<A> {
             &mut ConnectionState(&core.application, state),
         );
         let delayed_close = metadata.get_delayed_close().cloned();
-        append_record(entry, RecordKind::Delta, key, |output| {
+        let start = entry.len();
+        append_record(entry, series.to_delta_kind(), key, |output| {
             append_unit_fields(output, now, metadata, &mut protection, takeovers);
             // After a panic of the application, the protection must be there to be removed.
             let protection = metadata.protection.insert(protection);
@@ -313,9 +315,10 @@ impl<A: Application> Transfers<A> {
         let Some(mut protection) = metadata.protection.take_if(|it| it.is_listed) else {
             return false;
         };
-        let (log, descriptor, start) = (&core.log, &self.descriptor, entry.len());
-        let is_start = protection.begin_records();
-        let needs_base = is_start || protection.is_membership_changed;
+        let (log, descriptor) = (&core.log, &self.descriptor);
+        let series = protection.begin_records();
+        let is_start = series != Series::Continue;
+        let needs_base = series == Series::Start || protection.is_membership_changed;
         if needs_base {
             let content = Content::Group(snapshot::Group {
                 name: running.name.to_owned(),
@@ -334,11 +337,12 @@ impl<A: Application> Transfers<A> {
                     .iter()
                     .map(|member| (member.to_bits(), &[][..])),
             );
-            append_base(entry, is_start, key, &Bundle::encode(content, &parts));
+            append_base(entry, series, key, &Bundle::encode(content, &parts));
         }
         let takeovers = is_start.then(|| log.enrollment.probations.get_history(key));
         let changes = (is_start, protection.is_state_changed);
-        append_record(entry, RecordKind::Delta, key, |output| {
+        let start = entry.len();
+        append_record(entry, series.to_delta_kind(), key, |output| {
             append_unit_fields(output, now, metadata, &mut protection, takeovers);
             let protection = metadata.protection.insert(protection);
             append_state(output, &mut self.state_buffer, running.group, changes);
@@ -356,10 +360,10 @@ fn append_removals(entry: &mut Vec<u8>, keys: &mut Vec<ConnectionKey>) {
     }
 }
 
-fn append_base(entry: &mut Vec<u8>, is_start: bool, key: ConnectionKey, base: &SecretBytes) {
-    let kind = match is_start {
-        true => RecordKind::Start,
-        false => RecordKind::Base,
+fn append_base(entry: &mut Vec<u8>, series: Series, key: ConnectionKey, base: &SecretBytes) {
+    let kind = match series {
+        Series::Start => RecordKind::Start,
+        Series::Restart | Series::Continue => RecordKind::Base,
     };
     append_record(entry, kind, key, |output| output.extend_from_slice(base));
 }

@@ -14,6 +14,7 @@ use quic_handoff_replication::{
 };
 use quic_handoff_routing::{DecodedId, Destination, Incarnation, MemberTable, SessionTerm};
 use quic_handoff_snapshot::ReplicaStore;
+use quic_handoff_transport::prefetch_value;
 use quic_handoff_types::{ConnectionKey, Instant, ReplyMode, WorkerId};
 use quic_handoff_worker_messages::ReplicationStatus;
 
@@ -215,6 +216,7 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         let Replicas::Stored(store) = replicas else {
             return Err("the replicas are already being promoted".into());
         };
+        store.prefetch_entry(entry, prefetch_value);
         (store.apply_entry(self.worker.now, entry)).map_err(|error| error.to_string())
     }
 
