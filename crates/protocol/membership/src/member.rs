@@ -36,6 +36,9 @@ pub struct MemberInfo {
     /// Whether it asks routers to route as if it were drained.
     #[serde(default)]
     pub is_bypassed: bool,
+    /// Whether it is a node with replication, so that a successor may need its clients' latest packets.
+    #[serde(skip)]
+    pub replicates: bool,
     /// Its labels `zone` and `rack`, or empty strings.
     #[serde(default)]
     pub location: Location,
@@ -83,6 +86,7 @@ impl MemberInfo {
             service_idle_duration: None,
             weight_shift: 0,
             is_bypassed: false,
+            replicates: false,
             location: Location::default(),
             release: env!("CARGO_PKG_VERSION").to_owned(),
             snapshot_versions: 0..=0,

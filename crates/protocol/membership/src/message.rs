@@ -133,6 +133,8 @@ pub(super) struct Announcement {
     zone: String,
     #[prost(string, tag = "81")]
     rack: String,
+    #[prost(bool, tag = "90")]
+    replicates: bool,
     #[prost(bool, tag = "53")]
     is_bypassed: bool,
     /// Always true. Only release 0.1.1 reads it.
@@ -206,6 +208,7 @@ impl Announcement {
             zone: info.location.zone.clone(),
             rack: info.location.rack.clone(),
             is_bypassed: info.is_bypassed,
+            replicates: info.replicates,
             reads_bypass: true,
             service_idle_millis: (info.service_idle_duration)
                 .map(|duration| duration.as_millis().try_into().unwrap_or(u32::MAX)),
@@ -277,6 +280,7 @@ impl Announcement {
             },
             weight_shift: self.weight_shift.try_into().unwrap_or(u8::MAX),
             is_bypassed: self.is_bypassed,
+            replicates: self.replicates,
             service_idle_duration: (self.service_idle_millis)
                 .map(|millis| std::time::Duration::from_millis(millis.into())),
             release: self.release,

@@ -180,6 +180,7 @@ impl Membership {
             .with_disabled_processes(disabled_processes.collect())
             .with_deaths(self.deaths().clone())
             .with_mtu_limit(self.compute_mtu_limit());
+        table.has_replication = peers.iter().any(|peer| peer.info.replicates);
         match self.local.role {
             Role::Router => table.may_await_query_result = self.may_await_query_result(),
             Role::Node(_) => table.relays = self.list_relays(&peers),

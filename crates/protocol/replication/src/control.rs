@@ -1,6 +1,8 @@
 //! The messages of witnesses and fences. They hold no secret, so the site key authenticates them, and
 //! routers can read them. Each is a version byte and a `postcard` value.
 
+use std::time::Duration;
+
 use quic_handoff_routing::{Channel, Destination, Endpoint, SessionTerm};
 use quic_handoff_types::WorkerId;
 use serde::{Deserialize, Serialize};
@@ -107,6 +109,8 @@ pub(crate) enum ControlMessage {
         fence: Fence,
         router: Address,
         reply_to: Address,
+        /// The successor may lack the client packets that the owner has got in this time before the message.
+        replay_duration: Duration,
     },
     /// From that router worker.
     FenceAck {

@@ -30,4 +30,4 @@ pub use context::{HandoffEvent, Host, Partners, Statistics};
 pub use control::{ControlOutput, OutcomeQuery};
 pub use handoffs::{BatchId, HandoffGate, Note};
 pub use replicator::Replicator;
-pub use router::RouterTakeovers;
+pub use router::{Replay, RouterTakeovers};

@@ -17,12 +17,22 @@ const FENCE_LIFETIME: Duration = Duration::from_secs(3_600);
 /// By then every reachable client has its successor's IDs, and the others' packets are looked up.
 const REDIRECT_LIFETIME: Duration = timing::HANDOFF_RECORD_LIFETIME;
 
+/// Asks a router worker to send the client packets that `owner` has got since `start` to its successor.
+#[derive(Clone, Copy, Debug)]
+pub struct Replay {
+    /// The replaced worker.
+    pub owner: WorkerId,
+    /// The time of the earliest packet.
+    pub start: Instant,
+}
+
 /// What one router worker knows about takeovers. It is empty on a site without them.
 pub struct RouterTakeovers {
     witness: Witness,
     /// When each fence expires.
     fences: BTreeMap<SessionTerm, Instant>,
     redirects: FxHashMap<WorkerId, (Fence, Instant)>,
+    replays: Vec<Replay>,
     next_expiry: Instant,
 }
 
@@ -33,6 +43,7 @@ impl RouterTakeovers {
             witness: Witness::new(incarnation),
             fences: BTreeMap::new(),
             redirects: FxHashMap::default(),
+            replays: Vec::new(),
             next_expiry: Instant::NEVER,
         }
     }
@@ -56,8 +67,9 @@ impl RouterTakeovers {
                 fence,
                 router,
                 reply_to,
+                replay_duration,
             } => {
-                self.add_fence(now, fence);
+                self.add_fence(now, fence, replay_duration);
                 reply_to.send(&ControlMessage::FenceAck { fence, router }, output);
             }
             ControlMessage::OutcomeQuery(query) => {
@@ -76,10 +88,14 @@ impl RouterTakeovers {
         Some(())
     }
 
-    fn add_fence(&mut self, now: Instant, fence: Fence) {
+    fn add_fence(&mut self, now: Instant, fence: Fence, replay_duration: Duration) {
         if (self.fences.insert(fence.term, now + FENCE_LIFETIME)).is_some() {
             return;
         }
+        self.replays.push(Replay {
+            owner: fence.owner.id,
+            start: now - replay_duration.min(timing::MAX_STALL),
+        });
         for (earlier, _) in self.redirects.values_mut() {
             if earlier.successor == fence.owner {
                 earlier.successor = fence.successor;
@@ -87,6 +103,11 @@ impl RouterTakeovers {
         }
         (self.redirects).insert(fence.owner.id, (fence, now + REDIRECT_LIFETIME));
         self.next_expiry = self.next_expiry.min(now + REDIRECT_LIFETIME);
+    }
+
+    /// The replay that a new fence asks for. Call it after each message.
+    pub fn pop_replay(&mut self) -> Option<Replay> {
+        self.replays.pop()
     }
 
     /// The worker that has taken over the connections of `issuer`, if `table` can route to it.

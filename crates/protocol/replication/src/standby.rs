@@ -15,7 +15,7 @@ use crate::item::{
 };
 use crate::machine::{Contender, ReplicaId, ReplicaState, StandbyMachine, WorkerProcess};
 use crate::takeover::Takeover;
-use crate::timing::{ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT, PeakSilence};
+use crate::timing::{HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT, PeakSilence};
 
 const MAX_ITEM_LENGTH: usize = 1 << 30;
 
@@ -28,6 +28,8 @@ struct Replica<Store> {
     heard_at: Instant,
     /// When its log last grew, in running time.
     received_at: Instant,
+    /// The same in real time.
+    updated_at: Instant,
     gaps: PeakSilence,
     vote_request: Option<(VoteRequest, RetryTimer)>,
     lost_ballot_number: u64,
@@ -105,6 +107,7 @@ impl<Store> Standby<Store> {
             let gap = context.running_time - replica.received_at;
             replica.gaps.record_silence(context.now, gap);
             (replica.heard_at, replica.received_at) = (context.running_time, context.running_time);
+            replica.updated_at = context.now;
         }
         if let Err(reason) = result {
             tracing::warn!(owner = %owner.id, reason, "this worker cannot be a standby");
@@ -155,10 +158,12 @@ impl<Store> Standby<Store> {
         context: &mut Context<'_, H>,
         owner: WorkerProcess,
     ) {
-        let Some(Replica { id, peer, log, .. }) = self.replicas.remove(&owner) else {
+        let Some(replica) = self.replicas.remove(&owner) else {
             return;
         };
-        tracing::warn!(owner = %owner.id, "taking over the connections of a silent worker");
+        let Replica { id, peer, log, .. } = replica;
+        let silence = context.now - replica.updated_at;
+        tracing::warn!(owner = %owner.id, ?silence, "taking over the connections of a silent worker");
         context.statistics.promotions += 1;
         let stream_id = build_stream_id(owner.incarnation, id);
         send_notice(
@@ -173,7 +178,11 @@ impl<Store> Standby<Store> {
             term: start.term,
             successor: context.local,
         };
-        (self.takeovers).push(Takeover::start(context, fence, log.store, log.handoffs));
+        // A packet can have waited in the owner's queues, and its entry on the way here.
+        let delay = HEARTBEAT_INTERVAL + context.channel.get_retry_timeout(owner.id.server_id);
+        let replay_start = replica.updated_at - delay;
+        let takeover = Takeover::start(context, fence, log.store, log.handoffs, replay_start);
+        self.takeovers.push(takeover);
     }
 
     fn depart<H: Host>(&mut self, context: &mut Context<'_, H>, owner: WorkerProcess) {
@@ -228,6 +237,7 @@ impl<Store> Replica<Store> {
             },
             heard_at: context.running_time,
             received_at: context.running_time,
+            updated_at: context.now,
             gaps: PeakSilence::default(),
             vote_request: None,
             lost_ballot_number: 0,

@@ -31,6 +31,8 @@ pub(crate) struct Takeover<Store> {
     /// reply when it resumes.
     fence_deadline: Instant,
     started_at: Instant,
+    /// The log may lack the effects of the client packets that routers have sent since this time.
+    replay_start: Instant,
 }
 
 impl<Store> Takeover<Store> {
@@ -39,6 +41,7 @@ impl<Store> Takeover<Store> {
         fence: Fence,
         mut store: Store,
         handoffs: HandoffRecords,
+        replay_start: Instant,
     ) -> Self {
         let routers = context.host.members().iter_router_processes();
         let unfenced = Vec::from_iter(routers.flat_map(|(endpoint, is_reachable)| {
@@ -72,6 +75,7 @@ impl<Store> Takeover<Store> {
             timer: RetryTimer::start(context.now, timeout, Priority::Urgent),
             fence_deadline: context.now + MIN_PROBE_DURATION.max(3 * timeout),
             started_at: context.now,
+            replay_start,
         };
         takeover.send_messages(context);
         takeover
@@ -110,10 +114,12 @@ impl<Store> Takeover<Store> {
 
     /// Returns whether the takeover must be kept.
     pub fn poll<H: Host<Store = Store>>(&mut self, context: &mut Context<'_, H>) -> bool {
-        if self.is_fenced(context.now) {
-            (self.stores).pop_if(|store| context.host.promote_replicas(store));
-        }
         let age = context.now - self.started_at;
+        if self.is_fenced(context.now)
+            && ((self.stores).pop_if(|store| context.host.promote_replicas(store))).is_some()
+        {
+            tracing::info!(owner = %self.fence.owner.id, duration = ?age, "the replicas have been promoted");
+        }
         if age >= timing::MAX_IN_DOUBT_TIMEOUT {
             self.in_doubt.clear();
             self.unreported.clear();
@@ -157,6 +163,7 @@ impl<Store> Takeover<Store> {
                 fence,
                 router,
                 reply_to,
+                replay_duration: context.now - self.replay_start,
             };
             router.send(&message, context.host);
         }

@@ -145,6 +145,8 @@ pub struct MemberTable {
     pub relays: Vec<(ServerId, Relay)>,
     /// See [`Self::may_await_query_result`].
     pub may_await_query_result: bool,
+    /// Whether another member is a node with replication.
+    pub has_replication: bool,
     has_drain: bool,
     mtu_limit: Option<usize>,
     disabled_processes: Vec<Incarnation>,
@@ -192,6 +194,7 @@ impl MemberTable {
             router_entries: Vec::new(),
             relays: Vec::new(),
             may_await_query_result: false,
+            has_replication: false,
             mtu_limit: None,
             disabled_processes: Vec::new(),
             deaths: Arc::default(),

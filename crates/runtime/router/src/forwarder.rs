@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quic_handoff_replication::{ControlOutput, RouterTakeovers};
+use quic_handoff_replication::{ControlOutput, Replay, RouterTakeovers};
 use quic_handoff_routing::{
     Channel, DecodedId, Destination, GsoBatch, IdKeyring, Incarnation, IngressId, MemberState,
     MemberTable, NodeEntry, RecordKind, SiteKeyring, SiteReceiver, SiteSender, read_destination_id,
@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 
 use crate::pressure::{LoadShedder, Packer};
 use crate::recent_clients::RecentClients;
+use crate::replay::{ReplayBuffer, SentDatagram};
 use crate::rerouting::{DatagramCopies, DatagramCopy};
 use crate::{Counter, Counters};
 
@@ -28,6 +29,9 @@ pub struct Forwarder {
     responsive_table: Option<Arc<MemberTable>>,
     copies: DatagramCopies,
     takeovers: RouterTakeovers,
+    replay_buffer: ReplayBuffer,
+    /// When the latest batch of client datagrams arrived.
+    batch_time: Instant,
     sender: SiteSender,
     receiver: SiteReceiver,
     recent_clients: RecentClients,
@@ -55,6 +59,8 @@ impl Forwarder {
             responsive_table: None,
             copies: DatagramCopies::default(),
             takeovers: RouterTakeovers::new(incarnation),
+            replay_buffer: ReplayBuffer::default(),
+            batch_time: Instant::default(),
             sender: SiteSender::new(site_keyring.clone(), site_mtu, random)
                 .for_worker(incarnation, worker_index),
             receiver: SiteReceiver::new(site_keyring, incarnation, worker_index),
@@ -95,6 +101,7 @@ impl Forwarder {
     /// after a pause is recognized.
     #[inline]
     pub fn advance_time(&mut self, now: Instant) {
+        self.batch_time = now;
         self.copies.advance_time(now);
         self.shedder.advance_time(now);
     }
@@ -189,6 +196,16 @@ impl Forwarder {
         if let Some(id) = id {
             self.counters[Counter::WithSiteId] += 1;
             (self.recent_clients).record_datagram(id.key, (ingress, client_address), datagram);
+            if self.table.has_replication {
+                let sent = SentDatagram {
+                    time: self.batch_time,
+                    worker,
+                    ingress,
+                    client_address,
+                    ecn,
+                };
+                self.replay_buffer.insert(sent, datagram);
+            }
             if (id.worker != worker || self.copies.is_table_stale())
                 && let Some(node) = self.client_table.get_node(worker.server_id)
             {
@@ -289,6 +306,25 @@ impl Forwarder {
             self.counters[counter] += 1;
         }
         self.counters[Counter::DroppedRejected] += records.count_unreadable();
+        while let Some(replay) = self.takeovers.pop_replay() {
+            self.replay_datagrams(now, replay);
+        }
+    }
+
+    #[cold]
+    fn replay_datagrams(&mut self, now: Instant, Replay { owner, start }: Replay) {
+        let table = &self.client_table;
+        let Some(successor) = self.takeovers.find_successor(owner, table) else {
+            return;
+        };
+        for (sent, bytes) in self.replay_buffer.list_datagrams(owner, start) {
+            let mut kind = build_client_record(sent.ingress, sent.client_address, sent.ecn);
+            if let RecordKind::Client { held_for, .. } = &mut kind {
+                *held_for = now - sent.time;
+            }
+            (self.sender).push_to_worker(table, successor, Channel::Tunnel, kind, bytes);
+            self.counters[Counter::SentCopy] += 1;
+        }
     }
 
     /// The latest time for the next [`flush`](Self::flush).

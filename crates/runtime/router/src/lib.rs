@@ -11,6 +11,7 @@ mod forwarder;
 mod pressure;
 mod process;
 mod recent_clients;
+mod replay;
 mod rerouting;
 mod stop;
 

@@ -59,7 +59,8 @@ impl Controller {
     ///
     /// # Panics
     /// If the configured role is not that of a node.
-    pub fn new(config: ControllerConfig, now: Instant, random: &mut Random) -> Self {
+    pub fn new(mut config: ControllerConfig, now: Instant, random: &mut Random) -> Self {
+        config.membership.local.replicates = config.capabilities.replicates;
         let (uses_groups, mode) = (config.capabilities.uses_groups, config.balancing_mode);
         let needs_local_link = uses_groups || mode != BalancingMode::Off;
         let mut controller = Self {

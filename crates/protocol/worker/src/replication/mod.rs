@@ -4,6 +4,7 @@
 //! Each entry is a consistent cut of all protected units. So a change only needs to be noted, and
 //! belongs to the next entry. `transfer::capture` writes the entries.
 
+mod backlog;
 mod enrollment;
 mod gate;
 mod probation;
@@ -15,6 +16,7 @@ use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub(crate) use self::backlog::PromotionBacklog;
 use self::enrollment::Enrollment;
 pub(crate) use self::gate::{Effect, HeldDatagram, OutputGate};
 pub(crate) use self::probation::TakeoverHistory;

@@ -21,18 +21,24 @@ use quic_handoff_worker_messages::ReplicationStatus;
 use super::Worker;
 use crate::output::Output;
 use crate::packet::{HeldPacket, Packet};
+use crate::replication::PromotionBacklog;
 use crate::transfer::{Takeover, WorkerHost};
 
 /// The most memory for the replicas of one owner worker.
 const MAX_STORE_BYTES: usize = 1 << 30;
-/// The connections that are promoted between two reads of the sockets, in about a millisecond.
-const PROMOTION_BATCH_SIZE: usize = 64;
+/// The connections with packets that are promoted between two reads of the sockets, in about a millisecond.
+const PROMOTION_BATCH_SIZE: usize = 32;
+/// A worker that is behind with its clients' packets promotes and enrolls other connections this many
+/// times more slowly.
+const BACKGROUND_DIVISOR: usize = 4;
+/// The connections without packets that are promoted between two reads.
+const BACKGROUND_BATCH_SIZE: usize = 16;
+/// Further packets of a promoted connection wait for its turns, so that they delay no other promotion.
+const MAX_UNQUEUED_PACKET_COUNT: usize = 32;
 /// What one entry enrolls for each of the worker's connections, and at least. A connection has about a
 /// kilobyte, so a copy takes 500 entries, or a quarter of a second.
 const ENROLLMENT_BYTES_PER_CONNECTION: usize = 2;
 const MIN_ENROLLMENT_BYTES: usize = 4 << 10;
-/// The most client packets that wait for a fence. Clients repeat the others.
-const MAX_HELD_PACKET_COUNT: usize = 8_192;
 
 /// After the proof of a target's death, its standby has this long to report the outcomes of its batches.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -67,9 +73,8 @@ impl Replicas {
 
 pub(super) struct Pairs {
     pub(super) replicator: Replicator<Replicas>,
-    /// Packets that one router has redirected here, while another has not yet fenced their owner.
-    held_packets: Vec<HeldPacket>,
-    /// The number of stores that they waited for at the latest poll.
+    backlog: PromotionBacklog,
+    /// The number of stores that waited for a fence or for the outcome of a handoff at the latest poll.
     blocked_store_count: usize,
     handoff_events: Vec<HandoffEvent>,
     /// When the batches of each dead process expire, and the earliest such time that has not passed.
@@ -82,7 +87,7 @@ impl Pairs {
     pub(super) fn new(local: WorkerProcess) -> Self {
         Self {
             replicator: Replicator::new(local),
-            held_packets: Vec::new(),
+            backlog: PromotionBacklog::default(),
             blocked_store_count: 0,
             handoff_events: Vec::new(),
             target_deadlines: BTreeMap::new(),
@@ -96,6 +101,7 @@ struct PairHost<'a, A: Application, O> {
     worker: WorkerHost<'a, A, O>,
     owners: &'a mut OwnerCache,
     health: &'a mut HealthMonitor,
+    backlog: &'a mut PromotionBacklog,
     handoff_events: &'a mut Vec<HandoffEvent>,
     takeover_count: &'a mut u64,
 }
@@ -113,6 +119,28 @@ impl<A: Application, O: Output> PairHost<'_, A, O> {
             if self.worker.core.egress.reply_mode == ReplyMode::Direct {
                 self.health.record_activation(self.worker.now, key, epoch);
             }
+            self.deliver_backlog(key);
+        }
+    }
+
+    fn deliver_backlog(&mut self, key: ConnectionKey) {
+        let (now, core) = (self.worker.now, &mut *self.worker.core);
+        let Some(slot) = core.table.find_by_key(key) else {
+            return;
+        };
+        let mut packets = self.backlog.take_packets(key).into_iter();
+        for mut held in packets.by_ref().take(MAX_UNQUEUED_PACKET_COUNT) {
+            core.deliver_packet(now, slot, held.as_packet(now));
+        }
+        core.deliver_held_packets(now, slot, packets.collect());
+    }
+
+    /// The part of `amount`, of work that no client waits for, that the worker has time for.
+    fn limit_background_work(&self, amount: usize) -> usize {
+        match self.worker.core.fair_queue.is_active() {
+            _ if self.backlog.has_queued_keys() => 0,
+            true => amount / BACKGROUND_DIVISOR,
+            false => amount,
         }
     }
 }
@@ -179,8 +207,8 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
     fn write_entry(&mut self, enrollment_budget: usize, buffer: &mut Vec<u8>) -> u64 {
         // A faster copy would take the CPU time from the clients, just after a failure has stalled them.
         let length = ENROLLMENT_BYTES_PER_CONNECTION * self.worker.core.table.len();
-        let budget = enrollment_budget.min(length.max(MIN_ENROLLMENT_BYTES));
-        self.worker.write_entry(budget, buffer)
+        let budget = self.limit_background_work(length.max(MIN_ENROLLMENT_BYTES));
+        (self.worker).write_entry(budget.min(enrollment_budget), buffer)
     }
 
     fn commit_entries(&mut self, number: u64) {
@@ -229,7 +257,8 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
 
     fn promote_replicas(&mut self, replicas: &mut Replicas) -> bool {
         let takeover = replicas.start_promotion();
-        let promoted = (self.worker).promote_replicas(takeover, PROMOTION_BATCH_SIZE);
+        let max_count = self.limit_background_work(BACKGROUND_BATCH_SIZE);
+        let promoted = self.worker.promote_replicas(takeover, max_count);
         self.record_promotions(promoted);
         takeover.is_complete()
     }
@@ -289,12 +318,33 @@ impl<A: Application> Worker<A> {
         }
         let previous_count = std::mem::replace(&mut self.pairs.blocked_store_count, blocked_count);
         if blocked_count != previous_count || blocked_count == 0 {
-            for mut held in std::mem::take(&mut self.pairs.held_packets) {
+            self.pairs.backlog.unblock_keys();
+        }
+        if self.pairs.backlog.has_queued_keys() {
+            self.serve_backlog(now, output);
+        }
+    }
+
+    /// Promotes a batch of the connections whose packets have waited longest, and answers those.
+    #[cold]
+    fn serve_backlog(&mut self, now: Instant, output: &mut impl Output) {
+        let max_takeover_count = self.pairs.takeover_count + PROMOTION_BATCH_SIZE as u64;
+        while self.pairs.takeover_count < max_takeover_count
+            && let Some(key) = self.pairs.backlog.pop_key()
+        {
+            if !self.promote_early(now, key, output) {
+                self.pairs.backlog.block_key(key);
+                continue;
+            }
+            // They are left if the connection has gone elsewhere, or could not be restored.
+            for mut held in self.pairs.backlog.take_packets(key) {
                 let packet = held.as_packet(now);
                 let id = self.core.decode_id(packet.bytes);
-                self.handle_client_packet(now, packet, id, output);
+                (self.borrow_ingress()).handle_client_packet(now, packet, id, output);
             }
         }
+        // The connections are still in the cache.
+        (self.core).serve_scheduled(now, self.core.get_max_turn_count(), output);
     }
 
     #[inline]
@@ -354,20 +404,17 @@ impl<A: Application> Worker<A> {
         output: &mut impl Output,
     ) {
         if self.pairs.replicator.is_taking_over()
-            && id.is_some_and(|id| !self.promote_early(now, id.key, output))
+            && let Some(DecodedId { key, .. }) = id
+            && (self.pairs.replicator.list_takeovers(now)).any(|it| it.0.store().contains(key))
         {
-            let held_packets = &mut self.pairs.held_packets;
-            match held_packets.len() < MAX_HELD_PACKET_COUNT {
-                true => held_packets.push(HeldPacket::new(now, &packet)),
-                false => self.core.counters.dropped_packets += 1,
-            }
+            let is_held = (self.pairs.backlog).hold_packet(key, HeldPacket::new(now, &packet));
+            self.core.counters.dropped_packets += u64::from(!is_held);
             return;
         }
         (self.borrow_ingress()).handle_client_packet(now, packet, id, output);
     }
 
     /// Promotes the replica of `key` before its turn, if there is one. Returns false if it may not run yet.
-    #[cold]
     fn promote_early(
         &mut self,
         now: Instant,
@@ -424,6 +471,7 @@ impl<A: Application> Worker<A> {
             worker,
             owners: self.protocols.locator.cache_mut(),
             health: &mut self.protocols.health,
+            backlog: &mut self.pairs.backlog,
             handoff_events: &mut self.pairs.handoff_events,
             takeover_count: &mut self.pairs.takeover_count,
         };
