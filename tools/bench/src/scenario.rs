@@ -566,7 +566,11 @@ impl fmt::Display for ScenarioReport {
         }
         let mut lost_count = all.lost_count;
         match self.failover {
-            Some(_) => write_row("handshakes lost", &all.connect_failure_count)?,
+            Some(_) if all.connect_failure_count == 0 => write_row("handshakes lost", &0)?,
+            Some(_) => {
+                let (count, reasons) = (all.connect_failure_count, all.describe_failures());
+                write_row("handshakes lost", &format_args!("{count}; {reasons}"))?
+            }
             None => lost_count += all.connect_failure_count,
         }
         write_row("connections lost", &lost_count)?;

@@ -12,7 +12,7 @@ use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 
 use super::delta::{StateSource, append_delayed_close, append_state, append_unit_fields};
 use super::{Transfers, WorkerHost, build_snapshot};
-use crate::connections::{ApplicationSession, Core, Metadata, Slot};
+use crate::connections::{ApplicationSession, Core, Metadata, PREFETCH_GROUP_SIZE, Slot};
 use crate::groups::Groups;
 use crate::output::Output;
 use crate::replication::{EntryNumber, Series};
@@ -178,9 +178,12 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
                 return;
             }
             let mut keys = std::mem::take(&mut log.changed_keys);
-            for key in keys.drain(..) {
-                self.write_unit(key, entry);
+            for group in keys.chunks(PREFETCH_GROUP_SIZE) {
+                // A timer or a group has reached some of them without a lookup of their keys.
+                self.core.table.prefetch_for_writing(group);
+                group.iter().for_each(|&key| self.write_unit(key, entry));
             }
+            keys.clear();
             if self.core.log.changed_keys.is_empty() {
                 self.core.log.changed_keys = keys;
             }
