@@ -15,7 +15,9 @@ use crate::item::{
 };
 use crate::machine::{Contender, ReplicaId, ReplicaState, StandbyMachine, WorkerProcess};
 use crate::takeover::Takeover;
-use crate::timing::{HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT, PeakSilence};
+use crate::timing::{
+    HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT, PeakSilence,
+};
 
 const MAX_ITEM_LENGTH: usize = 1 << 30;
 

@@ -148,8 +148,7 @@ impl ReplicaStore {
         let (mut unchecked, mut size) = (records, self.size + records.len());
         while !unchecked.is_empty() {
             let offset = entry.len() - unchecked.len();
-            let (kind, ..) =
-                read_record(&mut unchecked).ok_or(ReplicaError::Malformed(offset))?;
+            let (kind, ..) = read_record(&mut unchecked).ok_or(ReplicaError::Malformed(offset))?;
             size += usize::from(kind == RecordKind::Start) * REPLICA_OVERHEAD;
         }
         if size > self.max_size {

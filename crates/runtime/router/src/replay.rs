@@ -80,13 +80,16 @@ impl ReplayBuffer {
 
 impl Chunk {
     fn is_before(&self, time: Instant) -> bool {
-        self.datagrams.last().is_none_or(|(last, _)| last.time < time)
+        self.datagrams
+            .last()
+            .is_none_or(|(last, _)| last.time < time)
     }
 
     fn iter(&self) -> impl Iterator<Item = (SentDatagram, &[u8])> {
         let mut bytes = &self.bytes[..];
-        (self.datagrams.iter())
-            .map_while(move |&(datagram, length)| Some((datagram, bytes.split_off(..length as usize)?)))
+        (self.datagrams.iter()).map_while(move |&(datagram, length)| {
+            Some((datagram, bytes.split_off(..length as usize)?))
+        })
     }
 }
 

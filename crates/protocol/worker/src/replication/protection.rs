@@ -104,7 +104,9 @@ impl Protection {
         let length = length.try_into().unwrap_or(u32::MAX);
         self.delta_allowance = match self.delta_allowance {
             Some(allowance) => allowance.checked_sub(length),
-            None => Some((length.saturating_mul(MAX_DELTA_RATIO)).saturating_add(MIN_SERIES_LENGTH)),
+            None => {
+                Some((length.saturating_mul(MAX_DELTA_RATIO)).saturating_add(MIN_SERIES_LENGTH))
+            }
         };
         (self.logged_entry, self.logged_numbers) = (entry, numbers);
         self.is_listed = false;
