@@ -205,3 +205,33 @@ fn faults_of_voters_run_no_room_twice_and_reset_no_live_connection() {
         );
     }
 }
+
+/// The clients still reach node 1, and their requests queue. Before the node learns of its eviction, a
+/// handoff or an entry for its standby must not carry those out.
+#[test]
+fn rooms_without_a_lease_run_neither_for_a_handoff_nor_for_a_standby() {
+    for (seed, has_replication) in [(0, false), (5, false), (8, false), (0, true)] {
+        let mut scenario = create_rooms_site(seed, 6);
+        (scenario.ingress, scenario.router_count) = (Ingress::Relay, 2);
+        (scenario.eviction_timeout, scenario.has_replication) =
+            (Some(EVICTION_TIMEOUT), has_replication);
+        (scenario.allows_refusal, scenario.min_duration) = (true, millis(8_000));
+        let partition = Action::Partition {
+            members: vec![Member::Node(1), Member::Node(2), Member::Router(1)],
+            direction: Direction::Both,
+            duration: millis(4_200),
+        };
+        scenario
+            .add_action(after_start(0), partition)
+            .add_action(after_start(2_300), Action::Connect(16))
+            .add_action(after_start(3_800), Action::drain(1));
+        // A router that the standby cannot reach fences late, so P3 does not hold here.
+        let outcome = quic_handoff_simulator::run_scenario(&scenario);
+        assert!(outcome.log.contains("node 1 is evicted"));
+        assert!(
+            !outcome.to_string().contains("G1"),
+            "{}",
+            describe_run(&scenario, &outcome)
+        );
+    }
+}

@@ -61,6 +61,12 @@ impl<A: Application> Groups<A> {
         !self.lease.has_ended(now)
     }
 
+    /// Whether groups wait for a renewal. They must then neither handle a request nor move.
+    #[inline]
+    pub(crate) fn are_groups_stopped(&self, now: Instant) -> bool {
+        self.lease.has_ended(now) && self.list_running_groups().next().is_some()
+    }
+
     /// Returns whether the groups must wait for a renewal. Without one it ends them, and closes their members.
     pub(super) fn enforce_lease(&mut self, core: &mut Core<A>, now: Instant) -> bool {
         if !self.lease.has_ended(now) {

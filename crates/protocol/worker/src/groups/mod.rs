@@ -325,7 +325,7 @@ impl<A: Application> Groups<A> {
     /// Carries out what connections have asked for in their callbacks.
     pub(crate) fn handle_requests(&mut self, core: &mut Core<A>, now: Instant) {
         for _ in 0..MAX_REQUEST_GENERATIONS {
-            if core.requests.is_empty() {
+            if core.requests.is_empty() || self.are_groups_stopped(now) {
                 return;
             }
             let mut batch = core.requests.take_batch();

@@ -34,6 +34,9 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         if self.now < metadata.cooldown_end {
             return Candidate::Delayed(Refusal::Cooldown);
         }
+        if self.groups.are_groups_stopped(self.now) {
+            return Candidate::Delayed(Refusal::ApplicationDelayed);
+        }
         let saved_size = metadata.saved_state_size as usize;
         if let Some(snapshot_size) = self.find_busy_group_size(key) {
             return Candidate::Busy { snapshot_size };

@@ -198,7 +198,12 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
     }
 
     fn has_entry(&self, enrollment_budget: usize) -> bool {
-        let log = &self.worker.core.log;
+        let core = &self.worker.core;
+        // An entry shows the members' requests as made, so it waits until their groups have handled them.
+        if !core.requests.is_empty() && self.worker.groups.are_groups_stopped(self.worker.now) {
+            return false;
+        }
+        let log = &core.log;
         log.has_changes()
             || self.worker.transfers.handoff_gate.has_notes()
             || enrollment_budget > 0 && log.enrollment.next_timeout() <= self.worker.now
