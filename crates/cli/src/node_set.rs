@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use quic_handoff_admin::{Client, MemberStatus, NodeStatus, RouterStatus};
+use quic_handoff_admin::{Client, MemberStatus, MissingState, NodeStatus, RouterStatus};
 use quic_handoff_types::ServerId;
 
+use crate::missing_nodes::list_missing_nodes;
 use crate::output::format_list;
 use crate::routers::{RouterPattern, RouterRelay, iter_routers, takes_router_requests};
 use crate::site::{NodeSelection, Site, parse_server_id, select_nodes};
@@ -167,6 +168,27 @@ impl NodeSet {
             }
         }
         Ok((nodes, members))
+    }
+
+    /// Fails if the labels, which have selected `nodes`, may also select a node that is silent.
+    pub fn check_completeness(
+        &self,
+        nodes: &[ConnectedNode],
+        members: &[MemberStatus],
+    ) -> Result<()> {
+        let statuses = Vec::from_iter(nodes.iter().map(|node| node.status.clone()));
+        let silent_ids = (list_missing_nodes(members, &[], &statuses).into_iter())
+            .filter(|node| node.state == Some(MissingState::Silent))
+            .filter_map(|node| node.server_id);
+        let silent_ids = BTreeSet::from_iter(silent_ids);
+        let selected_ids = Vec::from_iter(statuses.iter().map(|it| it.server_id.to_string()));
+        ensure!(
+            self.labels.is_empty() || silent_ids.is_empty(),
+            "node {} is silent, and may have these labels and connections; nothing has been changed. --node {} selects the nodes that answered",
+            format_list(silent_ids),
+            selected_ids.join(",")
+        );
+        Ok(())
     }
 }
 

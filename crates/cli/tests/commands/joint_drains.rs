@@ -96,3 +96,17 @@ fn wrong_selection_changes_nothing() {
     }
     assert_eq!(list_states(&site), ["serving"; 4]);
 }
+
+#[test]
+fn rack_with_a_silent_node_is_not_reported_as_safe_to_stop() {
+    let (mut site, _clients) = start_site(1, 100);
+    site.nodes[1].pause().unwrap();
+    wait_until("the other nodes have dropped node 2", || {
+        let mut statuses = [0, 2, 3].into_iter().map(|it| site.get_status(it).unwrap());
+        statuses.all(|status| status.node_count == 3 && !status.silent_nodes.is_empty())
+    });
+    (site.run_as_admin("drain --select rack=r12"))
+        .expect_failure(1, &["node 2 is silent", "--node 1 "]);
+    assert_eq!(site.get_status(0).unwrap().state.to_string(), "serving");
+    site.run_as_admin("drain --node 1").expect_success();
+}
