@@ -413,16 +413,53 @@ With three runs at once on those cores, clients needed over 10 s for handshakes,
 
 A model that wrote none of them read the changes to existing tests and checkers since `6059b69f`. Two findings are closed. The test of random loss between distant nodes is back, and passes.
 A trigger that went from 26 to 40 batches only makes up for smaller batches: at 26, the target still fails and nothing is lost, but 253 connections return where the test expects over 300.
-These are weaker than they should be, and still open:
+Seven were weaker than they should be, and a second model then changed them:
 
-| Where | What | Remedy |
+| Where | What | Now |
 |---|---|---|
-| `tools/checker`, survival and stall | With replication, a second failure excuses every connection | Require that its owner is one of the failed nodes |
-| `tests/audit`, `descheduled_standby` | With replication, a 20 ms wait for a core on any node excuses a loss | Match the standby, and the owner in the two rules beside it |
-| `tools/chaos`, `trial.rs` | With replication, any node's unrelayed reply is excused after the first fault | Only a replaced owner's |
-| `tests/interop`, takeover cases | They do not check the sequence of owners | Require the expected ones as a subsequence |
-| `connections_move_back_from_a_target_that_falls_behind` | Its target slows later and by less | Assert returns in the earlier workload too |
-| The SIGTERM test of KB143 | It is an expected failure over 24 seeds, which hides a regression | Keep a passing form as well |
-| Three deleted tests of `health` and of path probes | Closes on arrival, silent listeners, and routers with idle workers have no replacement | Port them |
+| `tools/checker`, survival and stall | With replication, a second failure excused every connection | Only if its owner failed, or stopped answering streams when a node and its witness failed |
+| `tests/audit`, `descheduled_standby` | A 20 ms wait for a core on any node excused a loss | Only on the owner or one of its `standbys`. All three limits need a failed owner or target |
+| `tools/chaos`, unrelayed replies | Any node's were excused after the first fault | Only those of a node that had a fault, or whose successor skipped packet numbers |
+| `tests/interop`, takeover cases | They did not check the sequence of owners | The expected ones must be a subsequence |
+| `connections_move_back_from_a_target_that_falls_behind` | Its target slows later and by less | The earlier workload must have returns in 3 of 8 seeds. It has them in 6, but not in its earlier seed |
+| The SIGTERM test of KB143 | An expected failure over 24 seeds hid a regression | 12 seeds must lose nothing, and at most 6 may have returns. 3 have |
+| Three deleted tests of `health` and of path probes | They had no replacement | Ported |
 
-P4 now allows 1,024 connections in doubt, and both checkers still enforce 512.
+**A wrong first rule.** Requiring a failed owner made 4 of 2,000 seeds with replication fail. In each, a router restarted while a standby failed, and the healthy owner stopped,
+which is a documented limit. A restart of 9 ms sufficed (seed 770). Requiring that it sends nothing was wrong too (seed 369): what needs no commit still leaves.
+
+P4 allows 1,024 connections in doubt, which needs a round trip of over 24 ms. Both checkers still enforce 512.
+
+### Exemptions added since `0e361c63`
+
+| Exemption | Needs replication | Outcome |
+|---|---|---|
+| The audit: each counted expiry explained a missing reply | No | Deleted. The loads that share cores turn the probe application's expiry off, and the peak loads must answer every datagram with it on |
+| The checker: an eviction counted as a crash, even of a healthy node | No | An eviction without an earlier fault of that node violates P4 |
+| The audit: `drain` may exit with 1 if the plan powers its node off meanwhile | No | Kept. The audit itself kills that process |
+| The checker: any node could read a byte again after any fault | Yes | Only after a fault of a reader, or a takeover on the wire |
+
+### The 77 tests of `0e361c63` whose names are gone
+
+| Count | Tests | Result |
+|---|---|---|
+| 43 | Mostly of the survivor query, the directory and joins | Renamed or merged, with the same or more assertions |
+| 12 | Expected failures | They pass now, with the same promise |
+| 10 | Gateway links of version 1, and limits of `8a0f9d9` and `f22cd66` | Their subject is gone |
+| 4 | The three above, and the last node's declarations | Ported. The declarations now need `--force` |
+| 4 | Handshakes on a worker that is behind or at its limit | They follow the new admission, in which they wait or get a Retry |
+| 1 | Input during a login | It follows the design: the connection now moves after the call, not during it |
+| 1 | The messages of a group's creation | 10 instead of 4, because the directory has three lanes |
+| 1 | A rollout's report after an earlier drain | That node is now `held`, and `moved` is still checked |
+| 1 | The expected failure of seeds that restart while cut off | Weaker: the test of [KB545](bugs/kb545-reinstalled-seeds.md) shows the second registry, not the second group |
+
+## The check of eviction, joint drains and rollouts
+
+`be45c7f6` ran in `relay` mode on one machine, with 3 to 6 nodes, 120 or 300 clients, and mostly an eviction timeout of 3 or 4 s.
+
+| Runs | Faults | Result |
+|---|---|---|
+| 7 with rooms, 70 s each | Pauses, partitions, kills, power losses, erased registry files and holds, of up to half of the nodes | Two copies of a room in the 4 runs of one seed: [KB772](bugs/kb772-groups-run-without-a-lease.md), fixed |
+| 1 of joint drains | Wrong selections, three racks at once, holds through restarts with erased files, a paused or stopped node | No loss. [KB770](bugs/kb770-selection-misses-a-silent-node.md), fixed, and [KB771](bugs/kb771-hold-of-a-stopped-node.md) |
+| 8 rollouts, 2 with replication | A power loss, pause or partition of a random node | Only a dead machine's clients were lost, and none with replication. Each rollout ended or resumed |
+| 3 with echoes, 8 faults each | Pauses and partitions of one node or of over a third, erased files of drained nodes and of both routers | Exactly the evicted nodes' clients were reset. [KB773](bugs/kb773-drained-node-is-evicted.md) |

@@ -53,6 +53,14 @@ def explain_missing_standby(
 ) -> str | None:
     """Names the documented limit of replication that applies to the connection in `outage`."""
     start_us = outage["start_us"]
+    period = start_us - PROTECTION_US, start_us + PROTECTION_US
+    owners = list_owners(history, connection, outage | {"end_us": period[1]})
+    # A batch in doubt depends on its target as on an owner.
+    if outage["member"] not in owners and not any(
+        drain["member"] in owners and can_be_target(outage["member"], drain)
+        for drain in find_overlapping(history.select_events(*DRAINS), *period)
+    ):
+        return None
     takeover_times = list_takeover_times(history, connection)
     # The limit applies to a whole room, whose earlier takeovers a member may have missed.
     if connection["workload"] == "rooms":
@@ -66,7 +74,6 @@ def explain_missing_standby(
     )
     if recent_takeover_count >= 2:
         return "third_takeover"
-    period = start_us - PROTECTION_US, start_us + PROTECTION_US
     faults = extend_by_detection(history.select_events(*FAULTS))
     if any(
         each["member"] != outage["member"]
@@ -75,9 +82,21 @@ def explain_missing_standby(
         for each in find_overlapping(faults, *period)
     ):
         return "second_failure"
-    if find_overlapping(history.select_events("cpu-wait"), period[0], start_us):
+    # An owner that waits for a core is replaced, and its successor has no standby at first.
+    samples = find_overlapping(
+        history.select_events("load"), period[0] - DETECTION_US, start_us
+    )
+    partners = owners.union(
+        *(each["standbys"] for each in samples if each["member"] in owners)
+    )
+    if partners & list_descheduled_nodes(history, period[0], start_us):
         return "descheduled_standby"
     return None
+
+
+def list_descheduled_nodes(history: History, start_us: int, end_us: int) -> set[str]:
+    waits = find_overlapping(history.select_events("cpu-wait"), start_us, end_us)
+    return {wait["log"] for wait in waits}
 
 
 def extend_by_detection(faults: list[Record]) -> list[Record]:

@@ -17,6 +17,7 @@ from exemptions import (
     extend_by_recovery,
     find_interrupted_drain,
     get_time_slots,
+    list_descheduled_nodes,
     list_exempt_slots,
     list_full_shutdowns,
     list_handshake_outages,
@@ -45,8 +46,6 @@ TIMED_WORKLOADS = (
 # These clients send at least every 100 ms.
 ACTIVE_WORKLOADS = ("interactive", "busy", "realtime", "rooms")
 MAX_STALL_US = 300_000
-# No datagram expires before it has waited this long for the congestion window.
-MIN_LIFETIME_US = 100_000
 MAX_DRAIN_US = 10_000_000
 MAX_IN_DOUBT = 512
 # The interim node of an upgrade in place has its server ID plus this.
@@ -372,11 +371,6 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
     counts["network_lost_bytes"] = sum(
         event["increase"] for event in history.select_events("network-loss")
     )
-    expiries = [
-        dict(event)
-        for event in history.select_events("member-drop")
-        if event["log"].endswith(" expired_datagram_frames")
-    ]
     live_periods = defaultdict(list)
     lost_ports = set()
     for connection, lossy in list_exempt_slots(
@@ -406,8 +400,6 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
                     continue
                 if is_owner_replaced_in_overload(history, connection, sent_us):
                     counts["lost_with_descheduled_owner"] += 1
-                elif take_expiry(history, expiries, connection, sent_us):
-                    counts["expired_replies"] += 1
                 else:
                     yield f"{describe_connection(connection)}: no reply to the datagram sent at {sent_us}; {describe_drops(history, sent_us, due_us)}"
     for member, capture in history.captures.items():
@@ -425,33 +417,15 @@ def is_owner_replaced_in_overload(
     """An owner that waits for a core until its standby takes over has had a pause."""
     return history.has_replication and any(
         abs(time_us - sent_us) < DETECTION_US
-        and find_overlapping(
-            history.select_events("cpu-wait"), time_us - DETECTION_US, time_us
+        and not list_descheduled_nodes(
+            history, time_us - DETECTION_US, time_us
+        ).isdisjoint(
+            list_owners(
+                history, connection, {"start_us": time_us, "end_us": time_us - 1}
+            )
         )
         for time_us in list_takeover_times(history, connection)
     )
-
-
-def take_expiry(
-    history: History, expiries: list[Record], connection: Record, sent_us: int
-) -> bool:
-    """Charges a missing reply to one expiry that the connection's node counted, if its path was slow.
-
-    A reply that has expired shows that its packet was processed. Each count explains one reply.
-    """
-    period = {"start_us": sent_us, "end_us": sent_us + DETECTION_US}
-    if not any(
-        min(received_us, period["end_us"]) - max(request_us, sent_us - MIN_LIFETIME_US)
-        >= MIN_LIFETIME_US
-        for request_us, received_us, *_ in connection["exchanges"]
-    ):
-        return False
-    owners = list_owners(history, connection, period)
-    for expiry in find_overlapping(expiries, **period):
-        if expiry["increase"] and expiry["log"].split()[0] in owners:
-            expiry["increase"] -= 1
-            return True
-    return False
 
 
 def check_commands(history: History, counts: Counts) -> Iterator[str]:

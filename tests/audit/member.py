@@ -143,6 +143,8 @@ class Member:
         if load := status.get("load"):
             with self.events.record_period("load", self.name) as event:
                 event["connection_count"] = status["connections"]
+                standbys = status.get("standbys", [])
+                event["standbys"] = [f"node-{number}" for number in standbys]
                 event["percent"] = 100 * load["used"]["cpu"] / load["total"]["cpu"]
         return dict(status.get("counters", {}))
 

@@ -313,10 +313,10 @@ def fail_join_during_router_outage(history: History) -> None:
     history.events = [create_outage("pause", "router-1", membership["requested_us"])]
 
 
-def drop_more_datagrams_than_expired(history: History) -> None:
+def expire_datagram(history: History) -> None:
     connection = find_connection(history, "realtime")
     sent_us = connection["datagrams"][0][0]
-    connection["datagrams"] = [[sent_us, 0], [sent_us, 0]]
+    connection["datagrams"] = [[sent_us, 0]]
     connection["exchanges"][0][:2] = sent_us, sent_us + DETECTION_US
     history.connections = [connection]
     owner = history.list_ranges(connection)[0]["member"]
@@ -347,7 +347,29 @@ def lose_replicated_connection_in_crash(history: History) -> None:
 
 def lose_unprotected_connection_in_pause(history: History) -> None:
     lose_connection_in_outage(history, "pause")
-    history.events.append(history.events[0] | {"kind": "cpu-wait"})
+    add_cpu_wait(history, history.events[0]["member"])
+
+
+def add_cpu_wait(history: History, member: str) -> None:
+    history.events.append(history.events[0] | {"kind": "cpu-wait", "log": member})
+
+
+def list_other_nodes(history: History) -> list[str]:
+    return [node for node in NODES if node != history.events[0]["member"]]
+
+
+def lose_connection_while_unrelated_node_waits_for_a_core(history: History) -> None:
+    lose_connection_in_outage(history, "crash")
+    standby, unrelated_node, _ = list_other_nodes(history)
+    history.events.append(history.events[0] | {"kind": "load", "standbys": [standby]})
+    add_cpu_wait(history, unrelated_node)
+
+
+def lose_connection_in_crashes_of_other_nodes(history: History) -> None:
+    lose_connection_in_outage(history, "crash")
+    history.events = [
+        history.events[0] | {"member": node} for node in list_other_nodes(history)[:2]
+    ]
 
 
 def stall_until_pause_ends(history: History) -> None:
@@ -361,7 +383,12 @@ REPLICATION_MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P1": [alter_crc],
     "P2": [reuse_packet_number],
     "P3": [relay_packet_of_replaced_owner],
-    "P4": [lose_replicated_connection_in_crash, lose_unprotected_connection_in_pause],
+    "P4": [
+        lose_replicated_connection_in_crash,
+        lose_unprotected_connection_in_pause,
+        lose_connection_while_unrelated_node_waits_for_a_core,
+        lose_connection_in_crashes_of_other_nodes,
+    ],
     "takeovers": [stall_until_pause_ends],
     "evidence": [omit_capture],
 }
@@ -384,7 +411,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
         delay_echo_while_node_waits_for_a_core,
         prolong_drain_during_router_outage,
     ],
-    "P6": [drop_datagram, drop_more_datagrams_than_expired, send_reset],
+    "P6": [drop_datagram, expire_datagram, send_reset],
     "reports": [overstate_confirmed, hide_muted_target],
     "capacity": [refuse_idle_site],
     "resets": [omit_reset],

@@ -125,10 +125,14 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
             text = text.replace(
                 "[limits]", f"[limits]\nretry_threshold = {options.retry_threshold}"
             )
+        probe_settings = ""
         if options.event_cost_us:
-            text += (
-                f"\n[application.settings]\nevent_cost_us = {options.event_cost_us}\n"
-            )
+            probe_settings += f"event_cost_us = {options.event_cost_us}\n"
+        # A member's wait for a core can look like a slow path. Release 0.1.1 lacks this key.
+        if settings.load in ("small", "large") and len(settings.binaries) == 1:
+            probe_settings += "disables_datagram_expiry = true\n"
+        if probe_settings:
+            text += f"\n[application.settings]\n{probe_settings}"
         if settings.has_replication:
             text += "\n[replication]\nenabled = true\n"
         path.write_text(text)

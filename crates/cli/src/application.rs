@@ -28,6 +28,9 @@ pub struct TestSettings {
     /// The microseconds for which the probe application keeps its worker busy in each event.
     #[serde(default)]
     event_cost_us: u16,
+    /// Whether the probe application's datagrams never expire, so that a test can require each reply.
+    #[serde(default)]
+    disables_datagram_expiry: bool,
     /// The foreign web origins whose pages may open a WebTransport session.
     #[serde(default)]
     allowed_origins: Vec<String>,
@@ -78,7 +81,10 @@ impl BuiltinApplication {
         match self {
             Self::Probe(settings) => start_process(config_path, takes_over, move |_| {
                 let event_cost = Duration::from_micros(settings.event_cost_us.into());
-                let probe = Probe::from(open_history(&settings)?);
+                let mut probe = Probe::from(open_history(&settings)?);
+                if settings.disables_datagram_expiry {
+                    probe = probe.with_datagram_expiry(quic_handoff::DatagramExpiry::Never);
+                }
                 Ok(WebTransport(probe.with_event_cost(event_cost))
                     .allow_origins(&settings.allowed_origins))
             })?,

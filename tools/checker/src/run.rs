@@ -28,8 +28,8 @@ pub struct Run {
     /// Whether connections have standbys. After a fault, one may read again what its owner had not committed.
     #[serde(default)]
     pub has_replication: bool,
-    /// The server ID and the time of each packet of a replaced owner that no router has sent on. P3
-    /// holds at the routers' output for such an owner.
+    /// The server ID and the time of packets that no router has sent on. They do not count against P3
+    /// if their node had a fault, or the wire shows that a standby has replaced it.
     #[serde(default)]
     pub fenced_packets: BTreeSet<(u16, u64)>,
     /// The changes of owner, in the order of time. Without them, the last sender counts as the owner.
@@ -119,6 +119,11 @@ pub enum FaultKind {
 }
 
 impl Run {
+    /// Whether a fault had hit node `server_id` or one of its links by `time_us`.
+    pub(crate) fn has_fault_of_node(&self, server_id: u16, time_us: u64) -> bool {
+        (self.faults.iter()).any(|it| it.involves_node(server_id) && it.start_us <= time_us)
+    }
+
     /// Adds what another machine recorded of the same run.
     pub(crate) fn merge(&mut self, other: Self) {
         self.connection_id_key = other.connection_id_key;

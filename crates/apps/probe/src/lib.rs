@@ -8,7 +8,7 @@ mod subscription;
 use std::time::{Duration, Instant};
 
 use quic_handoff_application::{
-    Application, Connection, Descriptor, Event, Incoming, RestoreError, StreamId,
+    Application, Connection, DatagramExpiry, Descriptor, Event, Incoming, RestoreError, StreamId,
 };
 use quic_handoff_history::{ApplicationHistory, ApplicationRecord, HistoryWriter};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ const INVALID_REQUEST: u64 = 1;
 pub struct Probe {
     history: ApplicationHistory,
     event_cost: Duration,
+    datagram_expiry: DatagramExpiry,
 }
 
 /// What the probe application keeps for a connection.
@@ -80,7 +81,8 @@ impl Application for Probe {
             Event::Datagram(payload) => {
                 connection.mark_stateless();
                 // The protocol drops a reply that does not fit.
-                let _ = connection.send_datagram(&[&encode_server_id(connection), payload]);
+                let parts = [&encode_server_id(connection)[..], payload];
+                let _ = connection.send_datagram_with_expiry(&parts, self.datagram_expiry);
             }
         }
     }
@@ -106,7 +108,7 @@ impl From<ApplicationHistory> for Probe {
     fn from(history: ApplicationHistory) -> Self {
         Self {
             history,
-            event_cost: Duration::ZERO,
+            ..Self::default()
         }
     }
 }
@@ -127,6 +129,14 @@ impl Probe {
     /// Keeps the worker busy for `event_cost` in each event, as a real application would.
     pub fn with_event_cost(self, event_cost: Duration) -> Self {
         Self { event_cost, ..self }
+    }
+
+    /// Sends the replies to datagrams with `datagram_expiry`.
+    pub fn with_datagram_expiry(self, datagram_expiry: DatagramExpiry) -> Self {
+        Self {
+            datagram_expiry,
+            ..self
+        }
     }
 
     fn serve_stream(

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 
@@ -44,6 +44,9 @@ pub struct NodeStatus {
     /// Those of them that a standby would take over.
     #[serde(default)]
     pub protected_connections: u64,
+    /// The nodes that are standbys of its workers.
+    #[serde(default)]
+    pub standbys: BTreeSet<ServerId>,
     /// The connections that it has taken over as a standby since the process started.
     #[serde(default)]
     pub takeovers: u64,

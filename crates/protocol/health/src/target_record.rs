@@ -251,3 +251,38 @@ impl TargetRecord {
         (self.paused_until, self.close_pause_end) = (now + POLICY.poll_interval, now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn close_on_arrival_pauses_a_target_until_a_client_confirms_it() {
+        let (mut record, now) = (TargetRecord::default(), Instant::default());
+        let get_allowance = |record: &TargetRecord, delay| {
+            record.get_allowance(now + delay, SourceLoad::default(), 1) as u64
+        };
+        record.record_close(now);
+        let pause = POLICY.max_drain_delay;
+        assert_eq!(get_allowance(&record, pause / 2), 0);
+        assert_eq!(get_allowance(&record, pause), POLICY.initial_window);
+        record.record_success(now, false);
+        assert!(get_allowance(&record, Duration::ZERO) > POLICY.initial_window);
+    }
+
+    #[test]
+    fn silent_listener_is_tested_unless_its_address_family_has_confirmed_the_target() {
+        for (is_ipv6, expected) in [(false, Phase::Unconfirmed), (true, Phase::Overdue)] {
+            let (mut record, start_time) = (TargetRecord::default(), Instant::default());
+            record.record_success(start_time, false);
+            let response = ClientResponse {
+                was_active: true,
+                is_ipv6,
+                ..ClientResponse::default()
+            };
+            let now = start_time + POLICY.max_client_timeout;
+            let phase = record.classify_client(now, (Trial::Arrival, start_time), &response);
+            assert_eq!(phase, expected);
+        }
+    }
+}

@@ -115,7 +115,7 @@ impl Scenario {
         traffic.check_request_counts()?;
         // A standby also replaces an owner that has waited long for a core.
         if self.cluster.layout.nodes[0].replication.enabled {
-            return Ok(());
+            return traffic.check_owner_order(&self.owners);
         }
         traffic.check_owners(&self.owners, self.silent_handoff_count)
     }

@@ -185,10 +185,7 @@ impl Traffic {
     /// Fails unless responses and ticks came from `owners`, in order. In each of `silent_count`
     /// handoffs the client could not answer, so the source may have taken the connection back once.
     pub fn check_owners(&self, owners: &[u32], silent_count: usize) -> Result<()> {
-        let mut responders: Vec<_> = self.responders.values().copied().collect();
-        let mut tick_senders = self.tick_senders.clone();
-        responders.dedup();
-        tick_senders.dedup();
+        let [responders, tick_senders] = self.list_senders();
         ensure!(
             has_only_returns(&tick_senders, owners, silent_count),
             "ticks came from nodes {tick_senders:?}, expected {owners:?} and at most {silent_count} returns"
@@ -202,6 +199,24 @@ impl Traffic {
             "a datagram came from none of the nodes {tick_senders:?}"
         );
         Ok(())
+    }
+
+    /// Fails unless responses and ticks came from `owners` in order, with any other nodes in between.
+    pub fn check_owner_order(&self, owners: &[u32]) -> Result<()> {
+        let [responders, tick_senders] = self.list_senders();
+        ensure!(
+            is_subsequence(owners, &responders) && is_subsequence(owners, &tick_senders),
+            "responses came from nodes {responders:?} and ticks from {tick_senders:?}, expected {owners:?} among each"
+        );
+        Ok(())
+    }
+
+    /// The successive senders of responses, and those of ticks.
+    fn list_senders(&self) -> [Vec<u32>; 2] {
+        let responders = self.responders.values().copied().collect();
+        let mut senders: [Vec<u32>; 2] = [responders, self.tick_senders.clone()];
+        senders.iter_mut().for_each(Vec::dedup);
+        senders
     }
 
     pub fn describe_progress(&self) -> String {
@@ -368,6 +383,8 @@ mod tests {
         traffic.verify_event(Message::Data(SERVER_STREAM, tick))?;
         traffic.verify_event(Message::Datagram(reply))?;
         traffic.check_request_counts()?;
+        traffic.check_owner_order(&[7])?;
+        assert!(traffic.check_owner_order(&[7, 8]).is_err());
         traffic.check_owners(&[7], 0)
     }
 

@@ -43,9 +43,15 @@ pub(super) fn check_streams(
 ) -> Result<(), Violation> {
     let mut delivered_prefixes = BTreeMap::new();
     let unsent = SentStream::default();
+    let has_takeover = run.has_replication && !connection.trace.list_replaced_owners().is_empty();
     for (stream, reads) in group_reads(connection) {
+        // An owner that has sent nothing leaves no gap of its own on the wire.
+        let has_faulty_reader =
+            (reads.iter()).any(|read| run.has_fault_of_node(read.server_id, u64::MAX));
+        let may_fail_over =
+            run.has_replication && !run.faults.is_empty() && (has_takeover || has_faulty_reader);
         let sent = connection.client.streams.get(&stream).unwrap_or(&unsent);
-        match measure_exact_prefix(sent, &reads, run.has_replication && !run.faults.is_empty()) {
+        match measure_exact_prefix(sent, &reads, may_fail_over) {
             Ok(prefix) => {
                 counts.stream_bytes += prefix.length;
                 delivered_prefixes.insert(stream, prefix);

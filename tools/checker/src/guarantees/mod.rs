@@ -46,6 +46,7 @@ pub(crate) fn check_connection(run: &Run, connection: &Connection, report: &mut 
 /// Runs the checks that span connections.
 pub(crate) fn check_run(run: &Run, connections: &[Connection], wire: &Wire, report: &mut Report) {
     evidence::check_completeness(run, connections, report);
+    survival::check_evictions(run, report);
     stall::check_drain_times(run, report);
     forwarding::check_undecryptable(run, connections, &wire.undecryptable, report);
 }

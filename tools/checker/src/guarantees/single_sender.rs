@@ -1,5 +1,7 @@
 //! P3: at any instant at most one machine sends for a connection, and a fenced source stops.
 
+use std::cell::LazyCell;
+
 use super::fail;
 use crate::connection::Connection;
 use crate::wire::{KeyId, SendingPeriod, SentPacket};
@@ -17,7 +19,12 @@ pub(super) fn check_sender_order(
     let is_moved_early =
         |period: &SendingPeriod| period.first_us <= trace.confirmed_us.unwrap_or(u64::MAX);
     counts.moved_handshakes += u64::from(trace.periods.get(1).is_some_and(is_moved_early));
-    let is_fenced = |it: &SentPacket| run.fenced_packets.contains(&(it.server_id, it.time_us));
+    let replaced_owners = LazyCell::new(|| trace.list_replaced_owners());
+    let is_fenced = |it: &SentPacket| {
+        run.fenced_packets.contains(&(it.server_id, it.time_us))
+            && (run.has_fault_of_node(it.server_id, it.time_us)
+                || replaced_owners.contains(&it.server_id))
+    };
     let (mut initial, protected): (Vec<&SentPacket>, Vec<_>) = (trace.sent.iter())
         .filter(|packet| !is_fenced(packet))
         .partition(|packet| packet.key < KeyId::Handshake);

@@ -132,7 +132,7 @@ fn find_exemption(
         return None;
     }
     let dependency = match fault.get_faulty_node() {
-        Some(_) if survival::is_second_failure(run, fault) => Dependency::OnPath,
+        Some(_) if survival::is_second_failure(run, connection, fault) => Dependency::OnPath,
         Some(server_id) => survival::find_dependency(run, connection, fault, server_id)?,
         None => Dependency::OnPath,
     };

@@ -133,7 +133,9 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         }
         // A handshake moves, so it can also be in doubt.
     }
-    if (faults.clone()).any(|it| find_failed_node(it).is_some() && is_second_failure(run, it)) {
+    if (faults.clone())
+        .any(|it| find_failed_node(it).is_some() && is_second_failure(run, connection, it))
+    {
         return Some(LossCause::OwnerFault);
     }
     faults
@@ -145,22 +147,55 @@ pub(super) fn explain_loss(run: &Run, connection: &Connection) -> Option<LossCau
         .min_by_key(|&cause| cause as u8)
 }
 
-/// Whether `fault` hit a node while another member was failing, or before protection had returned. That
-/// node may have held the only copy or the vote of any connection, which the wire does not show.
-pub(super) fn is_second_failure(run: &Run, fault: &Fault) -> bool {
+/// Whether `fault` hit a node while another member was failing, or before protection had returned, and one
+/// of the two owned the connection. The other may have held its copy or the vote, which the wire does not show.
+/// An owner also stops if the two were its standby and its witness, which is a router if there is one.
+pub(super) fn is_second_failure(run: &Run, connection: &Connection, fault: &Fault) -> bool {
     let (FaultKind::Crash(server_id) | FaultKind::Outage(server_id)) = fault.kind else {
         return false;
+    };
+    let is_owner = |fault: &Fault| {
+        [fault.start_us, fault.start_us + FAULT_ONSET_US]
+            .into_iter()
+            .filter_map(|time_us| find_owner(run, connection, time_us))
+            .any(|(owner, _)| fault.get_faulty_node() == Some(owner))
     };
     let overlaps = |other: &Fault| {
         let is_other_member = match other.kind {
             FaultKind::Crash(other_id) | FaultKind::Outage(other_id) => other_id != server_id,
             kind => kind == FaultKind::Router,
         };
+        let onset_us = fault.start_us.max(other.start_us) + FAULT_ONSET_US;
+        // A stopped owner still sends what needs no commit, such as retransmissions and datagrams.
+        let has_stream_reply = (connection.client.replies.iter()).any(|reply| {
+            reply.request_count.is_some()
+                && (onset_us..onset_us + FAULT_ONSET_US).contains(&reply.get_due_time())
+                && reply.time_us < onset_us + FAULT_ONSET_US
+        });
+        let has_lost_partners =
+            (other.kind == FaultKind::Router || !run.has_routers) && !has_stream_reply;
         is_other_member
             && other.start_us <= fault.start_us + PROTECTION_US
             && fault.start_us <= other.end_us + PROTECTION_US
+            && (is_owner(fault) || is_owner(other) || has_lost_partners)
     };
     run.has_replication && run.faults.iter().any(overlaps)
+}
+
+/// An eviction counts as a crash, so it would hide the losses of a node that was evicted without a reason.
+pub(super) fn check_evictions(run: &Run, report: &mut Report) {
+    let (evictions, faults): (Vec<_>, Vec<_>) =
+        (run.faults.iter()).partition(|fault| fault.evicted_exit_us.is_some());
+    for eviction in evictions {
+        let FaultKind::Crash(server_id) = eviction.kind else {
+            continue;
+        };
+        if !(faults.iter()).any(|it| it.involves_node(server_id) && it.start_us < eviction.start_us)
+        {
+            let description = format!("node {server_id} was evicted, although it had no fault");
+            report.add_violation(Promise::P4, eviction.start_us, description);
+        }
+    }
 }
 
 /// Whether a fault of the process that held the connection's unread input, or of its path to a

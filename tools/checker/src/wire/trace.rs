@@ -4,6 +4,9 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
+/// A standby continues above the packet numbers that the owner had reserved. A handoff skips none.
+const MIN_TAKEOVER_GAP: u64 = 64;
+
 /// Identifies one of a connection's server write keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum KeyId {
@@ -108,6 +111,21 @@ impl Trace {
                 }),
             }
         }
+    }
+
+    /// The nodes after whose 1-RTT packets another node has continued as a standby does.
+    pub fn list_replaced_owners(&self) -> Vec<u16> {
+        let mut packets = self.sent.iter().filter(|it| it.key > KeyId::Handshake);
+        let (mut highest, mut server_ids) = (packets.next(), Vec::new());
+        for packet in packets {
+            if let Some(previous) = highest.filter(|it| it.number < packet.number) {
+                let is_takeover = previous.server_id != packet.server_id
+                    && packet.number - previous.number > MIN_TAKEOVER_GAP;
+                server_ids.extend(is_takeover.then_some(previous.server_id));
+                highest = Some(packet);
+            }
+        }
+        server_ids
     }
 
     /// The last sending period that began by `time_us`.

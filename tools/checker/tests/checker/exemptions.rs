@@ -1,12 +1,12 @@
 //! Each exemption ends where its cause does.
 
-use quic_handoff_checker::Promise::{Evidence, P1, P4, P5, P6};
+use quic_handoff_checker::Promise::{Evidence, P1, P3, P4, P5, P6};
 use quic_handoff_checker::{Drain, Fault, FaultKind, Histories, OwnerChange, check_histories};
-use quic_handoff_history::{ClientRecord, Direction, Outcome, WireRecord};
+use quic_handoff_history::{ApplicationRecord, ClientRecord, Direction, Outcome, WireRecord};
 
 use crate::mutated_histories::{
-    add_fault, assert_violates, edit_reply, fail_handshake, remove_server_hello,
-    skip_initial_packet,
+    add_fault, assert_violates, edit_reply, fail_handshake, find_sent_index,
+    lose_connection_in_handoff, remove_server_hello, skip_initial_packet,
 };
 use crate::recording::{CONNECTION_KEY, HANDOFF_US, Options, record_histories};
 
@@ -207,4 +207,88 @@ fn undecryptable_packet_of_the_continued_handshake_violates_p6_at_a_node_that_go
             });
         }
     });
+}
+
+#[test]
+fn second_failure_permits_a_loss_only_with_the_owner_or_with_both_of_its_partners() {
+    for (kind, start_us, expected) in [
+        (FaultKind::Outage(1), HANDOFF_US, &[][..]),
+        (FaultKind::Outage(4), HANDOFF_US, &[P4]),
+        (FaultKind::Router, HANDOFF_US, &[]),
+        // The owner has outlasted both.
+        (FaultKind::Router, HANDOFF_US - 300_000, &[P4]),
+    ] {
+        assert_violates(expected, "safe failure", |histories| {
+            lose_connection_in_handoff(histories);
+            (histories.clients).retain(|it| {
+                !matches!(
+                    it,
+                    ClientRecord::Reply {
+                        time_us: HANDOFF_US..,
+                        ..
+                    }
+                )
+            });
+            (histories.run.has_replication, histories.run.has_routers) = (true, true);
+            add_fault(histories, kind, start_us, true);
+            add_fault(histories, FaultKind::Crash(3), start_us, true);
+        });
+    }
+}
+
+#[test]
+fn second_failure_of_other_nodes_permits_no_stall() {
+    assert_violates(&[P5], "bounded stall", |histories| {
+        delay_reply(histories, 301_000);
+        histories.run.has_replication = true;
+        for server_id in [3, 4] {
+            add_fault(
+                histories,
+                FaultKind::Crash(server_id),
+                HANDOFF_US - 300_000,
+                true,
+            );
+        }
+    });
+}
+
+#[test]
+fn late_packet_that_no_router_sent_is_permitted_only_for_a_replaced_owner() {
+    for (server_id, expected) in [(1, &[][..]), (3, &[P3])] {
+        assert_violates(expected, "one sender", |histories| {
+            let index = find_sent_index(histories, HANDOFF_US - 50_000);
+            histories.wire[index].time_us = HANDOFF_US + 50_000;
+            histories.run.has_replication = true;
+            (histories.run.fenced_packets).insert((1, HANDOFF_US + 50_000));
+            add_fault(histories, FaultKind::Outage(server_id), HANDOFF_US, true);
+        });
+    }
+}
+
+#[test]
+fn input_runs_again_only_with_replication_after_a_fault_of_its_reader() {
+    for (has_replication, faulty_id, expected) in
+        [(true, 1, &[][..]), (true, 3, &[P1]), (false, 1, &[P1])]
+    {
+        assert_violates(expected, "P1", |histories| {
+            let mut record = histories.applications[0].clone();
+            if let ApplicationRecord::Received { server_id, .. } = &mut record {
+                *server_id = 2;
+            }
+            histories.applications.push(record);
+            histories.run.has_replication = has_replication;
+            add_fault(histories, FaultKind::Outage(faulty_id), HANDOFF_US, true);
+        });
+    }
+}
+
+#[test]
+fn eviction_of_a_node_without_a_fault_violates_p4() {
+    for (server_id, expected) in [(3, &[][..]), (4, &[P4])] {
+        assert_violates(expected, "safe failure", |histories| {
+            add_fault(histories, FaultKind::Outage(server_id), 0, true);
+            add_fault(histories, FaultKind::Crash(3), HANDOFF_US, true);
+            histories.run.faults[1].evicted_exit_us = Some(u64::MAX);
+        });
+    }
 }

@@ -55,7 +55,7 @@ pub fn edit_reply(histories: &mut Histories, edit: impl FnOnce(&mut u64, &mut Op
 }
 
 /// Leaves the connection silent from the handoff on, as if no node owned it.
-fn lose_connection_in_handoff(histories: &mut Histories) {
+pub fn lose_connection_in_handoff(histories: &mut Histories) {
     histories.wire.retain(|record| record.time_us < HANDOFF_US);
     set_outcome(histories, HANDOFF_US + 5_000_000, Outcome::TimedOut);
 }

@@ -65,3 +65,16 @@ fn connections_move_back_from_a_target_that_falls_behind() {
     let outcome = run_lossless(&create_slowing_target(1, 4, 500));
     assert!(outcome.drains[0].progress.returned > 0);
 }
+
+/// In about a quarter of the seeds, the first load sample comes before the target has too many.
+#[test]
+fn connections_move_back_from_a_target_that_is_slow_from_the_start() {
+    let has_returns = |&seed: &u64| {
+        run_lossless(&create_slowing_target(seed, 5, 0)).drains[0]
+            .progress
+            .returned
+            > 0
+    };
+    let seeds = Vec::from_iter((0..8).filter(has_returns));
+    assert!(seeds.len() >= 3, "only the seeds {seeds:?} had returns");
+}

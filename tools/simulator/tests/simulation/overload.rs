@@ -64,6 +64,22 @@ fn sigterm_fills_a_peer_that_was_overloaded_earlier_in_the_drain() {
     }
 }
 
+/// The same workload as in the known issue KB143, which about a fifth of the seeds show.
+#[test]
+fn sigterm_mostly_moves_no_connection_back_from_a_peer_that_they_fit() {
+    let returned_counts = Vec::from_iter((0..12).map(|seed| {
+        let mut scenario = create_site(seed, 2, 18);
+        scenario
+            .add_action(START, starve_node(2, 30))
+            .add_action(DRAIN_TIME, Action::Terminate(1));
+        let outcome = run_scenario(&scenario);
+        assert_eq!(outcome.count_lost_connections(), 0, "seed {seed}");
+        outcome.drains[0].progress.returned
+    }));
+    let seed_count = returned_counts.iter().filter(|&&count| count > 0).count();
+    assert!(seed_count <= 6, "returns by seed: {returned_counts:?}");
+}
+
 /// The peer is overloaded again and again, and the shutdown has no other.
 #[test]
 fn no_connection_returns_twice_for_an_overload() {

@@ -165,3 +165,20 @@ fn half_of_a_site_without_routers_accepts_only_a_forced_declaration() {
         assert_eq!(result, Ok(vec![get_incarnation(&site, last)]));
     }
 }
+
+#[test]
+fn last_node_gets_the_results_of_all_others_only_after_forced_declarations() {
+    let mut site = VirtualSite::start(3, 0, Duration::ZERO);
+    let dead = [1, 2].map(|index| get_incarnation(&site, index));
+    site.stopped.extend([1, 2]);
+    for is_forced in [false, true] {
+        for server_id in [1, 2].map(ServerId) {
+            site.run_for(2 * SECOND);
+            let result = site.members[0].declare_dead(site.now, server_id, is_forced);
+            assert_eq!(result.is_ok(), is_forced, "{result:?}");
+        }
+        site.run_for(SECOND);
+        let has_results = dead.map(|it| site.members[0].deaths().has_query_result(it));
+        assert_eq!(has_results, [is_forced; 2]);
+    }
+}

@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use quic_handoff_health::{Delivery, LossVerdict, POLICY, ProbeStats, evaluate_probe_loss};
 use quic_handoff_peer::Route;
-use quic_handoff_routing::{Channel, Endpoint, ForwardTag, Incarnation, MemberState, RecordKind};
+use quic_handoff_routing::{
+    Channel, Endpoint, ForwardTag, Incarnation, MemberState, MemberTable, RecordKind,
+};
 use quic_handoff_types::{Instant, ReplyMode, ServerId, WorkerId};
 use quic_handoff_worker_messages::{ProbeRelay, ProbeStream};
 
@@ -351,17 +353,9 @@ impl Series {
         let needs_control = self.stats.loss_duration > Duration::ZERO
             || self.stats.worker_silence + self.stats.relay_silence >= POLICY.poll_interval / 2;
         let round = self.round_count;
-        // The target applies a relayed route's index to its own list, which begins with its preferred routers.
-        let routers = egress.members().router_entries();
-        let router_count = egress.members().routers().len() as u32;
-        self.stats.has_reply_path = egress.reply_mode == ReplyMode::Relay
-            && router_count > 0
-            && routers.iter().all(|it| it.is_preferred);
-        let answer_route = match round % 2 {
-            0 => Route::Direct,
-            _ if self.stats.has_reply_path => Route::Relayed((id + round / 2) % router_count),
-            _ => Route::Relayed(round / 2),
-        };
+        let answer_route;
+        (answer_route, self.stats.has_reply_path) =
+            select_answer_route(egress.members(), egress.reply_mode, id, round);
         let create_worker = |server_id, index| WorkerId { server_id, index };
         let paths = (self.paths.iter()).map(|path| create_worker(stream.target, path.worker_index));
         let mut probes = Vec::from_iter(paths.zip(0..).map(|(it, index)| (it, index, round)));
@@ -415,6 +409,26 @@ impl Series {
     }
 }
 
+/// The route of the answers in `round` of the series `id`, and whether the relayed ones take the path of replies.
+fn select_answer_route(
+    members: &MemberTable,
+    mode: ReplyMode,
+    id: u32,
+    round: u32,
+) -> (Route, bool) {
+    // The target applies a relayed route's index to its own list, which begins with its preferred routers.
+    let router_count = members.routers().len() as u32;
+    let has_reply_path = mode == ReplyMode::Relay
+        && router_count > 0
+        && members.router_entries().iter().all(|it| it.is_preferred);
+    let route = match round % 2 {
+        0 => Route::Direct,
+        _ if has_reply_path => Route::Relayed((id + round / 2) % router_count),
+        _ => Route::Relayed(round / 2),
+    };
+    (route, has_reply_path)
+}
+
 fn encode_sequence(fields: [u32; 3]) -> u64 {
     PROBE_SEQUENCE_FLAG
         | (fields.into_iter()).fold(0, |bits, it| bits << FIELD_BITS | u64::from(it))
@@ -448,4 +462,36 @@ pub(super) fn send_relayed_probe(
     let index = u8::from(channel == Channel::Tunnel) * (worker.index % relay.worker_count);
     let destination = relay.get_destination(index, channel);
     egress.send_relayed_probe(&destination, worker, tag, &PADDING);
+}
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_routing::RouterEntry;
+
+    use super::*;
+
+    #[test]
+    fn answers_return_through_a_router_that_uses_only_some_of_its_workers() {
+        let routers = [1, 2].map(|host| Endpoint {
+            site_address: ([192, 0, 2, host], 7000).into(),
+            incarnation: Incarnation(host.into()),
+            worker_count: 2,
+        });
+        let entries = routers.map(|router| RouterEntry {
+            endpoint: Endpoint {
+                worker_count: 1,
+                ..router
+            },
+            total_worker_count: router.worker_count,
+            ingress: None,
+            is_reachable: true,
+            is_preferred: true,
+            is_remote: false,
+        });
+        let members =
+            MemberTable::new(Vec::new(), routers.into()).with_router_entries(entries.into());
+        let routes =
+            [1, 3, 5].map(|round| select_answer_route(&members, ReplyMode::Relay, 0, round));
+        assert_eq!(routes, [0, 1, 0].map(|index| (Route::Relayed(index), true)));
+    }
 }

@@ -244,6 +244,9 @@ impl ControlThread {
             protected_connections: (controller.worker_statuses())
                 .map(|status| status.replication.protected_count as u64)
                 .sum(),
+            standbys: (controller.worker_statuses())
+                .filter_map(|status| Some(status.replication.standby?.server_id))
+                .collect(),
             takeovers: (controller.worker_statuses())
                 .map(|status| status.replication.takeover_count)
                 .sum(),
