@@ -463,3 +463,4 @@ P4 allows 1,024 connections in doubt, which needs a round trip of over 24 ms. Bo
 | 1 of joint drains | Wrong selections, three racks at once, holds through restarts with erased files, a paused or stopped node | No loss. [KB770](bugs/kb770-selection-misses-a-silent-node.md), fixed, and [KB771](bugs/kb771-hold-of-a-stopped-node.md) |
 | 8 rollouts, 2 with replication | A power loss, pause or partition of a random node | Only a dead machine's clients were lost, and none with replication. Each rollout ended or resumed |
 | 3 with echoes, 8 faults each | Pauses and partitions of one node or of over a third, erased files of drained nodes and of both routers | Exactly the evicted nodes' clients were reset. [KB773](bugs/kb773-drained-node-is-evicted.md) |
+| 5 with rooms and replication, after the fix of KB772 | Two nodes and a router are cut off for 5 s | 2 failed: [KB774](bugs/kb774-replicated-rooms-split-in-a-partition.md), open |

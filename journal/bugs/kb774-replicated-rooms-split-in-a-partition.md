@@ -1,0 +1,13 @@
+# KB774: replicated rooms split in a partition with a router on each side
+
+**Found by** a model that repeated the check of [KB772](kb772-groups-run-without-a-lease.md) with replication. **Open.**
+
+**Workload.** Six nodes and two routers in `relay` mode had 300 members of rooms, and `site.eviction_timeout = "3s"`. Two nodes and a router were cut off from the other
+members for 5 s, and clients reached both routers.
+
+**Symptom.** Two of five runs failed, each after a takeover across the cut:
+
+- Two members got another event than the others for one sequence number. A node of the larger side had taken over one of the smaller side.
+- A room had two copies for 0.8 s, before any eviction. A node of the smaller side had taken over one of the larger side.
+
+**Cause.** Unknown.
