@@ -29,6 +29,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         scenario: Scenario::new(seed, create_mixed_workload(), 0),
     };
     generator.scenario.keeps_generations = seed % 2 == 1;
+    generator.scenario.defers_arrivals = seed % 3 == 2;
     generator.draw_site();
     generator.draw_clients();
     generator.draw_drains();

@@ -94,6 +94,8 @@ impl NodeProcess {
             totals.invalid_packet_count += counters.invalid_packets;
             totals.forwarded_packet_count += counters.forwarded_packets;
             totals.deferred_count += statistics.deferred_count;
+            totals.compact_arrival_count += counters.compact_arrivals;
+            totals.compaction_count += counters.compactions;
             totals.link_count += transfers.table_sizes.links;
             totals.lookup_count += ingress.lookups.lookup_count;
             if counters.closes.panic > 0 {

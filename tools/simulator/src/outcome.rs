@@ -55,6 +55,10 @@ pub struct Totals {
     pub lookup_count: u64,
     /// Idle connections that arrived without a packet to their clients.
     pub deferred_count: u64,
+    /// Those that stayed encoded.
+    pub compact_arrival_count: u64,
+    /// How often a worker encoded an idle connection.
+    pub compaction_count: u64,
     /// The link keys that the workers held at their end.
     pub link_count: usize,
     /// Connections that standbys took over.

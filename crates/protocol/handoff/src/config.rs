@@ -44,6 +44,8 @@ pub struct Config {
     /// A worker that drains at least this many connections sends no packet to the idle ones. Their next
     /// packets take a detour instead, so a smaller drain does not gain enough.
     pub min_deferring_drain_size: usize,
+    /// A worker with that many connections keeps those compact that have been silent for this long.
+    pub min_compaction_silence: Duration,
     /// How long a drain retries a delayed connection, or waits for an unresponsive target.
     pub refusal_timeout: Duration,
     /// How long a drain waits when every target is full or draining.
@@ -80,6 +82,7 @@ impl Default for Config {
             commit_timeout: Duration::from_millis(150),
             max_in_doubt_timeout: timing::MAX_IN_DOUBT_TIMEOUT,
             min_deferring_drain_size: 20_000,
+            min_compaction_silence: Duration::from_secs(4),
             refusal_timeout: Duration::from_secs(5),
             capacity_timeout: Duration::from_secs(1),
         }

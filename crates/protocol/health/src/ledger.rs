@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_peer::{Peer, Priority, RetryTimer};
-use quic_handoff_types::{ConnectionKey, Instant, ServerId};
-use rustc_hash::FxHashMap;
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, ShardedMap};
 
 use crate::context::Context;
 use crate::host::HealthHost;
@@ -56,7 +55,7 @@ pub(crate) struct Query {
 /// A confirmed connection stays until the drain ends, because its target can still fail.
 #[derive(Default)]
 pub(crate) struct Ledger {
-    pub moves: FxHashMap<ConnectionKey, Move>,
+    pub moves: ShardedMap<ConnectionKey, Move>,
     pub targets: BTreeMap<ServerId, TargetRecord>,
     pub queries: BTreeMap<QueryId, Query>,
     /// A link's key is for two processes, so the IDs need not be random.
@@ -122,7 +121,7 @@ impl Ledger {
         for group in groups.flat_map(|group| group.chunks(MAX_QUERY_COUNT)) {
             self.query_count += 1;
             for (_, key) in group {
-                (self.moves.entry(*key)).and_modify(|it| it.query_id = self.query_count);
+                (self.moves.get_mut(key).into_iter()).for_each(|it| it.query_id = self.query_count);
             }
             let query = Query {
                 target: group[0].0,

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use quic_handoff_peer::Route;
-use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, ShardedMap, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+/// The pause between the parts of a sweep.
+const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The latest known owner of a connection.
 #[derive(Clone, Copy)]
@@ -19,7 +22,7 @@ pub struct Redirect {
 
 /// Expiring redirects. For each key, the highest epoch wins.
 pub(crate) struct Redirects {
-    entries: FxHashMap<ConnectionKey, (Redirect, Instant)>,
+    entries: ShardedMap<ConnectionKey, (Redirect, Instant)>,
     /// The epoch of each redirect that was forgotten as stale, and when it would have expired.
     stale_epochs: FxHashMap<ConnectionKey, (u64, Instant)>,
     /// Nodes that have drained or died. A late release must not add a redirect to one of them.
@@ -31,7 +34,7 @@ pub(crate) struct Redirects {
 impl Redirects {
     pub fn new(lifetime: Duration) -> Self {
         Self {
-            entries: FxHashMap::default(),
+            entries: ShardedMap::default(),
             stale_epochs: FxHashMap::default(),
             departed_nodes: FxHashSet::default(),
             lifetime,
@@ -93,13 +96,14 @@ impl Redirects {
         self.sweep_at
     }
 
-    /// Frees the memory of expired redirects.
+    /// Frees the memory of some expired redirects.
     pub fn poll(&mut self, now: Instant) {
         if now < self.sweep_at {
             return;
         }
-        self.entries.retain(|_, (_, expires_at)| now < *expires_at);
-        self.entries.shrink_to_fit();
+        if !(self.entries).retain_next_shard(|_, (_, expires_at)| now < *expires_at) {
+            return self.sweep_at = now + SWEEP_STEP_INTERVAL;
+        }
         self.stale_epochs
             .retain(|_, (_, expires_at)| now < *expires_at);
         self.stale_epochs.shrink_to_fit();

@@ -64,7 +64,9 @@ impl Snapshot {
         let key = self.connection_key;
         require(key < 1 << 56, "connection_key", key, "below 2^56")?;
         require(self.epoch < 1 << 62, "epoch", self.epoch, "below 2^62")?;
-        require_present(&self.transport, "transport")?;
+        if self.compact_transport.is_none() {
+            require_present(&self.transport, "transport")?;
+        }
         let name_length = require_present(&self.application, "application")?
             .name
             .len();
@@ -75,6 +77,21 @@ impl Snapshot {
             "at most 255",
         )?;
         Ok(())
+    }
+}
+
+impl crate::Transport {
+    /// Encodes the message for [`CompactTransport`](crate::CompactTransport).
+    pub fn encode_compact(mut self) -> SecretBytes {
+        xor_predictions(&mut self);
+        encode_message(&self)
+    }
+
+    /// The inverse of [`Self::encode_compact`]. Returns `None` if `bytes` is malformed.
+    pub fn decode_compact(bytes: &[u8]) -> Option<Self> {
+        let mut transport = decode_message(bytes)?;
+        xor_predictions(&mut transport);
+        Some(transport)
     }
 }
 

@@ -43,8 +43,12 @@ pub const PRECOPY_FEATURE: u64 = 1 << 4;
 /// The snapshot is of a connection that has closed, and whose application still has input to read.
 pub const CLOSED_FEATURE: u64 = 1 << 9;
 
+/// The snapshot has [`Snapshot::compact_transport`] in place of [`Snapshot::transport`].
+pub const COMPACT_FEATURE: u64 = 1 << 10;
+
 /// The bits of [`Snapshot::required_features`] that this release implements.
-pub const SUPPORTED_FEATURES: u64 = HANDSHAKE_FEATURE | PRECOPY_FEATURE | CLOSED_FEATURE;
+pub const SUPPORTED_FEATURES: u64 =
+    HANDSHAKE_FEATURE | PRECOPY_FEATURE | CLOSED_FEATURE | COMPACT_FEATURE;
 
 /// The largest encoded snapshot, in bytes.
 pub const MAX_SNAPSHOT_SIZE: usize = 32 << 20;

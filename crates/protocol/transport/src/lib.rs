@@ -34,8 +34,8 @@ pub use accept::{Acceptance, Admission, accept_datagram, write_stateless_reset};
 pub use buffer::BufferPool;
 pub use config::{ConfigError, ServerConfig};
 pub use connection::{
-    CloseReason, Connection, Event, Frozen, LoggedState, PendingProbe, Prepared, ReplayedTransport,
-    Transmit, format_qlog_header,
+    CloseReason, Connection, Event, Frozen, LazyConnection, LoggedState, PendingProbe, Prepared,
+    ReplayedTransport, Transmit, format_qlog_header,
 };
 pub use context::{ConnectionIdIssuer, Context};
 pub use crypto::{DerivedKeys, SiteKey};

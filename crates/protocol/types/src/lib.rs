@@ -1,6 +1,7 @@
 //! Identifiers, time and other values shared by the quic-handoff crates.
 
 mod arrival_intervals;
+mod chunked_vec;
 mod client_response;
 mod cost;
 mod identifiers;
@@ -12,12 +13,14 @@ mod purpose;
 mod replay_window;
 mod reply_mode;
 mod secret_bytes;
+mod sharded_map;
 mod stream;
 mod time;
 mod timer_wheel;
 pub mod timing;
 
 pub use arrival_intervals::ArrivalIntervals;
+pub use chunked_vec::ChunkedVec;
 pub use client_response::ClientResponse;
 pub use cost::{Cost, NodeLoad};
 pub use identifiers::{ConnectionKey, ServerId, StreamId, WorkerId};
@@ -28,6 +31,7 @@ pub use purpose::{Purpose, PurposeCounts};
 pub use replay_window::ReplayWindow;
 pub use reply_mode::ReplyMode;
 pub use secret_bytes::SecretBytes;
+pub use sharded_map::ShardedMap;
 pub use stream::{DatagramError, Incoming, StreamError};
 pub use time::Instant;
 pub use timer_wheel::TimerWheel;

@@ -3,7 +3,7 @@
 //! The entries are a dense array apart from the connections, so moving a timer, which nearly every
 //! packet does, touches no other connection's memory.
 
-use crate::Instant;
+use crate::{ChunkedVec, Instant};
 
 /// A timer that is more ticks away than this stays in its bucket for several turns of the wheel.
 const BUCKET_COUNT: usize = 1 << 14;
@@ -12,7 +12,7 @@ const NO_TICK: u64 = u64::MAX;
 
 /// Timers that never fire early, and at most one tick of `TICK_MICROS` microseconds late.
 pub struct TimerWheel<const TICK_MICROS: u64 = 512> {
-    entries: Vec<Entry>,
+    entries: ChunkedVec<Entry>,
     /// The first slot of each bucket's doubly linked list.
     heads: Box<[u32]>,
     /// One bit for each bucket that is not empty.
@@ -28,17 +28,21 @@ struct Entry {
     next: u32,
 }
 
-const UNSET: Entry = Entry {
-    tick: NO_TICK,
-    previous: NO_SLOT,
-    next: NO_SLOT,
-};
+impl Default for Entry {
+    fn default() -> Self {
+        Self {
+            tick: NO_TICK,
+            previous: NO_SLOT,
+            next: NO_SLOT,
+        }
+    }
+}
 
 impl<const TICK_MICROS: u64> TimerWheel<TICK_MICROS> {
     /// A wheel without timers.
     pub fn new(now: Instant) -> Self {
         Self {
-            entries: Vec::new(),
+            entries: ChunkedVec::default(),
             heads: vec![NO_SLOT; BUCKET_COUNT].into(),
             occupancy: vec![0; BUCKET_COUNT / 64].into(),
             next_tick: now.as_micros() / TICK_MICROS,
@@ -53,14 +57,11 @@ impl<const TICK_MICROS: u64> TimerWheel<TICK_MICROS> {
 
     /// Sets the timer of `slot`. [`Instant::NEVER`] clears it.
     pub fn set(&mut self, slot: u32, deadline: Instant) {
-        if slot as usize >= self.entries.len() {
-            self.entries.resize(slot as usize + 1, UNSET);
-        }
         let tick = match deadline {
             Instant::NEVER => NO_TICK,
             _ => (deadline.as_micros().div_ceil(TICK_MICROS)).max(self.next_tick),
         };
-        if self.entries[slot as usize].tick == tick {
+        if self.entries.get_or_extend(slot as usize).tick == tick {
             return;
         }
         self.unlink(slot);
@@ -123,7 +124,7 @@ impl<const TICK_MICROS: u64> TimerWheel<TICK_MICROS> {
     }
 
     fn unlink(&mut self, slot: u32) {
-        let entry = std::mem::replace(&mut self.entries[slot as usize], UNSET);
+        let entry = std::mem::take(&mut self.entries[slot as usize]);
         if entry.tick == NO_TICK {
             return;
         }

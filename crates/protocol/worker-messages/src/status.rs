@@ -139,6 +139,10 @@ pub struct Counters {
     pub sent_site_datagrams: u64,
     /// How often the budget for recovery traffic has delayed or cancelled a packet or a record.
     pub recovery_denials: u64,
+    /// How often an idle connection was replaced by its encoded snapshot.
+    pub compactions: u64,
+    /// Idle connections that arrived as such a snapshot, and were not restored at their activation.
+    pub compact_arrivals: u64,
     /// Client datagrams held during a handoff.
     pub held_packets: u64,
     /// Client datagrams passed to another worker.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quic_handoff_transport::Connection;
+use quic_handoff_transport::LazyConnection;
 
 /// Counts of running connections.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub struct Usage {
 
 impl Usage {
     /// Counts `connection`.
-    pub fn add_connection(&mut self, connection: &Connection) {
+    pub fn add_connection(&mut self, connection: &LazyConnection) {
         let is_ipv6 = connection.client_address().is_ipv6();
         self.ipv4_count += u64::from(!is_ipv6);
         self.ipv6_count += u64::from(is_ipv6);

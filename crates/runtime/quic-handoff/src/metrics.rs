@@ -516,6 +516,11 @@ fn collect_connection_counters(controller: &Controller, drains: &DrainTotals) ->
             sum(|status| status.statistics.deferred_count),
         ),
         Metric::new(
+            "compactions",
+            "Idle connections that were stored as snapshots, here or on their arrival",
+            sum(|status| status.counters.compactions + status.counters.compact_arrivals),
+        ),
+        Metric::new(
             "retransmitted_fragments",
             "OFFER fragments sent again",
             sum(|status| status.statistics.retransmitted_fragment_count),

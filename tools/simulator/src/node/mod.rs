@@ -120,6 +120,7 @@ impl NodeProcess {
                 handoff: quic_handoff_handoff::Config {
                     worker_count: scenario.worker_count,
                     drain_duration: scenario.drain_duration,
+                    min_compaction_silence: std::time::Duration::from_millis(200),
                     min_deferring_drain_size: if scenario.defers_arrivals {
                         0
                     } else {

@@ -31,7 +31,13 @@ fn create_idle_drain(seed: u64, node_count: u16) -> Scenario {
 #[track_caller]
 fn assert_clients_survive(scenario: &Scenario) -> Outcome {
     let outcome = run_lossless(scenario);
-    assert!(outcome.totals.deferred_count >= 200, "{:?}", outcome.totals);
+    let totals = &outcome.totals;
+    assert!(totals.deferred_count >= 200, "{totals:?}");
+    assert!(
+        totals.compact_arrival_count * 10 >= totals.deferred_count * 9,
+        "{totals:?}"
+    );
+    assert!(totals.compaction_count >= CLIENT_COUNT as u64, "{totals:?}");
     outcome
 }
 

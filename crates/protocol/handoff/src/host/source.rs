@@ -102,6 +102,11 @@ pub trait SourceHost: HandoffHost + CopyHost {
         false
     }
 
+    /// Whether the connection `key` is kept as its snapshot, because it has long been idle.
+    fn is_dormant(&self, _key: ConnectionKey) -> bool {
+        false
+    }
+
     /// Starts to load the connections `keys` into the CPU cache.
     fn prefetch_connections(&self, _keys: &[ConnectionKey]) {}
 

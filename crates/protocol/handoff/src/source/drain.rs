@@ -192,6 +192,7 @@ impl DrainRound {
         if *free_count > 0
             && usage.cores <= *free_cores
             && position % 3 != 0
+            && !context.host.is_dormant(key)
             && (context.host.poll_client_response(key))
                 .is_some_and(|it| it.expected_delay <= MAX_PROMPT_DELAY)
         {

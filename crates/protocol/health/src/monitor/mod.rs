@@ -110,7 +110,6 @@ impl HealthMonitor {
                 Phase::Confirmed | Phase::Unconfirmed | Phase::Deferred
             )
         });
-        moves.shrink_to_fit();
         (self.ledger.targets.values_mut()).for_each(|it| it.summary = TargetSummary::default());
         self.initially_silent_keys = FxHashSet::default();
         self.control_times.clear();
@@ -127,7 +126,7 @@ impl HealthMonitor {
             self.abandon_targets(|id| id == target);
             let moves = &mut self.ledger.moves;
             moves.retain(|_, entry| entry.server_id() != target);
-            self.tested_keys.retain(|key| moves.contains_key(key));
+            self.tested_keys.retain(|key| moves.get(key).is_some());
             self.forget_confirmed_members(target);
             let record = std::mem::take(self.ledger.get_target(target));
             self.replaced_processes.insert(previous_id, record.stats);

@@ -8,10 +8,12 @@ use quic_handoff_types::{ConnectionId, ConnectionKey, Instant};
 
 use super::ack_frequency::AckFrequency;
 use super::close::Closing;
+use super::compact::{Compact, decode_transport};
 use super::control::Control;
 use super::final_flight::FinalFlight;
 use super::handshake::Handshake;
 use super::idle::IdleTimer;
+use super::lazy::LazyConnection;
 use super::local_ids::LocalIds;
 use super::paths::Paths;
 use super::qlog::Qlog;
@@ -24,8 +26,8 @@ use crate::context::Context;
 use crate::crypto::{DerivedKeys, OneRttKeys};
 use crate::datagrams::Datagrams;
 use crate::prefetch::prefetch_value;
-use crate::recovery::{Recovery, Space};
-use crate::streams::{CopyProgress, RetainedStreams, StreamCopy, Streams};
+use crate::recovery::{Recovery, RecoveryConfig, Space};
+use crate::streams::{CopyProgress, RetainedStreams, StreamConfig, StreamCopy, Streams};
 
 /// The typical size of a snapshot without buffered data, rounded up.
 const BASE_SNAPSHOT_SIZE: usize = 1024;
@@ -34,15 +36,17 @@ const STREAM_SNAPSHOT_SIZE: usize = 32;
 
 /// A connection on the source that is offered to another node.
 pub struct Frozen {
-    connection: Box<Connection>,
+    connection: LazyConnection,
     frozen_at: Instant,
 }
 
 /// A restored connection that this node does not own yet.
 pub struct Prepared {
-    connection: Box<Connection>,
+    connection: LazyConnection,
     /// The instant that stands for the freeze in the connection's timers.
     base: Instant,
+    /// The time for which the source had kept the snapshot before the freeze.
+    age: Duration,
 }
 
 impl Connection {
@@ -100,7 +104,7 @@ impl Connection {
         progress: &CopyProgress,
     ) -> snapshot::Transport {
         // The ignored fields are constant in a connection that can freeze, are derived, or are in
-        // the outer snapshot.
+        // the outer snapshot. A compact connection must keep each of them, or be ruled out by it.
         let Self {
             phase: _,
             is_established_event_pending: _,
@@ -163,16 +167,115 @@ impl Connection {
     pub fn freeze(self: Box<Self>, now: Instant) -> Result<Frozen, Box<Self>> {
         match self.can_freeze() || self.is_handshaking() {
             true => Ok(Frozen {
-                connection: self,
+                connection: self.into(),
                 frozen_at: now,
             }),
             false => Err(self),
         }
     }
 
+    /// Validates and restores all of `saved` but its handshake and its keys, as if frozen at `base`.
+    pub(super) fn restore_sections(
+        saved: &snapshot::Transport,
+        copy: &mut StreamCopy,
+        (key, base): (ConnectionKey, Instant),
+        (recovery_config, stream_config): (&RecoveryConfig, &StreamConfig),
+        buffers: &mut BufferPool,
+    ) -> Result<Box<Self>, InvalidField> {
+        let snapshot::Transport {
+            datagram_floor,
+            recovery,
+            ack_frequency,
+            streams,
+            datagrams,
+            session,
+            keys,
+            local_ids,
+            remote_ids,
+            paths,
+            idle_timer,
+            final_flight,
+            qlog,
+            handshake,
+            close,
+        } = saved;
+        require(
+            close.is_none() || handshake.is_none(),
+            "close",
+            format_args!("present"),
+            "absent during the handshake",
+        )?;
+        let remote_ids = RemoteIds::from_snapshot(require_present(remote_ids, "remote_ids")?)?;
+        let paths = Paths::from_snapshot(require_present(paths, "paths")?, &remote_ids, base)?;
+        let recovery = Recovery::from_snapshot(
+            require_present(recovery, "recovery")?,
+            recovery_config,
+            base,
+        )?;
+        require(
+            keys.is_none() == handshake.is_some()
+                && keys.is_none() == recovery.has_space(Space::Handshake),
+            "keys",
+            format_args!("{}", if keys.is_some() { "present" } else { "absent" }),
+            "present exactly if handshake and recovery.handshake are absent",
+        )?;
+        let (session, frame_limits) =
+            TlsParameters::from_snapshot(require_present(session, "session")?)?;
+        Ok(Box::new(Self {
+            phase: match handshake {
+                Some(_) => Phase::Handshaking,
+                None if close.is_some() => Phase::Drained,
+                None => Phase::Established,
+            },
+            is_established_event_pending: false,
+            has_control_work: true,
+            are_reset_tokens_changed: true,
+            has_control_change: false,
+            has_authentication_failure: false,
+            has_takeover: *datagram_floor > 0,
+            handshake: None,
+            closing: (close.as_ref()).map(|saved| Box::new(Closing::from_snapshot(saved))),
+            qlog: qlog
+                .as_ref()
+                .map(|qlog| Qlog::from_snapshot(qlog, base))
+                .transpose()?,
+            idle: IdleTimer::from_snapshot(require_present(idle_timer, "idle_timer")?, base),
+            paths,
+            keys: None,
+            recovery,
+            ack_frequency: ack_frequency
+                .as_ref()
+                .map(|saved| AckFrequency::from_snapshot(saved, base))
+                .transpose()?,
+            streams: Streams::from_snapshot(
+                require_present(streams, "streams")?,
+                copy,
+                stream_config,
+                buffers,
+            )?,
+            datagrams: Datagrams::from_snapshot(
+                require_present(datagrams, "datagrams")?,
+                base,
+                buffers,
+            )?
+            .with_frame_limits(frame_limits),
+            control: Box::new(Control {
+                takeover: Takeover::restore(*datagram_floor),
+                key,
+                session,
+                local_ids: LocalIds::from_snapshot(require_present(local_ids, "local_ids")?)?,
+                remote_ids,
+                final_flight: final_flight
+                    .as_ref()
+                    .map(|flight| FinalFlight::from_snapshot(flight, buffers))
+                    .transpose()?,
+            }),
+        }))
+    }
+
     /// Restarts the timers of a connection that was frozen for `frozen_for`, and whose timers
     /// take `base` as the time of the freeze.
-    fn restart(
+    pub(super) fn restart(
         mut self: Box<Self>,
         base: Instant,
         now: Instant,
@@ -198,7 +301,39 @@ impl Connection {
     }
 }
 
+impl LazyConnection {
+    /// See [`Connection::freeze`]. A compact connection stays compact.
+    pub fn freeze(self, now: Instant) -> Result<Frozen, Self> {
+        match self.can_freeze() || self.is_handshaking() {
+            true => Ok(Frozen {
+                connection: self,
+                frozen_at: now,
+            }),
+            false => Err(self),
+        }
+    }
+}
+
 impl Frozen {
+    /// The connection's state for a target that keeps it compact, unless it has work or data.
+    pub fn encode_compact(&self) -> Option<snapshot::CompactTransport> {
+        match self.connection.get_compact() {
+            Some(compact) => Some(compact.to_snapshot(self.frozen_at)),
+            None => self
+                .connection
+                .is_quiescent()
+                .then(|| snapshot::CompactTransport {
+                    transport: Some(snapshot::Secret::new(&self.encode().encode_compact())),
+                    age_micros: 0,
+                }),
+        }
+    }
+
+    /// Whether the connection was compact at its freeze.
+    pub fn is_compact(&self) -> bool {
+        self.connection.get_compact().is_some()
+    }
+
     /// See [`Connection::get_id_config`].
     pub fn get_id_config(&self) -> Option<u8> {
         self.connection.get_id_config()
@@ -221,17 +356,19 @@ impl Frozen {
 
     /// Starts to load the connection into the cache, for [`Self::encode`].
     pub fn prefetch(&self) {
-        prefetch_value(&*self.connection);
+        self.connection
+            .get_restored()
+            .inspect(|it| prefetch_value(*it));
     }
 
     /// Starts to load its allocations too. It waits for [`Self::prefetch`].
     pub fn prefetch_allocations(&self) {
-        self.connection.prefetch_saved_allocations();
+        (self.connection.get_restored()).inspect(|it| it.prefetch_saved_allocations());
     }
 
     /// The negotiated idle timeout.
     pub fn idle_timeout(&self) -> Duration {
-        self.connection.idle.timeout()
+        self.connection.idle_timeout()
     }
 
     /// The connection's state.
@@ -262,8 +399,11 @@ impl Frozen {
 
     /// Continues the connection here. No other node may ever activate its snapshot.
     pub fn resume(self, context: &mut Context) -> Box<Connection> {
-        self.connection
-            .restart(self.frozen_at, context.now, context.now - self.frozen_at)
+        (self.connection.into_connection()).restart(
+            self.frozen_at,
+            context.now,
+            context.now - self.frozen_at,
+        )
     }
 
     /// Discards the connection, and returns its buffers to `buffers`.
@@ -285,7 +425,7 @@ impl Prepared {
 
     /// The negotiated idle timeout.
     pub fn idle_timeout(&self) -> Duration {
-        self.connection.idle.timeout()
+        self.connection.idle_timeout()
     }
 
     /// Validates `saved` and derives its keys. It issues no connection ID, and never panics.
@@ -306,113 +446,64 @@ impl Prepared {
         key: ConnectionKey,
         context: &mut Context,
     ) -> Result<Self, InvalidField> {
-        let snapshot::Transport {
-            datagram_floor,
-            recovery,
-            ack_frequency,
-            streams,
-            datagrams,
-            session,
-            keys,
-            local_ids,
-            remote_ids,
-            paths,
-            idle_timer,
-            final_flight,
-            qlog,
-            handshake,
-            close,
-        } = saved;
-        require(
-            close.is_none() || handshake.is_none(),
-            "close",
-            format_args!("present"),
-            "absent during the handshake",
-        )?;
-        let base = context.now;
-        let remote_ids = RemoteIds::from_snapshot(require_present(remote_ids, "remote_ids")?)?;
-        let paths = Paths::from_snapshot(require_present(paths, "paths")?, &remote_ids, base)?;
-        let recovery = Recovery::from_snapshot(
-            require_present(recovery, "recovery")?,
-            &context.config.recovery,
-            base,
-        )?;
-        require(
-            keys.is_none() == handshake.is_some()
-                && keys.is_none() == recovery.has_space(Space::Handshake),
-            "keys",
-            format_args!("{}", if keys.is_some() { "present" } else { "absent" }),
-            "present exactly if handshake and recovery.handshake are absent",
-        )?;
-        let handshake = (handshake.as_ref())
-            .map(|saved| Handshake::from_snapshot(saved, &recovery, paths.active.address, context))
-            .transpose()?;
-        let (session, frame_limits) =
-            TlsParameters::from_snapshot(require_present(session, "session")?)?;
-        let mut connection = Box::new(Connection {
-            phase: match handshake {
-                Some(_) => Phase::Handshaking,
-                None if close.is_some() => Phase::Drained,
-                None => Phase::Established,
-            },
-            is_established_event_pending: false,
-            has_control_work: true,
-            are_reset_tokens_changed: true,
-            has_control_change: false,
-            has_authentication_failure: false,
-            has_takeover: *datagram_floor > 0,
-            handshake,
-            closing: (close.as_ref()).map(|saved| Box::new(Closing::from_snapshot(saved))),
-            qlog: qlog
-                .as_ref()
-                .map(|qlog| Qlog::from_snapshot(qlog, base))
-                .transpose()?,
-            idle: IdleTimer::from_snapshot(require_present(idle_timer, "idle_timer")?, base),
-            paths,
-            keys: None,
-            recovery,
-            ack_frequency: ack_frequency
-                .as_ref()
-                .map(|saved| AckFrequency::from_snapshot(saved, base))
-                .transpose()?,
-            streams: Streams::from_snapshot(
-                require_present(streams, "streams")?,
-                copy,
-                &context.config.streams,
-                context.buffers,
-            )?,
-            datagrams: Datagrams::from_snapshot(
-                require_present(datagrams, "datagrams")?,
-                base,
-                context.buffers,
-            )?
-            .with_frame_limits(frame_limits),
-            control: Box::new(Control {
-                takeover: Takeover::restore(*datagram_floor),
-                key,
-                session,
-                local_ids: LocalIds::from_snapshot(require_present(local_ids, "local_ids")?)?,
-                remote_ids,
-                final_flight: final_flight
-                    .as_ref()
-                    .map(|flight| FinalFlight::from_snapshot(flight, context.buffers))
-                    .transpose()?,
-            }),
-        });
-        if let Some(saved) = keys {
+        let (base, config) = (context.now, context.config);
+        let limits = (&config.recovery, &config.streams);
+        let mut connection =
+            Connection::restore_sections(saved, copy, (key, base), limits, context.buffers)?;
+        if let Some(saved) = &saved.handshake {
+            let (recovery, address) = (&connection.recovery, connection.paths.active.address);
+            connection.handshake =
+                Some(Handshake::from_snapshot(saved, recovery, address, context)?);
+        }
+        if let Some(saved) = &saved.keys {
             OneRttKeys::restore_into(&mut connection.keys, saved, derived_keys, base)?;
         }
-        Ok(Self { connection, base })
+        Ok(Self {
+            connection: connection.into(),
+            base,
+            age: Duration::ZERO,
+        })
+    }
+
+    /// Like [`Self::restore`], with the same checks. A connection without work or data stays compact,
+    /// and no key is derived.
+    pub fn restore_compact(
+        saved: &snapshot::CompactTransport,
+        key: ConnectionKey,
+        context: &mut Context,
+    ) -> Result<Self, InvalidField> {
+        let bytes = &require_present(&saved.transport, "compact_transport.transport")?.value;
+        let (transport, base) = (decode_transport(bytes)?, context.now);
+        let age_micros = saved.age_micros;
+        require(
+            age_micros < 1 << 50,
+            "compact_transport.age_micros",
+            age_micros,
+            "below 2^50",
+        )?;
+        require_present(&transport.keys, "keys")?;
+        let connection =
+            match Compact::from_snapshot((&transport, bytes), key, base, context.config)? {
+                Some(compact) => LazyConnection::from_compact(compact),
+                None => Self::restore(&transport, key, context)?.connection,
+            };
+        Ok(Self {
+            connection,
+            base,
+            age: Duration::from_micros(age_micros),
+        })
     }
 
     /// Starts to load the connection into the cache, for [`Self::activate`].
     pub fn prefetch(&self) {
-        prefetch_value(&*self.connection);
+        self.connection
+            .get_restored()
+            .inspect(|it| prefetch_value(*it));
     }
 
     /// Starts to load its allocations too. It waits for [`Self::prefetch`].
     pub fn prefetch_allocations(&self) {
-        self.connection.recovery.prefetch();
+        (self.connection.get_restored()).inspect(|it| it.recovery.prefetch());
     }
 
     /// As [`Connection::initial_destination_id`].
@@ -428,10 +519,24 @@ impl Prepared {
     /// Takes ownership of the connection, `frozen_for` after its freeze. Its next packet replaces
     /// the connection IDs. A snapshot may be activated only once, on one node.
     pub fn activate(self, context: &mut Context, frozen_for: Duration) -> Box<Connection> {
-        context.buffers.last_activity_at = context.now;
-        let mut connection = self.connection.restart(self.base, context.now, frozen_for);
+        self.activate_lazily(context, frozen_for).into_connection()
+    }
+
+    /// Like [`Self::activate`], and a compact connection stays compact.
+    pub fn activate_lazily(
+        mut self,
+        context: &mut Context,
+        frozen_for: Duration,
+    ) -> LazyConnection {
+        let (now, age) = (context.now, frozen_for.saturating_add(self.age));
+        context.buffers.last_activity_at = now;
+        if let Some(compact) = self.connection.get_compact_mut() {
+            compact.activate(now, age);
+            return self.connection;
+        }
+        let mut connection = (self.connection.into_connection()).restart(self.base, now, age);
         connection.rotate_connection_ids();
-        connection
+        connection.into()
     }
 
     /// Discards the connection, and returns its buffers to `buffers`.

@@ -51,6 +51,12 @@ struct LocalId {
     config_id: Option<u8>,
 }
 
+/// What a compact connection keeps of its IDs beside its snapshot.
+pub(super) struct LocalIdValues {
+    ids: [ConnectionId; ACTIVE_COUNT],
+    is_rotation_deferred: bool,
+}
+
 /// The config ID is the first three bits of a QUIC-LB connection ID.
 fn get_config_id(id: &ConnectionId) -> Option<u8> {
     id.first().map(|octet| octet >> 5)
@@ -75,6 +81,27 @@ impl LocalIds {
 
     pub(super) fn is_rotating(&self) -> bool {
         self.is_rotation_requested || self.count_active() < self.ids.len()
+    }
+
+    /// Whether the client has all of its IDs and no others, and no rotation is due.
+    pub(super) fn is_quiescent(&self) -> bool {
+        (!self.is_rotation_requested || self.is_rotation_deferred)
+            && self.ids.len() == ACTIVE_COUNT
+            && self.count_active() == ACTIVE_COUNT
+            && self.ids.iter().all(|id| id.delivery == Delivery::Acked)
+    }
+
+    /// Panics unless [`Self::is_quiescent`].
+    pub(super) fn save_values(&self) -> LocalIdValues {
+        LocalIdValues {
+            ids: std::array::from_fn(|index| self.ids[index].id),
+            is_rotation_deferred: self.is_rotation_deferred,
+        }
+    }
+
+    pub(super) fn restore_values(&mut self, values: &LocalIdValues) {
+        (self.ids.iter_mut().zip(values.ids)).for_each(|(entry, id)| entry.id = id);
+        self.is_rotation_deferred = values.is_rotation_deferred;
     }
 
     /// The config ID of every ID that the client has not retired, if they all have the same.

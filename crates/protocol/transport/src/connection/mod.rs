@@ -3,6 +3,7 @@
 mod ack_frequency;
 mod application;
 mod close;
+mod compact;
 mod confirmation;
 mod control;
 mod final_flight;
@@ -11,6 +12,7 @@ mod handshake;
 mod handshake_acks;
 mod handshake_handoff;
 mod idle;
+mod lazy;
 mod local_ids;
 mod migration;
 mod path;
@@ -42,6 +44,7 @@ use self::control::{Control, kind};
 pub use self::handoff::{Frozen, Prepared};
 use self::handshake::Handshake;
 use self::idle::IdleTimer;
+pub use self::lazy::LazyConnection;
 use self::paths::Paths;
 pub use self::probes::PendingProbe;
 use self::qlog::Qlog;
@@ -149,6 +152,11 @@ impl Connection {
     /// The key that identifies the connection within its site.
     pub fn key(&self) -> ConnectionKey {
         self.control.key
+    }
+
+    /// The negotiated idle timeout.
+    pub fn idle_timeout(&self) -> Duration {
+        self.idle.timeout()
     }
 
     /// The destination ID of the client's Initial packets, until the handshake is confirmed.

@@ -47,6 +47,14 @@ impl Paths {
         once(&self.active).chain(&self.standby)
     }
 
+    /// Whether there is one path, which is validated and has no frame to send.
+    pub(super) fn is_quiescent(&self) -> bool {
+        self.standby.is_empty()
+            && self.active.is_fully_validated()
+            && !self.active.has_pending_frames()
+            && self.next_timeout() == Instant::NEVER
+    }
+
     /// The active path, and then the others.
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Path> {
         once(&mut self.active).chain(&mut self.standby)

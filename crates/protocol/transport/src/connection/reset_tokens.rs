@@ -27,7 +27,7 @@ impl Connection {
         })
     }
 
-    fn iter_reset_tokens(&self) -> impl Iterator<Item = (SocketAddr, &ResetToken)> {
+    pub(super) fn iter_reset_tokens(&self) -> impl Iterator<Item = (SocketAddr, &ResetToken)> {
         let ids = &self.control.remote_ids;
         self.paths
             .iter()

@@ -8,6 +8,7 @@ use super::close::Closing;
 use super::{CloseReason, Connection};
 use crate::buffer::BufferPool;
 use crate::error::{ErrorCode, TransportError};
+use crate::streams::SessionResets;
 
 impl Connection {
     /// The unread bytes of all streams and datagrams, plus one for each unreported clean end.
@@ -31,8 +32,7 @@ impl Connection {
         session_stream: Option<StreamId>,
         error_codes: &'static [u64],
     ) {
-        self.streams
-            .ignore_session_resets(session_stream, error_codes);
+        (self.streams).ignore_session_resets(SessionResets::new(session_stream, error_codes));
     }
 
     /// Raises [`Event::Stopped`](super::Event::Stopped) for each stream whose writer waits for

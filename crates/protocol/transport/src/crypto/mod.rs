@@ -9,7 +9,7 @@ mod stack;
 
 pub(crate) use keys::{CipherSuite, LongHeaderKeys, Secret, TAG_LENGTH, compute_retry_tag};
 pub use one_rtt::DerivedKeys;
-pub(crate) use one_rtt::OneRttKeys;
+pub(crate) use one_rtt::{LocalKeyState, OneRttKeys};
 pub(crate) use primitives::{HeaderKey, PacketKey};
 pub(crate) use site::SiteCipher;
 pub use site::SiteKey;

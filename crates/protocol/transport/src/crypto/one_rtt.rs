@@ -69,6 +69,13 @@ struct KeySchedule {
     reverted_after: Option<u64>,
 }
 
+/// What a compact connection keeps of its keys beside its snapshot.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalKeyState {
+    restored_at: Option<Instant>,
+    reverted_after: Option<u64>,
+}
+
 struct ReadKey {
     secret: Secret,
     key: PacketKey,
@@ -514,6 +521,58 @@ impl OneRttKeys {
         }
     }
 
+    /// Whether no key update is requested or incomplete.
+    pub(crate) fn is_quiescent(&self) -> bool {
+        !self.is_update_requested && self.schedule.previous_read.is_none()
+    }
+
+    /// [`Self::is_quiescent`] for the keys that `saved` restores.
+    pub(crate) fn is_quiescent_snapshot(saved: &snapshot::Keys) -> bool {
+        !saved.is_update_requested && saved.previous_read_secret.is_none()
+    }
+
+    pub(crate) fn save_local_state(&self) -> LocalKeyState {
+        LocalKeyState {
+            restored_at: self.schedule.restored_at,
+            reverted_after: self.schedule.reverted_after,
+        }
+    }
+
+    pub(crate) fn restore_local_state(&mut self, state: LocalKeyState) {
+        self.schedule.restored_at = state.restored_at;
+        self.schedule.reverted_after = state.reverted_after;
+    }
+
+    /// Fails exactly if [`Self::restore_into`] would. It copies no secret.
+    pub(crate) fn check_snapshot(saved: &snapshot::Keys) -> Result<(), InvalidField> {
+        let (suite, _) = check_secrets(saved)?;
+        let first_received = saved.first_received.unwrap_or(0);
+        let max_sealed_count = suite.confidentiality_limit() - 1;
+        for (value, field, limit) in [
+            (saved.generation, "keys.generation", MAX_VARINT),
+            (first_received, "keys.first_received", MAX_VARINT),
+            (
+                saved.min_packet_number,
+                "keys.min_packet_number",
+                MAX_VARINT + 1,
+            ),
+            (saved.first_sent, "keys.first_sent", MAX_VARINT),
+            (saved.sealed_count, "keys.sealed_count", max_sealed_count),
+            (
+                saved.failure_count,
+                "keys.failure_count",
+                suite.integrity_limit(),
+            ),
+        ] {
+            require(value <= limit, field, value, "within its protocol limit")?;
+        }
+        if saved.previous_read_secret.is_some() {
+            let field = "keys.previous_read_secret";
+            check_key_material(&saved.previous_read_secret, field, suite.secret_length())?;
+        }
+        Ok(())
+    }
+
     /// Restores the keys into `destination`, which must be on the heap. A returned value would leave
     /// the header keys in the caller's stack frame.
     pub(crate) fn restore_into(
@@ -550,29 +609,8 @@ impl OneRttKeys {
             failure_count,
             is_update_requested,
         } = saved;
+        Self::check_snapshot(saved)?;
         let (suite, secrets) = restore_secrets(saved)?;
-        for (value, field, limit) in [
-            (*generation, "keys.generation", MAX_VARINT),
-            (
-                first_received.unwrap_or(0),
-                "keys.first_received",
-                MAX_VARINT,
-            ),
-            (*min_packet_number, "keys.min_packet_number", MAX_VARINT + 1),
-            (*first_sent, "keys.first_sent", MAX_VARINT),
-            (
-                *sealed_count,
-                "keys.sealed_count",
-                suite.confidentiality_limit() - 1,
-            ),
-            (
-                *failure_count,
-                "keys.failure_count",
-                suite.integrity_limit(),
-            ),
-        ] {
-            require(value <= limit, field, value, "within its protocol limit")?;
-        }
         let mut keys = if Mutation::DeriveHeaderKeysAgain.is_active() {
             let [read_secret, write_secret, ..] = secrets;
             Self::new(suite, read_secret, write_secret)
@@ -580,9 +618,8 @@ impl OneRttKeys {
             let derived = derived.filter(|keys| keys.is_derived_from(suite, &secrets));
             Self::from_derived(derived.unwrap_or_else(|| DerivedKeys::new(suite, secrets)))
         };
-        if previous_read_secret.is_some() {
-            let (field, length) = ("keys.previous_read_secret", suite.secret_length());
-            let secret = restore_key_material(previous_read_secret, field, length)?;
+        if let Some(secret) = previous_read_secret {
+            let secret = Secret::new(&secret.value);
             keys.schedule.previous_read = Some(Box::new(ReadKey::new(suite, secret)));
         }
         keys.generation = *generation;
@@ -599,6 +636,11 @@ impl OneRttKeys {
 }
 
 fn restore_secrets(saved: &snapshot::Keys) -> Result<(CipherSuite, Secrets), InvalidField> {
+    check_secrets(saved).map(|(suite, secrets)| (suite, secrets.map(Secret::new)))
+}
+
+/// Returns the secrets in the order of [`Secrets`].
+fn check_secrets(saved: &snapshot::Keys) -> Result<(CipherSuite, [&[u8]; 4]), InvalidField> {
     let suite = CipherSuite::from_identifier(saved.cipher_suite).ok_or_else(|| {
         InvalidField::new(
             "keys.cipher_suite",
@@ -608,19 +650,19 @@ fn restore_secrets(saved: &snapshot::Keys) -> Result<(CipherSuite, Secrets), Inv
     })?;
     let (secret_length, key_length) = (suite.secret_length(), suite.key_length());
     let secrets = [
-        restore_key_material(&saved.read_secret, "keys.read_secret", secret_length)?,
-        restore_key_material(&saved.write_secret, "keys.write_secret", secret_length)?,
-        restore_key_material(&saved.read_header_key, "keys.read_header_key", key_length)?,
-        restore_key_material(&saved.write_header_key, "keys.write_header_key", key_length)?,
+        check_key_material(&saved.read_secret, "keys.read_secret", secret_length)?,
+        check_key_material(&saved.write_secret, "keys.write_secret", secret_length)?,
+        check_key_material(&saved.read_header_key, "keys.read_header_key", key_length)?,
+        check_key_material(&saved.write_header_key, "keys.write_header_key", key_length)?,
     ];
     Ok((suite, secrets))
 }
 
-fn restore_key_material(
-    saved: &Option<snapshot::Secret>,
+fn check_key_material<'a>(
+    saved: &'a Option<snapshot::Secret>,
     field: &'static str,
     length: usize,
-) -> Result<Secret, InvalidField> {
+) -> Result<&'a [u8], InvalidField> {
     let secret = require_present(saved, field)?;
     require(
         secret.value.len() == length,
@@ -628,5 +670,5 @@ fn restore_key_material(
         secret,
         "of the cipher suite's length",
     )?;
-    Ok(Secret::new(&secret.value))
+    Ok(&secret.value)
 }

@@ -197,6 +197,11 @@ impl Datagrams {
         self.received.buffered_bytes() + self.unsent.buffered_bytes()
     }
 
+    /// Whether no datagram is unread or unsent.
+    pub fn is_empty(&self) -> bool {
+        self.received.is_empty() && self.unsent.is_empty()
+    }
+
     /// Discards both queues.
     pub fn release(&mut self, pool: &mut BufferPool) {
         self.received.clear(pool);

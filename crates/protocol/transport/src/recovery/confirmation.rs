@@ -12,7 +12,7 @@ use crate::packet::MIN_DATAGRAM_SIZE;
 /// A client is silent after this many consecutive probe timeouts.
 const SILENT_PTO_COUNT: u8 = 2;
 /// The time since a client's last packet, divided by this, counts towards its expected delay.
-const SILENCE_DIVISOR: u32 = 8;
+pub(super) const SILENCE_DIVISOR: u32 = 8;
 /// A client that loses one packet in this many has a lossy path of its own.
 const LOSSY_PATH_DIVISOR: u64 = 8;
 
@@ -42,6 +42,11 @@ pub(super) struct Restart {
 }
 
 impl Restart {
+    pub(super) fn count_elapsed_timeouts(&self, now: Instant, pto: Duration) -> u8 {
+        let count = (now - self.time).as_micros() / pto.as_micros().max(1);
+        count.try_into().unwrap_or(u8::MAX)
+    }
+
     fn get_request_number(&self) -> Option<u64> {
         (self.request_offset).map(|offset| self.first_number + u64::from(offset))
     }
@@ -192,7 +197,6 @@ impl Recovery {
     /// silent since its confirmation is no longer confirmed.
     pub fn get_client_response(&self, now: Instant) -> ClientResponse {
         let (pto, received_at) = (self.pto(), self.application.received.largest_received_at);
-        let elapsed_count = (now - self.restart.time).as_micros() / pto.as_micros().max(1);
         let is_silent = self.pto_count >= SILENT_PTO_COUNT;
         ClientResponse {
             is_confirmed: self.is_restart_confirmed() && !is_silent,
@@ -206,7 +210,7 @@ impl Recovery {
                 && (self.restart.get_request_number())
                     .is_some_and(|it| self.application.sent.largest_acked > Some(it)),
             is_sending: self.is_sending_at(received_at),
-            elapsed_timeout_count: elapsed_count.try_into().unwrap_or(u8::MAX),
+            elapsed_timeout_count: self.restart.count_elapsed_timeouts(now, pto),
             expected_delay: match is_silent || self.handshake.is_some() {
                 true => Duration::MAX,
                 false => pto * (1 << self.pto_count) + (now - received_at) / SILENCE_DIVISOR,

@@ -11,6 +11,7 @@ mod delta;
 mod ecn;
 mod handoff;
 mod handshake;
+mod local_state;
 mod loss_detection;
 mod loss_history;
 mod mtu;
@@ -34,6 +35,7 @@ pub(crate) use self::delta::{
     RESERVED_SENT_COUNT, RecoveryFields, complete_snapshot, compute_reserved_received_end,
 };
 use self::ecn::EcnValidator;
+pub use self::local_state::LocalRecoveryState;
 use self::loss_detection::LONG_PTO_MICROS;
 use self::loss_history::LossHistory;
 use self::mtu::{BASE_MTU, MtuDiscovery};

@@ -42,7 +42,7 @@ pub(super) struct ReceivedPackets {
     /// The peer has received an ACK frame for the ranges that end at or below this number.
     report_floor: u64,
     /// The previous owner has forwarded no packet from this number on. [`NO_BACKLOG`] if it has none.
-    backlog_start: u64,
+    pub backlog_start: u64,
     /// Present while there are more than [`RECENT_RANGE_COUNT`] ranges.
     overflow: Option<Box<Overflow>>,
     pub largest_received_at: Instant,
@@ -53,7 +53,7 @@ pub(super) struct ReceivedPackets {
     unreported_count: u32,
     is_ack_urgent: bool,
     /// A packet that elicits no ACK revealed a gap, so the next one that does is urgent.
-    has_unreported_gap: bool,
+    pub has_unreported_gap: bool,
     /// Nothing has arrived since a takeover, before which higher numbers may have been acknowledged.
     pub is_end_uncertain: bool,
     policy: AckPolicy,
@@ -80,6 +80,14 @@ struct AckPolicy {
 }
 
 impl ReceivedPackets {
+    /// Whether no ACK is due, and no older range waits for its expiry.
+    pub fn is_quiescent(&self) -> bool {
+        self.unreported_count == 0
+            && !self.is_ack_urgent
+            && !self.is_end_uncertain
+            && self.ranges.range_count() <= RECENT_RANGE_COUNT
+    }
+
     /// A space that acknowledges every second packet, or every packet if `max_ack_delay` is zero.
     pub fn new(max_ack_delay: Duration) -> Self {
         Self {

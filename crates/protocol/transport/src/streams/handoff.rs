@@ -12,6 +12,15 @@ use crate::buffer::{BufferPool, MAX_BUFFER_SPAN};
 use crate::codec::MAX_VARINT;
 
 impl Streams {
+    /// Whether no stream has data, a frame to send, an event or a waiting writer.
+    pub fn is_quiescent(&self) -> bool {
+        self.buffered_bytes() == 0
+            && !self.has_pending_frames()
+            && self.event_queue.is_empty()
+            && self.waiting_writers.is_empty()
+            && !self.is_available_event_pending
+    }
+
     /// Captures all streams, without the bytes that `progress` has.
     pub fn to_snapshot(&self, progress: &CopyProgress) -> snapshot::Streams {
         // The restore rebuilds the queues and the totals from the streams, and takes the upper

@@ -30,6 +30,7 @@ pub(crate) use self::delta::{LoggedStreams, ReplayedStreams};
 pub use self::precopy::{CopyProgress, RetainedStreams, StreamCopy};
 use self::receive_half::ReceiveHalf;
 use self::send_half::SendHalf;
+pub use self::session::SessionResets;
 use self::table::{IdQueue, READABLE_EVENT, STOPPED_EVENT, Stream, StreamTable};
 use self::window::ReceiveWindow;
 use crate::buffer::BufferPool;

@@ -8,21 +8,27 @@ use super::Streams;
 
 /// See [`Connection::ignore_session_resets`](crate::Connection::ignore_session_resets).
 #[derive(Clone, Copy, Debug)]
-pub(super) struct SessionResets {
+pub struct SessionResets {
     session_stream: Option<StreamId>,
     error_codes: &'static [u64],
 }
 
-impl Streams {
-    pub fn ignore_session_resets(
-        &mut self,
-        session_stream: Option<StreamId>,
-        error_codes: &'static [u64],
-    ) {
-        self.session_resets = Some(Box::new(SessionResets {
+impl SessionResets {
+    pub fn new(session_stream: Option<StreamId>, error_codes: &'static [u64]) -> Self {
+        Self {
             session_stream,
             error_codes,
-        }));
+        }
+    }
+}
+
+impl Streams {
+    pub fn ignore_session_resets(&mut self, resets: SessionResets) {
+        self.session_resets = Some(Box::new(resets));
+    }
+
+    pub fn get_session_resets(&self) -> Option<SessionResets> {
+        self.session_resets.as_deref().copied()
     }
 
     pub(super) fn is_session_reset(&self, id: StreamId, error_code: u64) -> bool {

@@ -13,6 +13,7 @@ mod traffic;
 mod ack_frequency;
 mod address_validation;
 mod closing;
+mod compact;
 mod confirmation;
 mod congestion;
 mod connection_ids;

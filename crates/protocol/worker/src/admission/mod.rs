@@ -309,7 +309,7 @@ impl Admission {
                 metadata.reply_route = ReplyRoute::new(packet.arrival.ingress);
                 let slot = core.table.insert(Entry {
                     metadata,
-                    phase: Phase::Running(connection, session),
+                    phase: Phase::Running(connection.into(), session),
                 });
                 let limits = core.table.quotas.limits;
                 self.budget

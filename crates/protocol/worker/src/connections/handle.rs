@@ -18,7 +18,7 @@ pub(crate) struct ConnectionHandle<'a> {
     pub(super) now: Instant,
     pub(super) server_id: ServerId,
     pub(crate) metadata: &'a mut Metadata,
-    pub(crate) transport: &'a mut transport::Connection,
+    pub(crate) transport: &'a mut transport::LazyConnection,
     pub(super) buffers: &'a mut BufferPool,
     pub(super) requests: &'a mut Requests,
     pub(super) log: &'a mut Log,

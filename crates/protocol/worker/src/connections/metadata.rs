@@ -21,6 +21,8 @@ pub(crate) struct Metadata {
     pub(crate) cooldown_end: Instant,
     /// The latest turn that sent something and left no backlog.
     pub(super) sent_at: Instant,
+    /// The latest turn in which it was not compact, while its worker compacts connections.
+    pub(super) last_turn_at: Instant,
     /// The size of the application's state at the last freeze, if that was above its estimate.
     pub(crate) saved_state_size: u32,
     /// Whether the slot is in the queue of connections that may have output.
@@ -31,6 +33,8 @@ pub(crate) struct Metadata {
     pub(crate) is_input_discarded: bool,
     /// It has arrived while idle, and gets new IDs and a confirmation with its next packet.
     pub(crate) is_arrival_deferred: bool,
+    /// It has been silent for long, and is compacted as soon as it has no work.
+    pub(super) is_compaction_due: bool,
     pub(super) close_state: Option<Box<CloseState>>,
     pub(crate) account: Account,
     /// Allocated when the connection first waits in the fair queue.
@@ -82,11 +86,13 @@ impl Metadata {
             application_timer: Instant::NEVER,
             cooldown_end: now,
             sent_at: Instant::default(),
+            last_turn_at: now,
             saved_state_size: 0,
             is_scheduled: false,
             is_preparing_freeze: false,
             is_input_discarded: false,
             is_arrival_deferred: false,
+            is_compaction_due: false,
             close_state: None,
             account: Account::default(),
             flow: None,

@@ -2,8 +2,8 @@
 //! and borrow [`Core`].
 
 mod access;
-mod chunked_vec;
 mod closing;
+mod compaction;
 mod fair_queue;
 mod handle;
 mod issuer;
@@ -32,6 +32,8 @@ use quic_handoff_types::{ClientResponse, ConnectionKey, Instant, Random, TimerWh
 use quic_handoff_worker_messages::{Counters, WorkerLimits};
 
 pub(crate) use self::access::Access;
+use self::compaction::Compaction;
+pub(crate) use self::compaction::CompactionConfig;
 use self::fair_queue::FairQueue;
 use self::issuer::Issuer;
 pub(crate) use self::metadata::{DelayedClose, Metadata};
@@ -42,9 +44,7 @@ pub(crate) use self::recent_ids::RecentIds;
 pub(crate) use self::requests::Request;
 use self::requests::Requests;
 use self::run_queue::RunQueue;
-pub(crate) use self::table::{
-    ApplicationSession, Category, ConnectionTable, Entry, Owner, Phase, Suspended,
-};
+pub(crate) use self::table::{ApplicationSession, Category, ConnectionTable, Entry, Owner, Phase};
 use crate::egress::Egress;
 use crate::forwarding::Forwarder;
 use crate::load::Meter;
@@ -71,6 +71,7 @@ pub(crate) struct Core<A: Application> {
     expired_slots: Vec<Slot>,
     pub(crate) run_queue: RunQueue,
     pub(crate) fair_queue: FairQueue,
+    pub(crate) compaction: Compaction,
     pub(crate) transport: TransportResources,
     pub(crate) egress: Egress,
     pub(crate) log: Log,
@@ -96,6 +97,7 @@ pub(crate) struct CoreConfig {
     pub(crate) id: WorkerId,
     pub(crate) incarnation: Incarnation,
     pub(crate) limits: WorkerLimits,
+    pub(crate) compaction: CompactionConfig,
     pub(crate) transport: ServerConfig,
     pub(crate) id_keyring: Arc<IdKeyring>,
     /// How long a forwarded packet is retransmitted.
@@ -119,6 +121,7 @@ impl<A: Application> Core<A> {
             timers: TimerWheel::new(now),
             run_queue: Default::default(),
             fair_queue: Default::default(),
+            compaction: Compaction::new(config.compaction),
             transport: TransportResources {
                 config: config.transport,
                 issuer: Issuer(IdIssuer::new(config.id_keyring, id, config.incarnation)),

@@ -5,7 +5,7 @@
 //! a whole group of connections lets their cache misses overlap (`journal/data-path.md`).
 
 use quic_handoff_application::Application;
-use quic_handoff_transport::{Connection, prefetch_value};
+use quic_handoff_transport::{LazyConnection, prefetch_value};
 use quic_handoff_types::ConnectionKey;
 use smallvec::SmallVec;
 
@@ -66,10 +66,10 @@ impl<State> ConnectionTable<State> {
         let connections = slots
             .iter()
             .filter_map(|&slot| match &self.get(slot)?.phase {
-                Phase::Running(connection, _) => Some(&**connection),
+                Phase::Running(connection, _) => Some(connection),
                 Phase::Suspended(_) => None,
             });
-        connections.clone().for_each(Connection::prefetch);
+        connections.clone().for_each(LazyConnection::prefetch);
         let protections = slots
             .iter()
             .filter_map(|&slot| self.get(slot)?.metadata.protection.as_ref());
@@ -77,6 +77,6 @@ impl<State> ConnectionTable<State> {
         for connection in connections.clone() {
             connection.prefetch_allocations(is_receiving);
         }
-        connections.for_each(Connection::prefetch_buffers);
+        connections.for_each(LazyConnection::prefetch_buffers);
     }
 }

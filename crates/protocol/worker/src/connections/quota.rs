@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use quic_handoff_types::{Instant, NodeLoad};
+use quic_handoff_types::{ChunkedVec, Instant, NodeLoad};
 use quic_handoff_worker_messages::{Counters, WorkerLimits};
 
 use super::Slot;
@@ -51,7 +51,7 @@ impl AddressCounts {
 /// What the entries of a connection table count against.
 pub(crate) struct Quotas {
     pub(crate) limits: WorkerLimits,
-    charges: Vec<Charge>,
+    charges: ChunkedVec<Charge>,
     pub(crate) addresses: Arc<AddressCounts>,
     half_open_count: usize,
     is_memory_low: bool,
@@ -68,7 +68,7 @@ impl Quotas {
     pub(super) fn new(limits: WorkerLimits) -> Self {
         Self {
             limits,
-            charges: Vec::new(),
+            charges: ChunkedVec::default(),
             addresses: Arc::default(),
             half_open_count: 0,
             is_memory_low: false,
@@ -164,14 +164,21 @@ impl Quotas {
         self.addresses.running_count.load(Ordering::Relaxed) >= self.limits.max_connections
     }
 
-    pub(super) fn charge_slot(&mut self, is_running: bool) {
+    pub(super) fn charge_slot(&mut self) {
         self.addresses.total_count.fetch_add(1, Ordering::Relaxed);
-        (self.addresses.running_count).fetch_add(is_running.into(), Ordering::Relaxed);
     }
 
-    pub(super) fn release_slot(&mut self, slot: Slot, is_running: bool) {
-        (self.addresses.running_count).fetch_sub(is_running.into(), Ordering::Relaxed);
+    pub(super) fn release_slot(&mut self) {
         self.addresses.total_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    pub(super) fn charge_running(&mut self) {
+        self.addresses.running_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Releases every charge of the connection in `slot`, but that of the slot itself.
+    pub(super) fn release_running(&mut self, slot: Slot) {
+        self.addresses.running_count.fetch_sub(1, Ordering::Relaxed);
         self.set_half_open(slot, false);
         if let Some(prefix) = self.get_charge(slot).prefix.take()
             && let Entry::Occupied(mut count) = self.addresses.lock_shard(prefix).entry(prefix)
@@ -184,9 +191,7 @@ impl Quotas {
     }
 
     fn get_charge(&mut self, slot: Slot) -> &mut Charge {
-        let length = self.charges.len().max(slot as usize + 1);
-        self.charges.resize(length, Charge::default());
-        &mut self.charges[slot as usize]
+        self.charges.get_or_extend(slot as usize)
     }
 
     /// Counts a refusal, and logs its cause once in [`REFUSAL_LOG_INTERVAL`].

@@ -4,8 +4,8 @@
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
-use quic_handoff_types::ResetToken;
-use rustc_hash::FxHashMap;
+use quic_handoff_types::{ResetToken, ShardedMap};
+use smallvec::SmallVec;
 
 use super::Slot;
 
@@ -14,8 +14,8 @@ use super::Slot;
 pub(crate) struct ResetIndex {
     /// The index compares only keyed digests, so its timing reveals nothing about a token.
     hasher: RandomState,
-    slots_by_digest: FxHashMap<u64, Slot>,
-    digests_by_slot: FxHashMap<Slot, Vec<u64>>,
+    slots_by_digest: ShardedMap<u64, Slot>,
+    digests_by_slot: ShardedMap<Slot, SmallVec<[u64; 2]>>,
 }
 
 impl ResetIndex {
@@ -31,10 +31,12 @@ impl ResetIndex {
         tokens: impl Iterator<Item = (SocketAddr, &'a ResetToken)>,
     ) {
         self.remove_slot(slot);
-        for (address, token) in tokens {
-            let digest = self.compute_digest(address, token);
+        let digests = SmallVec::from_iter(tokens.map(|it| self.compute_digest(it.0, it.1)));
+        for &digest in &digests {
             self.slots_by_digest.insert(digest, slot);
-            self.digests_by_slot.entry(slot).or_default().push(digest);
+        }
+        if !digests.is_empty() {
+            self.digests_by_slot.insert(slot, digests);
         }
     }
 

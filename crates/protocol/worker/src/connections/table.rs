@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use quic_handoff_transport::{Connection, prefetch_value};
-use quic_handoff_types::{ClientResponse, ConnectionId, ConnectionKey, Instant, WorkerId};
+use quic_handoff_transport::{LazyConnection, prefetch_value};
+use quic_handoff_types::{
+    ChunkedVec, ClientResponse, ConnectionId, ConnectionKey, Instant, ShardedMap, WorkerId,
+};
 use quic_handoff_worker_messages::WorkerLimits;
-use rustc_hash::FxHashMap;
 
 use super::Slot;
-use super::chunked_vec::ChunkedVec;
 use super::metadata::Metadata;
 use super::quota::Quotas;
 use super::recent_ids::RecentIds;
@@ -19,8 +19,10 @@ use crate::packet::HeldPackets;
 pub(crate) struct ConnectionTable<State> {
     entries: ChunkedVec<Option<Entry<State>>>,
     free_slots: Vec<Slot>,
+    /// A bit for each slot that has an entry. A pass over a table that a drain has emptied reads only these.
+    occupancy: ChunkedVec<u64>,
     /// Nodes draw connection keys at random, so a fast hash is safe.
-    slots_by_key: FxHashMap<ConnectionKey, Slot>,
+    slots_by_key: ShardedMap<ConnectionKey, Slot>,
     /// Clients choose these IDs, so the hash is keyed.
     slots_by_initial_id: HashMap<ConnectionId, Slot>,
     /// The initial IDs of the latest completed handshakes.
@@ -56,8 +58,8 @@ pub(crate) struct Entry<State> {
 }
 
 pub(crate) enum Phase<State> {
-    Running(Box<Connection>, ApplicationSession<State>),
-    Suspended(Box<Suspended>),
+    Running(LazyConnection, ApplicationSession<State>),
+    Suspended(Suspended),
 }
 
 /// The application's part of a running connection.
@@ -73,7 +75,7 @@ pub(crate) struct Suspended {
     pub(crate) held: HeldPackets,
     /// Whether the connection needs new IDs if it resumes here.
     pub(crate) must_rotate_ids: bool,
-    /// See [`Connection::get_id_config`].
+    /// See [`LazyConnection::get_id_config`].
     pub(crate) id_config: Option<u8>,
 }
 
@@ -91,9 +93,10 @@ pub(crate) enum Owner {
 impl<State> ConnectionTable<State> {
     pub(super) fn new(limits: WorkerLimits) -> Self {
         Self {
-            entries: ChunkedVec::new(),
+            entries: ChunkedVec::default(),
             free_slots: Vec::new(),
-            slots_by_key: FxHashMap::default(),
+            occupancy: ChunkedVec::default(),
+            slots_by_key: ShardedMap::default(),
             slots_by_initial_id: HashMap::new(),
             completed_initial_ids: RecentIds::new(),
             moving_initial_ids: RecentIds::new(),
@@ -106,6 +109,11 @@ impl<State> ConnectionTable<State> {
 
     pub(crate) fn len(&self) -> usize {
         self.slots_by_key.len()
+    }
+
+    /// One more than the highest slot.
+    pub(super) fn count_slots(&self) -> Slot {
+        (self.len() + self.free_slots.len()) as Slot
     }
 
     pub(crate) fn count(&self, category: Category) -> usize {
@@ -164,7 +172,7 @@ impl<State> ConnectionTable<State> {
         slot: Slot,
     ) -> Option<(
         &mut Metadata,
-        &mut Connection,
+        &mut LazyConnection,
         &mut ApplicationSession<State>,
     )> {
         let Entry { metadata, phase } = self.get_mut(slot)?;
@@ -175,7 +183,7 @@ impl<State> ConnectionTable<State> {
     }
 
     /// The transport of the connection `key`, unless it is suspended.
-    pub(crate) fn get_transport(&self, key: ConnectionKey) -> Option<&Connection> {
+    pub(crate) fn get_transport(&self, key: ConnectionKey) -> Option<&LazyConnection> {
         match &self.get(self.find_by_key(key)?)?.phase {
             Phase::Running(connection, _) => Some(connection),
             Phase::Suspended(_) => None,
@@ -186,9 +194,8 @@ impl<State> ConnectionTable<State> {
     pub(super) fn update_reset_tokens(&mut self, slot: Slot) {
         if let Some(entry) = &mut self.entries[slot as usize]
             && let Phase::Running(connection, _) = &mut entry.phase
-            && let Some(tokens) = connection.poll_reset_tokens()
         {
-            self.resets.replace_tokens(slot, tokens);
+            connection.report_reset_tokens(|tokens| self.resets.replace_tokens(slot, tokens));
         }
     }
 
@@ -197,9 +204,12 @@ impl<State> ConnectionTable<State> {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Slot, &Entry<State>)> {
-        (0..)
-            .zip(self.entries.iter())
-            .filter_map(|(slot, entry)| Some((slot, entry.as_ref()?)))
+        let slots = (0..).zip(self.occupancy.iter()).flat_map(|(index, &bits)| {
+            std::iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)))
+                .take_while(|&bits| bits != 0)
+                .map(move |bits| index * 64 + bits.trailing_zeros())
+        });
+        slots.filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     /// Allocates what `count` further entries need.
@@ -207,7 +217,6 @@ impl<State> ConnectionTable<State> {
         while self.free_slots.len() < count {
             self.free_slots.push(self.entries.push(None) as Slot);
         }
-        self.slots_by_key.reserve(count);
     }
 
     /// Adds an entry whose key is not in the table.
@@ -218,29 +227,55 @@ impl<State> ConnectionTable<State> {
             .unwrap_or_else(|| self.entries.push(None) as Slot);
         let replaced = self.slots_by_key.insert(entry.metadata.key, slot);
         assert!(replaced.is_none(), "duplicate key {}", entry.metadata.key);
-        self.quotas.charge_slot(entry.phase.is_running());
-        if let Phase::Running(_, ApplicationSession::Handshaking { initial_id }) = &entry.phase {
-            self.slots_by_initial_id.insert(*initial_id, slot);
-            self.quotas.set_half_open(slot, true);
-        } else if let Phase::Running(connection, _) = &entry.phase {
-            self.quotas
-                .charge_address(slot, connection.client_address());
-        }
-        self.counts[entry.phase.classify() as usize] += 1;
-        self.entries[slot as usize] = Some(entry);
+        *self.occupancy.get_or_extend(slot as usize / 64) |= 1 << (slot % 64);
+        self.quotas.charge_slot();
+        self.store_entry(slot, entry);
         slot
     }
 
     /// Removes an entry. Its timer and its turn in the queue may remain, which is harmless.
     pub(crate) fn remove(&mut self, slot: Slot) -> Option<Entry<State>> {
+        let entry = self.take_entry(slot)?;
+        self.free_slots.push(slot);
+        self.occupancy[slot as usize / 64] &= !(1 << (slot % 64));
+        self.quotas.release_slot();
+        self.slots_by_key.remove(&entry.metadata.key);
+        Some(entry)
+    }
+
+    /// Adds `entry`, in the slot of the entry with its key if there is one. Returns that entry too.
+    pub(crate) fn replace(&mut self, entry: Entry<State>) -> (Slot, Option<Entry<State>>) {
+        let Some(slot) = self.find_by_key(entry.metadata.key) else {
+            return (self.insert(entry), None);
+        };
+        let previous = self.take_entry(slot);
+        self.store_entry(slot, entry);
+        (slot, previous)
+    }
+
+    fn store_entry(&mut self, slot: Slot, entry: Entry<State>) {
+        if let Phase::Running(connection, session) = &entry.phase {
+            self.quotas.charge_running();
+            if let ApplicationSession::Handshaking { initial_id } = session {
+                self.slots_by_initial_id.insert(*initial_id, slot);
+                self.quotas.set_half_open(slot, true);
+            } else {
+                (self.quotas).charge_address(slot, connection.client_address());
+            }
+        }
+        self.counts[entry.phase.classify() as usize] += 1;
+        self.entries[slot as usize] = Some(entry);
+    }
+
+    fn take_entry(&mut self, slot: Slot) -> Option<Entry<State>> {
         let entry = self.entries.get_mut(slot as usize)?.take()?;
         self.counts[entry.phase.classify() as usize] -= 1;
-        self.free_slots.push(slot);
-        self.quotas.release_slot(slot, entry.phase.is_running());
-        self.resets.remove_slot(slot);
-        self.slots_by_key.remove(&entry.metadata.key);
-        if let Phase::Running(_, ApplicationSession::Handshaking { initial_id }) = &entry.phase {
-            self.remove_initial_id(initial_id, slot);
+        if let Phase::Running(_, session) = &entry.phase {
+            self.quotas.release_running(slot);
+            self.resets.remove_slot(slot);
+            if let ApplicationSession::Handshaking { initial_id } = session {
+                self.remove_initial_id(initial_id, slot);
+            }
         }
         Some(entry)
     }
@@ -266,7 +301,7 @@ impl<State> ConnectionTable<State> {
         Some(previous)
     }
 
-    /// Starts to hold the input of a connection that a batch owns.
+    /// Starts to hold the input of a connection that a batch owns. Returns its previous entry.
     pub(crate) fn suspend(
         &mut self,
         now: Instant,
@@ -275,17 +310,32 @@ impl<State> ConnectionTable<State> {
         owner: Owner,
         held: HeldPackets,
         id_config: Option<u8>,
-    ) {
+    ) -> Option<Entry<State>> {
         let suspended = Suspended {
             owner,
             held,
             must_rotate_ids: false,
             id_config,
         };
-        self.insert(Entry {
+        let entry = Entry {
             metadata: Metadata::new(key, epoch, now, Duration::ZERO),
-            phase: Phase::Suspended(Box::new(suspended)),
-        });
+            phase: Phase::Suspended(suspended),
+        };
+        self.replace(entry).1
+    }
+
+    /// The stand-in of the connection `key`, if a batch owns it.
+    pub(crate) fn get_suspended(&mut self, key: ConnectionKey) -> Option<&mut Suspended> {
+        match &mut self.get_by_key(key)?.phase {
+            Phase::Suspended(suspended) => Some(suspended),
+            Phase::Running(..) => None,
+        }
+    }
+
+    /// Takes the input that is held for `key`. The caller must then replace its entry.
+    pub(crate) fn take_held_packets(&mut self, key: ConnectionKey) -> HeldPackets {
+        (self.get_suspended(key))
+            .map_or_else(HeldPackets::default, |it| std::mem::take(&mut it.held))
     }
 
     /// Stops holding input for `key`, and returns what was held.
@@ -295,7 +345,7 @@ impl<State> ConnectionTable<State> {
             .and_then(|slot| self.remove(slot))
             .map(|entry| entry.phase)
         {
-            Some(Phase::Suspended(suspended)) => *suspended,
+            Some(Phase::Suspended(suspended)) => suspended,
             _ => Suspended {
                 id_config: None,
                 owner: Owner::Local,
@@ -320,10 +370,6 @@ impl<State> ConnectionTable<State> {
 }
 
 impl<State> Phase<State> {
-    fn is_running(&self) -> bool {
-        matches!(self, Self::Running(..))
-    }
-
     pub(crate) fn classify(&self) -> Category {
         match self {
             Self::Running(_, session) => session.classify(),

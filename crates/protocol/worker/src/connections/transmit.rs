@@ -15,9 +15,15 @@ const MAX_DATAGRAMS_PER_TURN: usize = 32;
 
 impl<A: Application> Core<A> {
     pub(super) fn transmit(&mut self, now: Instant, slot: Slot, output: &mut impl Output) {
+        let is_compacting = self.compaction.is_enabled(self.table.len());
         let Some((metadata, connection, _)) = self.table.get_running(slot) else {
             return;
         };
+        if connection.is_dormant() && metadata.protection.is_none() {
+            (self.timers).set(slot, connection.next_timeout().min(metadata.next_timeout()));
+            return self.table.update_reset_tokens(slot);
+        }
+        let connection = &mut **connection;
         let ingress = (metadata.reply_route).get_ingress(connection.client_address());
         if let Some(interval) = self.egress.get_send_interval(now, metadata.key, ingress)
             && now < metadata.sent_at + interval
@@ -118,7 +124,10 @@ impl<A: Application> Core<A> {
         if connection.is_drained() {
             return self.remove_drained(now, slot);
         }
-        let deadline = connection.next_timeout().min(metadata.next_timeout());
+        let mut deadline = connection.next_timeout().min(metadata.next_timeout());
+        if is_compacting {
+            deadline = deadline.min(self.compaction.record_turn(now, slot, metadata));
+        }
         self.timers.set(slot, deadline);
         self.table.update_reset_tokens(slot);
         if datagram_count == max_datagram_count {

@@ -4,15 +4,17 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{Candidate, Outcome, Refusal, Snapshot, compute_cooldown};
-use quic_handoff_snapshot::HANDSHAKE_FEATURE;
+use quic_handoff_handoff::{
+    Candidate, MIN_IDLE_TIME, Outcome, Refusal, Snapshot, compute_cooldown,
+};
+use quic_handoff_snapshot::{COMPACT_FEATURE, HANDSHAKE_FEATURE};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 
-use quic_handoff_transport::Connection;
+use quic_handoff_transport::{Connection, LazyConnection};
 
 use super::WorkerHost;
 use super::unit::{FrozenConnection, Restored};
-use crate::connections::{ApplicationSession, Entry, Metadata, Owner, Phase, Suspended};
+use crate::connections::{ApplicationSession, Entry, Metadata, Owner, Phase};
 use crate::egress::ReplyRoute;
 use crate::output::Output;
 use crate::packet::HeldPackets;
@@ -105,7 +107,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let features = (self.transfers.get_peer_features(target)).ok_or(Refusal::NoTarget)?;
         // The link between a node's own workers takes no handshakes.
         if features & HANDSHAKE_FEATURE == 0
-            && (self.core.table.get_transport(key)).is_some_and(Connection::is_handshaking)
+            && (self.core.table.get_transport(key)).is_some_and(LazyConnection::is_handshaking)
         {
             return Err(Refusal::Handshake);
         }
@@ -120,11 +122,15 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         self.transfers.owner_history.record_freeze(key, target);
         // This follows the freeze, because the connection's last output can issue IDs.
         self.core.transport.issuer.0.start_generation();
+        // Only an arrival that is deferred stays compact, and the members of a group have none.
+        let is_compact = features & COMPACT_FEATURE != 0
+            && (frozen.transport.is_compact()
+                || self.core.compaction.is_enabled(self.transfers.drain_size)
+                    && frozen.transport.was_idle_for(MIN_IDLE_TIME))
+            && self.groups.find_group(key).is_none();
         let snapshot = Snapshot {
             epoch: frozen.metadata.epoch,
-            bytes: self
-                .transfers
-                .encode_snapshot(self.core, &frozen, saved_state),
+            bytes: (self.transfers).encode_snapshot(self.core, &frozen, saved_state, is_compact),
         };
         Ok((frozen, snapshot))
     }
@@ -214,18 +220,15 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
             transport,
             state,
         } = frozen;
-        let Suspended {
-            held,
-            must_rotate_ids,
-            ..
-        } = self.core.table.remove_suspended(metadata.key);
+        let suspended = self.core.table.get_suspended(metadata.key);
+        let must_rotate_ids = suspended.is_some_and(|it| it.must_rotate_ids);
         metadata.cooldown_end = metadata.cooldown_end.max(now + cooldown);
         metadata.is_scheduled = false;
         let mut connection = transport.resume(&mut self.core.transport.build_context(now));
         if must_rotate_ids {
             connection.rotate_connection_ids();
         }
-        self.run_connection(metadata, connection, state, held, false);
+        self.run_connection(metadata, connection.into(), state, false);
     }
 
     /// Starts a restored connection at `epoch`, with the input that was held for `key`.
@@ -237,7 +240,6 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         frozen_for: Duration,
     ) {
         let now = self.now;
-        let held = self.core.table.remove_suspended(key).held;
         let active_config_id = self.core.transport.issuer.0.keyring().active_config_id();
         self.transfers.old_key_activation_count +=
             u64::from(restored.transport.get_id_config() != Some(active_config_id));
@@ -248,17 +250,16 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         metadata.set_application_timer(now, restored.timer_age);
         metadata.cooldown_end = now + compute_cooldown(frozen_for);
         let context = &mut self.core.transport.build_context(now);
-        let connection = restored.transport.activate(context, frozen_for);
-        self.run_connection(metadata, connection, restored.state, held, true);
+        let connection = restored.transport.activate_lazily(context, frozen_for);
+        self.run_connection(metadata, connection, restored.state, true);
     }
 
     /// Runs a connection that was suspended. Its held packets come before any timer.
     fn run_connection(
         &mut self,
         mut metadata: Metadata,
-        mut connection: Box<Connection>,
+        mut connection: LazyConnection,
         state: Option<A::State>,
-        held: HeldPackets,
         is_restored: bool,
     ) {
         let now = self.now;
@@ -278,11 +279,12 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
             (_, true) => log.add_handshake(key),
             (_, false) => {}
         }
-        if !self.admission.is_accepting {
+        if !self.admission.is_accepting && connection.is_handshaking() {
             connection
                 .limit_handshake_deadline(now + self.transfers.get_drain_handshake_timeout(&[]));
         }
-        let slot = self.core.table.insert(Entry {
+        let held = self.core.table.take_held_packets(key);
+        let (slot, _) = self.core.table.replace(Entry {
             metadata,
             phase: Phase::Running(connection, session),
         });

@@ -48,6 +48,8 @@ pub(crate) struct Transfers<A: Application> {
     pub(crate) owner_history: OwnerHistory,
     pub(crate) handoff_gate: HandoffGate,
     pub(crate) last_commit: Option<Instant>,
+    /// The worker's connections at the start of its current drain, or 0.
+    pub(crate) drain_size: usize,
     /// The key and epoch of each connection that the locator has yet to learn of.
     pub(crate) activations: Vec<(ConnectionKey, u64)>,
     /// The connections that have arrived while they may have had an ID of a key that is not active.
@@ -67,6 +69,7 @@ impl<A: Application> Transfers<A> {
             owner_history,
             handoff_gate: HandoffGate::default(),
             last_commit: None,
+            drain_size: 0,
             activations: Vec::new(),
             old_key_activation_count: 0,
             peer_features: FxHashMap::default(),

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use quic_handoff_routing::{Incarnation, MAX_COMMITTED_KEYS, SurvivorReport, SurvivorSet};
 use quic_handoff_types::mutation::Mutation;
-use quic_handoff_types::{ConnectionKey, Instant, ServerId, timing};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, ShardedMap, timing};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::connections::{ConnectionTable, Owner, Phase};
 
@@ -25,7 +26,7 @@ const MIN_STALE_COUNT: usize = 64;
 pub(crate) struct OwnerHistory {
     local: u64,
     /// The earlier owners of the connections that arrived by a handoff.
-    owners: FxHashMap<ConnectionKey, Box<[u64]>>,
+    owners: ShardedMap<ConnectionKey, SmallVec<[u64; 2]>>,
     /// The process at the other end of each peer link.
     linked_processes: FxHashMap<ServerId, Incarnation>,
     /// The target of each connection's latest freeze.
@@ -47,7 +48,7 @@ impl OwnerHistory {
     pub(crate) fn new(server_id: ServerId, incarnation: Incarnation, worker_count: u8) -> Self {
         Self {
             local: encode_owner(server_id, incarnation),
-            owners: FxHashMap::default(),
+            owners: ShardedMap::default(),
             linked_processes: FxHashMap::default(),
             targets: FxHashMap::default(),
             committed: BTreeMap::new(),
@@ -67,7 +68,7 @@ impl OwnerHistory {
 
     /// Whether another process has ever owned `key`.
     pub(crate) fn has_other_owner(&self, key: ConnectionKey) -> bool {
-        (self.owners.get(&key)).is_some_and(|owners| **owners != [self.local])
+        (self.owners.get(&key)).is_some_and(|owners| owners[..] != [self.local])
     }
 
     /// The owners of `key` for its snapshot, this process included.
@@ -123,11 +124,14 @@ impl OwnerHistory {
         *latest = now;
     }
 
-    /// Frees the entries of connections that are not in `table`, in constant amortized time.
+    /// Frees some entries of connections that are not in `table`, in constant amortized time.
     #[inline]
     pub(crate) fn remove_stale<State>(&mut self, table: &ConnectionTable<State>) {
-        if self.owners.len().max(self.targets.len()) > 2 * table.len() + MIN_STALE_COUNT {
-            (self.owners).retain(|&key, _| table.find_by_key(key).is_some());
+        let max_count = 2 * table.len() + MIN_STALE_COUNT;
+        if self.owners.len() > max_count {
+            (self.owners).retain_next_shard(|&key, _| table.find_by_key(key).is_some());
+        }
+        if self.targets.len() > max_count {
             (self.targets).retain(|&key, _| table.find_by_key(key).is_some());
         }
     }
@@ -167,7 +171,7 @@ impl OwnerHistory {
     ) -> Option<Vec<ConnectionKey>> {
         let is_same_node = |&owner: &u64| (owner ^ subject.owner) >> INCARNATION_BITS == 0;
         let mut survivors = Vec::new();
-        for (&key, owners) in &self.owners {
+        for (&key, owners) in self.owners.iter() {
             let is_descendant = includes_owner(owners, subject.owner);
             if !is_descendant && !owners.iter().any(is_same_node) {
                 continue;

@@ -102,10 +102,11 @@ impl<A: Application> Transfers<A> {
         core: &mut Core<A>,
         frozen: &FrozenConnection<A::State>,
         saved_state: SavedState,
+        is_compact: bool,
     ) -> SecretBytes {
         let key = frozen.metadata.key;
         let Some(id) = self.parts.get_copy_id(key) else {
-            return self.encode_frozen(core, frozen, saved_state);
+            return self.encode_frozen(core, frozen, saved_state, is_compact);
         };
         let connections = &mut self.parts.outgoing.entry(id).or_default().connections;
         connections.entry(key).or_default().saved_state = Some(saved_state);
@@ -147,8 +148,10 @@ impl<A: Application> Transfers<A> {
                 let get_next = |distance| unit.get_connection(outgoing.next_index + distance);
                 get_next(2).inspect(|next| next.transport.prefetch());
                 get_next(1).inspect(|next| next.transport.prefetch_allocations());
-                (deferred.parts)
-                    .push((SNAPSHOT_PART, self.encode_frozen(core, frozen, saved_state)));
+                (deferred.parts).push((
+                    SNAPSHOT_PART,
+                    self.encode_frozen(core, frozen, saved_state, false),
+                ));
                 outgoing.offset = Some(0);
             } else {
                 outgoing.next_index += 1;

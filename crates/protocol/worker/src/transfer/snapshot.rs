@@ -5,7 +5,9 @@ use std::time::Duration;
 use quic_handoff_application::{Application, Descriptor};
 use quic_handoff_handoff::Refusal;
 use quic_handoff_routing::IngressId;
-use quic_handoff_snapshot::{self as snapshot, DecodeError, HANDSHAKE_FEATURE, Snapshot};
+use quic_handoff_snapshot::{
+    self as snapshot, DecodeError, HANDSHAKE_FEATURE, Snapshot, require_present,
+};
 use quic_handoff_transport::Prepared;
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes, ServerId};
 
@@ -44,10 +46,13 @@ impl<A: Application> Transfers<A> {
         let saved_state = (is_handshake.then(|| SavedState::Bytes(Vec::new())))
             .or_else(|| self.save_state(core, now, slot));
         let saved_state = saved_state.ok_or(Refusal::ApplicationDelayed)?;
+        let (metadata, connection, _) = core.table.get_running(slot).ok_or(Refusal::Unknown)?;
+        let (key, epoch, id_config) = (metadata.key, metadata.epoch, connection.get_id_config());
+        let held = HeldPackets::default();
         let Some(Entry {
             mut metadata,
             phase: Phase::Running(connection, session),
-        }) = core.table.remove(slot)
+        }) = (core.table).suspend(now, key, epoch, Owner::Local, held, id_config)
         else {
             unreachable!("slot {slot} was running when its state was saved");
         };
@@ -69,14 +74,9 @@ impl<A: Application> Transfers<A> {
             core.counters.held_packets += u64::from(is_held);
             core.counters.dropped_packets += u64::from(!is_held);
         }
-        core.table.suspend(
-            now,
-            metadata.key,
-            metadata.epoch,
-            Owner::Local,
-            held,
-            frozen.get_id_config(),
-        );
+        if let Some(suspended) = core.table.get_suspended(metadata.key) {
+            suspended.held = held;
+        }
         let frozen = FrozenConnection {
             metadata,
             transport: frozen,
@@ -85,21 +85,31 @@ impl<A: Application> Transfers<A> {
         Ok((frozen, saved_state))
     }
 
-    /// Encodes a frozen connection, without what its copy has.
+    /// Encodes a frozen connection, without what its copy has. With `is_compact`, the target may keep
+    /// its transport encoded.
     pub(super) fn encode_frozen(
         &mut self,
         core: &mut Core<A>,
         frozen: &FrozenConnection<A::State>,
         saved_state: SavedState,
+        is_compact: bool,
     ) -> SecretBytes {
         let (metadata, transport) = (&frozen.metadata, &frozen.transport);
         let ingress = (metadata.reply_route).get_ingress(transport.client_address());
-        let mut snapshot = build_snapshot(
-            transport.frozen_at(),
-            &self.descriptor,
-            metadata,
-            self.copies.encode_transport(metadata.key, transport),
-        );
+        let has_copy = self.copies.frozen_copies.contains_key(&metadata.key);
+        let compact = (is_compact && !has_copy).then(|| transport.encode_compact());
+        let (now, descriptor) = (transport.frozen_at(), &self.descriptor);
+        let mut snapshot = match compact.flatten() {
+            Some(compact) => Snapshot {
+                required_features: snapshot::COMPACT_FEATURE,
+                compact_transport: Some(compact),
+                ..build_outer_snapshot(now, descriptor, metadata)
+            },
+            None => {
+                let transport = self.copies.encode_transport(metadata.key, transport);
+                build_snapshot(now, descriptor, metadata, transport)
+            }
+        };
         snapshot.ingress = ingress.map_or(0, IngressId::to_bits);
         snapshot.requires_ingress = ingress.is_some_and(|ingress| core.egress.can_reply(ingress));
         snapshot.owners = self.owner_history.list_owners(metadata.key);
@@ -136,8 +146,7 @@ impl<A: Application> Transfers<A> {
         let mut copy = (self.copies)
             .take_copy((snapshot.copy_id, key), application, pool)
             .map_err(|error| refuse(Refusal::InvalidSnapshot, &error))?;
-        let (Some(transport), Some(saved), true) = (
-            &snapshot.transport,
+        let (Some(saved), true) = (
             &mut snapshot.application,
             snapshot.connection_key == key.to_bits(),
         ) else {
@@ -150,16 +159,21 @@ impl<A: Application> Transfers<A> {
         }
         let ingress = IngressId::from_bits(snapshot.ingress);
         let context = &mut core.transport.build_context(now);
-        let is_handshake = transport.handshake.is_some();
-        let transport =
-            Prepared::restore_with_copy(transport, &mut copy.streams, copy.keys, key, context)
-                .map_err(|error| {
-                    match is_handshake {
-                        // Its TLS settings may differ. The handshake can still complete on the source.
-                        true => refuse(Refusal::Handshake, &error),
-                        false => refuse(Refusal::InvalidSnapshot, &error),
-                    }
-                })?;
+        let is_handshake = (snapshot.transport.as_ref()).is_some_and(|it| it.handshake.is_some());
+        let transport = match &snapshot.transport {
+            Some(saved) => {
+                Prepared::restore_with_copy(saved, &mut copy.streams, copy.keys, key, context)
+            }
+            None => require_present(&snapshot.compact_transport, "compact_transport")
+                .and_then(|saved| Prepared::restore_compact(saved, key, context)),
+        };
+        let transport = transport.map_err(|error| {
+            match is_handshake {
+                // Its TLS settings may differ. The handshake can still complete on the source.
+                true => refuse(Refusal::Handshake, &error),
+                false => refuse(Refusal::InvalidSnapshot, &error),
+            }
+        })?;
         let state = (!is_handshake).then(|| {
             core.count_panic(key, |it| match saved.state_patch.is_empty() {
                 true => it.restore(saved.version, &saved.state),
@@ -233,21 +247,31 @@ pub(crate) fn build_snapshot(
     metadata: &Metadata,
     transport: snapshot::Transport,
 ) -> Snapshot {
-    let compute_age_micros = |instant| metadata.compute_age(instant).as_micros() as u64;
-    let timer = Some(metadata.application_timer).filter(|&timer| timer != Instant::NEVER);
     Snapshot {
-        format_version: snapshot::FORMAT_VERSION,
         required_features: match (&transport.handshake, &transport.close) {
             (Some(_), _) => snapshot::HANDSHAKE_FEATURE,
             (None, Some(_)) => snapshot::CLOSED_FEATURE,
             (None, None) => 0,
         },
+        transport: Some(transport),
+        ..build_outer_snapshot(now, descriptor, metadata)
+    }
+}
+
+/// A connection's snapshot without the state of its transport and of its application.
+fn build_outer_snapshot(now: Instant, descriptor: &Descriptor, metadata: &Metadata) -> Snapshot {
+    let compute_age_micros = |instant| metadata.compute_age(instant).as_micros() as u64;
+    let timer = Some(metadata.application_timer).filter(|&timer| timer != Instant::NEVER);
+    Snapshot {
+        format_version: snapshot::FORMAT_VERSION,
+        required_features: 0,
         connection_key: metadata.key.to_bits(),
         epoch: metadata.epoch,
         ingress: 0,
         requires_ingress: false,
         owners: Vec::new(),
-        transport: Some(transport),
+        transport: None,
+        compact_transport: None,
         copy_id: 0,
         application: Some(snapshot::Application {
             name: descriptor.name.clone(),

@@ -129,7 +129,7 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
             mut transport,
             state,
         } = frozen;
-        let mut held = self.core.table.remove_suspended(key).held;
+        let mut held = self.core.table.take_held_packets(key);
         tracing::debug!(connection = %key, %target, "handoff committed");
         self.transfers.last_commit = Some(self.now);
         let (idle_timeout, id_config) = (transport.idle_timeout(), transport.get_id_config());
@@ -163,6 +163,10 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
 
     fn was_idle(&self, frozen: &Self::Frozen) -> bool {
         matches!(frozen, Unit::Connection(it) if it.transport.was_idle_for(MIN_IDLE_TIME))
+    }
+
+    fn is_dormant(&self, key: ConnectionKey) -> bool {
+        (self.core.table.get_transport(key)).is_some_and(|it| it.is_dormant())
     }
 
     fn find_min_idle_timeout(&self, frozen: &Self::Frozen) -> Option<Duration> {

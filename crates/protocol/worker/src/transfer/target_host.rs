@@ -74,6 +74,7 @@ impl<A: Application, O: Output> TargetHost for WorkerHost<'_, A, O> {
         {
             connection.defer_id_rotation();
             metadata.is_arrival_deferred = true;
+            self.core.counters.compact_arrivals += u64::from(connection.is_dormant());
         }
         metadata.is_arrival_deferred
     }

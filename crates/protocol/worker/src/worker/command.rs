@@ -182,11 +182,13 @@ impl<A: Application> Worker<A> {
                     self.transfers
                         .shorten_handshakes(&mut self.core, now, &targets);
                 }
+                self.transfers.drain_size = self.transfers.drain_size.max(self.core.table.len());
                 self.claim_drain_limits();
                 self.protocols.start_drain(now, &targets, limit)
             }
             DrainCommand::SetTargets(targets) => self.protocols.handoff.set_targets(&targets),
             DrainCommand::Cancel => {
+                self.transfers.drain_size = 0;
                 self.protocols.cancel_drain();
                 (self.transfers).cancel_preparations(&mut self.core, &mut self.groups, now);
                 let ended = self

@@ -30,8 +30,8 @@ impl<A: Application> Worker<A> {
             let ingress = (metadata.reply_route).get_ingress(connection.client_address());
             (self.is_steered_by_id || ingress.is_some())
                 && !(may_get_recall && self.transfers.owner_history.has_other_owner(metadata.key))
-                && (metadata.epoch == 0 || connection.get_client_response(now).is_confirmed)
                 && !connection.is_rotating_connection_ids()
+                && (metadata.epoch == 0 || connection.get_client_response(now).is_confirmed)
         }
     }
 

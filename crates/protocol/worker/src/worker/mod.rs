@@ -28,7 +28,7 @@ pub use self::shared::NodeShared;
 pub use self::status::ConnectionSummary;
 use crate::admission::Admission;
 use crate::config::WorkerConfig;
-use crate::connections::{Core, CoreConfig};
+use crate::connections::{CompactionConfig, Core, CoreConfig};
 use crate::egress::{CLOSED_WINDOW_POLL_INTERVAL, Egress};
 use crate::groups::Groups;
 use crate::ingress::{Ingress, PredecessorReceiver, UndeliveredPackets};
@@ -74,6 +74,10 @@ impl<A: Application> Worker<A> {
             .for_worker(config.incarnation, id.index);
         // The liveness test keeps a silent client's connection for up to twice the idle timeout.
         let packet_lifetime = config.transport.idle_timeout.saturating_mul(2);
+        let compaction = CompactionConfig {
+            min_connection_count: config.handoff.min_deferring_drain_size,
+            min_silence: config.handoff.min_compaction_silence,
+        };
         let handoff_config = quic_handoff_handoff::Config {
             max_message_size: sender.max_peer_message_length(),
             ..config.handoff
@@ -115,6 +119,7 @@ impl<A: Application> Worker<A> {
                     id,
                     incarnation: config.incarnation,
                     limits: config.limits,
+                    compaction,
                     transport: config.transport,
                     id_keyring: config.id_keyring,
                     packet_lifetime,
@@ -239,6 +244,7 @@ impl<A: Application> Worker<A> {
         self.transfers.owner_history.remove_stale(&core.table);
         core.handle_timeouts(now, output);
         core.schedule_admitted_probes();
+        core.schedule_unvisited();
         let max_turn_count = match core.fair_queue.is_active() {
             true => core.start_slice(now, self.protocols.next_timeout() <= now, output),
             false => core.get_max_turn_count(),
@@ -249,6 +255,7 @@ impl<A: Application> Worker<A> {
         self.poll_groups(now, output);
         let core = &mut self.core;
         core.serve_scheduled(now, max_turn_count, output);
+        core.compact_connections(now, |key| self.groups.find_group(key).is_some());
         if !core.changed_preparations.is_empty()
             || self.transfers.preparations.next_timeout() <= now
         {

@@ -173,7 +173,7 @@ impl<A: Application> Worker<A> {
         let slot = self.core.table.find_by_key(key)?;
         self.core.schedule(slot);
         let (_, connection, _) = self.core.table.get_running(slot)?;
-        Some(connection)
+        Some(&mut **connection)
     }
 
     /// The connections that are in doubt, with their targets. It visits every connection.

@@ -50,7 +50,7 @@ const MAX_LATE_MICROS: u64 = 20_000;
 const IDLE_LIFETIME: Duration = Duration::from_secs(10);
 
 /// Bandwidths are in bytes per second, and windows in bytes. A bound that is not set has its type's maximum.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Bbr {
     mode: Mode,
     /// The round trips since Drain, ProbeDown, ProbeUp or ProbeRtt's lowest window began.

@@ -39,7 +39,7 @@ struct Checkpoint {
 }
 
 /// It is not part of a snapshot, and restarts after a freeze, so no sample spans one.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct DeliverySampler {
     progress: Progress,
     checkpoints: VecDeque<Checkpoint>,

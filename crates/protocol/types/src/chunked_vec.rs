@@ -5,18 +5,33 @@
 
 const CHUNK_LENGTH: usize = 256;
 
-pub(crate) struct ChunkedVec<T> {
+/// An array whose elements never move.
+pub struct ChunkedVec<T> {
     /// All but the last are full.
     chunks: Vec<Vec<T>>,
 }
 
-impl<T> ChunkedVec<T> {
-    pub(super) fn new() -> Self {
+impl<T> Default for ChunkedVec<T> {
+    fn default() -> Self {
         Self { chunks: Vec::new() }
+    }
+}
+
+impl<T> ChunkedVec<T> {
+    /// The element at `index`, after appending default values until there is one.
+    #[inline]
+    pub fn get_or_extend(&mut self, index: usize) -> &mut T
+    where
+        T: Default,
+    {
+        while self.get(index).is_none() {
+            self.push(T::default());
+        }
+        &mut self[index]
     }
 
     /// Appends `value`, and returns its index.
-    pub(super) fn push(&mut self, value: T) -> usize {
+    pub fn push(&mut self, value: T) -> usize {
         if (self.chunks.last()).is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
             self.chunks.push(Vec::with_capacity(CHUNK_LENGTH));
         }
@@ -26,17 +41,20 @@ impl<T> ChunkedVec<T> {
         chunk_index * CHUNK_LENGTH + chunk.len() - 1
     }
 
+    /// The element at `index`.
     #[inline]
-    pub(super) fn get(&self, index: usize) -> Option<&T> {
+    pub fn get(&self, index: usize) -> Option<&T> {
         (self.chunks.get(index / CHUNK_LENGTH)?).get(index % CHUNK_LENGTH)
     }
 
+    /// The element at `index`.
     #[inline]
-    pub(super) fn get_mut(&mut self, index: usize) -> Option<&mut T> {
+    pub fn get_mut(&mut self, index: usize) -> Option<&mut T> {
         (self.chunks.get_mut(index / CHUNK_LENGTH)?).get_mut(index % CHUNK_LENGTH)
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = &T> {
+    /// All elements, in the order of their indices.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.chunks.iter().flatten()
     }
 }
@@ -63,7 +81,7 @@ mod tests {
 
     #[test]
     fn growth_keeps_indices_and_moves_no_element() {
-        let (mut values, length) = (ChunkedVec::new(), 3 * CHUNK_LENGTH + 1);
+        let (mut values, length) = (ChunkedVec::default(), 3 * CHUNK_LENGTH + 1);
         values.push(0);
         let first_address = std::ptr::from_ref(&values[0]);
         for value in 1..length {
