@@ -137,8 +137,8 @@ tests:
             exp_annotations: { summary: "An upgrade of a connector failed, and the old process still serves" }
   - interval: 1m
     input_series:
-      - { series: 'quic_handoff_members{role="router"}', values: 0x21 }
-      - { series: 'quic_handoff_silent_routers', values: 0x10 1x10 }
+      - { series: 'quic_handoff_lacks_router', values: 0x10 1x10 }
+      - { series: 'quic_handoff_has_drain_capacity', values: 1x10 0x10 }
       - { series: 'quic_handoff_registry_has_quorum', values: 1x10 0x10 }
     alert_rule_test:
       - { alertname: QuicHandoffNoRouter, eval_time: 10m }
@@ -146,8 +146,14 @@ tests:
       - alertname: QuicHandoffNoRouter
         eval_time: 12m
         exp_alerts:
-          - exp_labels: { severity: critical, role: router }
-            exp_annotations: { summary: "The site's routers are all silent" }
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "No router is live, and clients need one" }
+      - { alertname: QuicHandoffNoDrainCapacity, eval_time: 12m }
+      - alertname: QuicHandoffNoDrainCapacity
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "A node could not be drained; drain --dry-run says why" }
       - alertname: QuicHandoffNoQuorum
         eval_time: 12m
         exp_alerts:

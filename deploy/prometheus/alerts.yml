@@ -20,15 +20,20 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "A node is silent; status --site names it" }
       - alert: QuicHandoffNoRouter
-        expr: 'quic_handoff_members{role="router"} == 0 and ignoring(role) quic_handoff_silent_routers > 0'
+        expr: 'quic_handoff_lacks_router == 1'
         for: 10s
         labels: { severity: critical }
-        annotations: { summary: "The site's routers are all silent" }
+        annotations: { summary: "No router is live, and clients need one" }
       - alert: QuicHandoffNoQuorum
         expr: 'quic_handoff_registry_has_quorum == 0'
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "The registry has no quorum, so no silent node is evicted" }
+      - alert: QuicHandoffNoDrainCapacity
+        expr: 'quic_handoff_has_drain_capacity == 0'
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "A node could not be drained; drain --dry-run says why" }
       - alert: QuicHandoffCertificateExpiry
         expr: '{__name__=~"quic_handoff_(connector_)?certificate_expiry_timestamp_seconds"} - time() < 14 * 86400'
         labels: { severity: warning }

@@ -11,4 +11,4 @@
 **Test.** `unfit_nodes::replacement_that_upgrades_in_place_does_not_wait_for_a_declaration`, and the controller's
 `replacement_that_waits_for_a_declaration_is_in_service_but_accepts_nothing`.
 
-**Cost.** An upgrade in place also puts a waiting replacement into service.
+A replacement that is still waiting refuses the upgrade, which would put it into service.

@@ -23,3 +23,5 @@ another node serves, it reports itself ready after 5 s, and passes packets on. A
 
 **Since [the registry](../registry.md).** The duplicate learns of the paused process from the registry, and its wait ends with the eviction. It still serves before that if it is upgraded in place,
 or if the last other node drains, and a seed with an empty disk still starts alone.
+
+**Since [joining](../joining.md).** A waiting duplicate refuses an upgrade in place (`node_that_waits_for_a_paused_one_with_its_id_is_not_upgraded_in_place`). `join` never gives two machines one ID.

@@ -6,4 +6,6 @@
 
 **Cause.** Each node reports and ends only its own hold.
 
-**Workaround.** Run `undrain` once the node is back.
+**Fix.** `status --site` lists the registry's holds, and `undrain --node` ends that of a stopped node through another. The registry has no labels, so `undrain --select` warns of such nodes.
+
+**Test.** `hold_of_a_stopped_node_is_listed_and_can_be_ended`.

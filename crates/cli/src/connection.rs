@@ -1,15 +1,17 @@
-//! `connection list`, `connection inspect` and `connection qlog`.
+//! The `connection` commands.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use quic_handoff_admin::Client;
+use anyhow::{Context, Result, ensure};
+use quic_handoff_admin::{AddressFilter, Client, ConnectionReport, Error as AdminError};
 use quic_handoff_transport::format_qlog_header;
 use quic_handoff_types::{ConnectionKey, ServerId};
 use serde_json::json;
 
-use crate::output::{print_progress, print_result};
-use crate::site::{NodeSelection, Site};
+use crate::node_set::call_concurrently;
+use crate::output::{print_json, print_outcome, print_progress, print_result, print_table};
+use crate::site::{NodeAddress, NodeSelection, Site};
 
 const QLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The delay before a second search. No node runs a connection while it is in a handoff.
@@ -24,6 +26,28 @@ pub enum Command {
         /// The most keys to print
         #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100_000))]
         limit: u32,
+    },
+    /// Print the connections of a client address, with their round-trip times, losses and handoffs.
+    /// Without --node, every node of the site is searched
+    Find {
+        #[command(flatten)]
+        selection: NodeSelection,
+        /// The client's current address, as the site sees it
+        #[arg(long = "address", value_name = "IP[:PORT]")]
+        filter: AddressFilter,
+        /// The most connections to print
+        #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=10_000))]
+        limit: u16,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Close a connection. Without --node, every node of the site is searched
+    Close {
+        #[command(flatten)]
+        selection: NodeSelection,
+        /// The connection's key: 14 hexadecimal digits, as in the logs
+        key: ConnectionKey,
     },
     /// Print a connection's state as JSON, without secrets or payloads. Without --node, every
     /// node of the site is searched
@@ -52,6 +76,20 @@ pub fn run_connection(command: Command) -> Result<()> {
             let keys = selection.connect()?.0.list_connections(limit as usize)?;
             keys.into_iter().try_for_each(print_result)
         }
+        Command::Find {
+            selection,
+            filter,
+            limit,
+            json,
+        } => print_connections(&selection, filter, limit.into(), json),
+        Command::Close { selection, key } => {
+            let (server_id, _, report) = find_owner(&selection, key, Client::close_connection)?;
+            let address = report.client_address;
+            print_outcome(format_args!(
+                "node {server_id} has closed connection {key} of {address}"
+            ));
+            Ok(())
+        }
         Command::Inspect { selection, key } => {
             let (server_id, _, connection) =
                 find_owner(&selection, key, Client::inspect_connection)?;
@@ -64,6 +102,77 @@ pub fn run_connection(command: Command) -> Result<()> {
             duration,
         } => print_qlog(&selection, key, duration),
     }
+}
+
+fn print_connections(
+    selection: &NodeSelection,
+    filter: AddressFilter,
+    limit: usize,
+    is_json: bool,
+) -> Result<()> {
+    let search = search_nodes(selection, |client| {
+        let reports = client.find_connections(filter, limit + 1)?;
+        Ok((!reports.is_empty()).then_some(reports))
+    })?;
+    // A connection that moves during the search can be on two nodes.
+    let mut connections = BTreeMap::<_, (ServerId, ConnectionReport)>::new();
+    for (server_id, _, reports) in search.answers {
+        for report in reports {
+            if (connections.get(&report.key)).is_none_or(|known| known.1.epoch < report.epoch) {
+                connections.insert(report.key, (server_id, report));
+            }
+        }
+    }
+    let (is_truncated, node_count) = (connections.len() > limit, search.node_count);
+    let connections = Vec::from_iter(connections.into_values().take(limit));
+    if is_json {
+        let connections = connections.iter().map(|(server_id, report)| {
+            let mut fields = json!(report);
+            fields["key"] = report.key.to_string().into();
+            fields["server_id"] = json!(server_id);
+            fields["handoffs"] = report.epoch.into();
+            fields
+        });
+        print_json(&json!({
+            "connections": Vec::from_iter(connections),
+            "is_truncated": is_truncated,
+            "unanswered_nodes": search.unanswered_ids,
+        }))?;
+    } else if !connections.is_empty() {
+        let header = [
+            "KEY",
+            "NODE",
+            "CLIENT",
+            "AGE",
+            "ROUND TRIP",
+            "LOST PACKETS",
+            "HANDOFFS",
+        ];
+        let rows = connections.iter().map(format_row);
+        print_table([header.map(String::from)].into_iter().chain(rows))?;
+    }
+    if is_truncated {
+        print_progress("warning: the address has more connections than --limit");
+    }
+    ensure!(
+        !connections.is_empty(),
+        "no connection of that address was found on the {node_count} nodes searched"
+    );
+    Ok(())
+}
+
+fn format_row((server_id, report): &(ServerId, ConnectionReport)) -> [String; 7] {
+    let (lost_count, sent_count) = (report.lost_packets, report.sent_packets);
+    let percent = 100.0 * lost_count as f64 / sent_count.max(1) as f64;
+    [
+        report.key.to_string(),
+        server_id.to_string(),
+        report.client_address.to_string(),
+        humantime::format_duration(Duration::from_secs(report.age_ms / 1000)).to_string(),
+        format!("{:.1} ms", report.round_trip_time_ms),
+        format!("{lost_count} of {sent_count} ({percent:.1}%)"),
+        report.epoch.to_string(),
+    ]
 }
 
 fn print_qlog(selection: &NodeSelection, key: ConnectionKey, duration: Duration) -> Result<()> {
@@ -91,30 +200,61 @@ fn print_qlog(selection: &NodeSelection, key: ConnectionKey, duration: Duration)
 }
 
 /// Sends `request` to the selected nodes, and returns the one that runs the connection `key`.
-fn find_owner<T>(
+fn find_owner<T: Send>(
     selection: &NodeSelection,
     key: ConnectionKey,
-    request: impl Fn(&mut Client, ConnectionKey) -> Result<Option<T>, quic_handoff_admin::Error>,
+    request: impl Fn(&mut Client, ConnectionKey) -> Result<Option<T>, AdminError> + Sync,
 ) -> Result<(ServerId, Client, T)> {
+    let mut search = search_nodes(selection, |client| request(client, key))?;
+    search.answers.pop().with_context(|| {
+        format!(
+            "connection {key} was not found on the {} nodes searched",
+            search.node_count
+        )
+    })
+}
+
+struct Search<T> {
+    /// The nodes that have found something.
+    answers: Vec<(ServerId, Client, T)>,
+    /// How many nodes have answered.
+    node_count: usize,
+    unanswered_ids: Vec<ServerId>,
+}
+
+/// Sends `request` to all selected nodes at once, and once more if none has found anything.
+fn search_nodes<T: Send>(
+    selection: &NodeSelection,
+    request: impl Fn(&mut Client) -> Result<Option<T>, AdminError> + Sync,
+) -> Result<Search<T>> {
     let site = Site::load(&selection.config)?;
-    let nodes = match selection.node {
+    let mut nodes = match selection.node {
         Some(server_id) => vec![site.find_node(server_id)?],
         None => site.list_nodes()?,
     };
-    for delay in [Duration::ZERO, SEARCH_RETRY_DELAY] {
-        std::thread::sleep(delay);
-        for &node in &nodes {
-            let result = (site.connect(node))
-                .and_then(|(mut client, _)| Ok((request(&mut client, key)?, client)));
-            match result {
-                Ok((Some(answer), client)) => return Ok((node.server_id, client, answer)),
-                Ok((None, _)) => {}
-                Err(error) => print_progress(format_args!("warning: {error:#}")),
+    let ask_node = |node: &mut NodeAddress| -> Result<_> {
+        let mut client = site.connect(*node)?.0;
+        let answer = request(&mut client).with_context(|| format!("node {}", node.server_id))?;
+        Ok(answer.map(|answer| (node.server_id, client, answer)))
+    };
+    let mut results = call_concurrently(&mut nodes, ask_node);
+    if !results.iter().any(|result| matches!(result, Ok(Some(_)))) {
+        std::thread::sleep(SEARCH_RETRY_DELAY);
+        results = call_concurrently(&mut nodes, ask_node);
+    }
+    let (mut answers, mut unanswered_ids) = (Vec::new(), Vec::new());
+    for (node, result) in nodes.iter().zip(results) {
+        match result {
+            Ok(answer) => answers.extend(answer),
+            Err(error) => {
+                print_progress(format_args!("warning: {error:#}"));
+                unanswered_ids.push(node.server_id);
             }
         }
     }
-    bail!(
-        "connection {key} was not found on the {} nodes searched",
-        nodes.len()
-    )
+    Ok(Search {
+        answers,
+        node_count: nodes.len() - unanswered_ids.len(),
+        unanswered_ids,
+    })
 }

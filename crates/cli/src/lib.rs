@@ -29,6 +29,7 @@ mod serve;
 mod site;
 mod site_check;
 mod status;
+mod stopped_holds;
 mod supervision;
 mod token;
 #[cfg(feature = "tools")]

@@ -10,9 +10,16 @@ use crate::node_set::{NodeSet, call_concurrently};
 use crate::output::print_outcome;
 use crate::routers::describe_router;
 use crate::site::NodeSelection;
+use crate::stopped_holds::{end_stopped_hold, warn_of_stopped_holds};
 
 pub fn run_undrain(nodes: &NodeSet) -> Result<()> {
-    change_state(nodes, ConnectorRequest::Uncordon, Client::undrain)
+    let result = change_state(nodes, ConnectorRequest::Uncordon, Client::undrain);
+    match nodes.to_single_node().map(|selection| selection.node) {
+        Some(Some(id)) if result.is_err() && end_stopped_hold(&nodes.config, id)? => return Ok(()),
+        Some(_) => {}
+        None => warn_of_stopped_holds(&nodes.config),
+    }
+    result
 }
 
 pub fn run_cordon(nodes: &NodeSet) -> Result<()> {

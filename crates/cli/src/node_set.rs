@@ -17,7 +17,7 @@ use crate::site::{NodeSelection, Site, parse_server_id, select_nodes};
 pub struct NodeSet {
     /// A node's configuration file, or an administrator's together with --node or --select
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
     /// The server IDs of the nodes to act on [default: the node of --config]
     #[arg(long = "node", value_name = "ID", value_delimiter = ',', value_parser = parse_server_id)]
     server_ids: Vec<ServerId>,

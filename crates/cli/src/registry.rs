@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use quic_handoff_admin::{Client, NodeStatus, RegistryStatus};
+use quic_handoff_admin::{Client, NodeState, NodeStatus, RegistryStatus};
 use quic_handoff_types::ServerId;
 
 use crate::output::{format_list, print_outcome};
-use crate::site::Site;
+use crate::site::{Site, select_nodes};
 use crate::status::collect_node_statuses;
 
 #[derive(clap::Args)]
@@ -52,8 +52,10 @@ pub fn run_recover_registry(arguments: &Arguments) -> Result<()> {
 
 /// Connects to a node that reaches the registry's quorum, and if possible not to `avoided_node`.
 pub fn connect_to_registry(site: &Site, avoided_node: Option<ServerId>) -> Result<Client> {
-    let mut nodes = site.list_nodes()?;
-    nodes.sort_by_key(|node| Some(node.server_id) == avoided_node);
+    let mut members = site.list_members()?;
+    // A node that is not serving may stop at any moment.
+    members.sort_by_key(|it| (it.server_id == avoided_node, it.state != NodeState::Serving));
+    let nodes = select_nodes(&members);
     let mut fallback = None;
     for (client, status) in nodes.into_iter().filter_map(|node| site.connect(node).ok()) {
         match status.registry {

@@ -20,7 +20,9 @@ pub fn list_problems(
     let mut problems = Vec::from_iter(silent_ids.map(|id| format!("node {id} is silent")));
     // Nodes in `relay` mode announce no service address. Behind a balancer, a site may never have had a router.
     let needs_router = members.iter().any(|it| it.service_addresses.is_empty())
-        || statuses.iter().any(|it| !it.silent_routers.is_empty());
+        || statuses
+            .iter()
+            .any(|it| it.lacks_router || !it.silent_routers.is_empty());
     if needs_router && members.iter().all(|it| it.server_id.is_some()) {
         problems.push("no router is live".into());
     }

@@ -43,11 +43,8 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
         let registry = select_latest_view(&statuses);
         let problems =
             (arguments.check).then(|| list_problems(&site, &members, &statuses, &missing_nodes));
-        let holds = BTreeMap::from_iter(
-            statuses
-                .iter()
-                .filter_map(|it| Some((it.server_id.0, it.hold.as_ref()?))),
-        );
+        let holds = registry.iter().flat_map(|it| &it.holds);
+        let holds = BTreeMap::from_iter(holds.map(|(server_id, reason)| (server_id.0, reason)));
         if arguments.json {
             print_json(&json!({
                 "site": site.name,

@@ -106,6 +106,11 @@ pub fn run_join(arguments: &Arguments, program: &Program<'_>) -> Result<()> {
                 select_metrics_address(arguments, address, config.metrics_address);
             localize_site_config(arguments, address, &token, &mut config.site);
             config.save(&staged.config_path())?;
+            let marker_path = config.get_marker_path(&staged.config_path());
+            write_public_file(
+                &marker_path,
+                b"This node has joined a site that has a registry.\n",
+            )?;
         }
         (MemberConfig::Router(mut config), None) => {
             config.labels = arguments.labels.iter().cloned().collect();

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use quic_handoff::admin::{Client, SiteTls};
 use quic_handoff_cluster::{Member, PortRange};
-use quic_handoff_config::{AdminConfig, JoinToken, NodeConfig, count_site_ports};
+use quic_handoff_config::{AdminConfig, JoinToken, NodeConfig, count_site_ports, export_config};
 
 use crate::registry::wait_for_voters;
 use crate::support::*;
@@ -103,6 +103,8 @@ fn joined_machines_replace_every_member_without_a_lost_connection() {
         "server.key",
     ];
     let mut expected_files = vec!["node-1001.pem", "node.toml", "server.pem", "site-ca.pem"];
+    let marker = format!("local-1001-{}.started", machines[0].address);
+    expected_files.push(&marker);
     expected_files.extend(secret_files);
     expected_files.sort();
     assert_eq!(machines[0].list_files(), expected_files);
@@ -191,6 +193,86 @@ fn removed_node_loses_its_access_and_does_not_start_again() {
         &site.nodes[2],
         "node 3 has been removed from its site"
     ));
+}
+
+/// While node 2 is patched, a machine joins, and the patched node 1 and the unpatched node 4 are removed.
+#[test]
+fn rollout_tolerates_a_join_and_removals() {
+    let mut site = TestSite::start(4);
+    let clients = site.connect_clients(20);
+    let (machine, token) = (Machine::create(&site, "new"), create_token(&site, ""));
+    let (directory, admin_path) = (site.directory().to_owned(), site.layout.admin_config_path());
+    let precondition = "touch at-$QUIC_HANDOFF_SERVER_ID && \
+        while [ $QUIC_HANDOFF_SERVER_ID = 2 ] && [ ! -e changed ]; do sleep 0.05; done";
+    std::thread::scope(|scope| {
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        // A child process ends with the thread that has started it.
+        scope.spawn(move || {
+            wait_until("the rollout is at node 2", || {
+                directory.join("at-2").exists()
+            });
+            machine.join(&token, "").expect_success();
+            let _member = machine.start("node");
+            let outcomes =
+                [1, 4].map(|id| run_with_config(&format!("remove --node {id}"), &admin_path));
+            std::fs::write(directory.join("changed"), "").unwrap();
+            outcomes
+                .into_iter()
+                .for_each(|it| drop(it.expect_success()));
+            let _ = receiver.recv();
+        });
+        let report = site
+            .run_rollout(precondition, "--max-unavailable 1")
+            .expect_success();
+        assert!(site.directory().join("at-3").exists(), "{report:?}");
+        site.run_as_admin("status --node 1001").expect_success();
+        verify_clients(clients);
+        drop(sender);
+    });
+}
+
+#[test]
+fn joined_nodes_that_reach_only_each_other_create_no_second_registry() {
+    let mut site = TestSite::start(1);
+    let (machines, token) = (
+        ["first", "second"].map(|it| Machine::create(&site, it)),
+        create_token(&site, "--uses 2"),
+    );
+    for machine in &machines {
+        machine.join(&token, "").expect_success();
+    }
+    site.iter_members()
+        .for_each(|member| member.pause().unwrap());
+    // As if the second had joined through the first, and both had then lost their state directories.
+    let path = machines[1].directory.join("node.toml");
+    let mut config = NodeConfig::load(&path).unwrap();
+    config.site.seeds = vec![machines[0].address.into()];
+    config.save(&path).unwrap();
+    let members = machines.each_ref().map(|machine| machine.start("node"));
+    wait_until("both have run for longer than a founder waits", || {
+        let outcome = run_with_config("status --json", &path);
+        let status = serde_json::from_str(&outcome.stdout).unwrap_or(serde_json::Value::Null);
+        status["node_count"] == 2 && status["uptime_ms"].as_u64() > Some(4_000)
+    });
+    assert!(
+        !members
+            .iter()
+            .any(|it| has_logged(it, "creating the site's registry"))
+    );
+}
+
+#[test]
+fn node_that_waits_for_a_paused_one_with_its_id_is_not_upgraded_in_place() {
+    let mut site = TestSite::start(3);
+    wait_for_voters(&site, 0, 4);
+    let (machine, mut config) = (Machine::create(&site, "copy"), site.layout.nodes[2].clone());
+    (config.site.address, config.metrics_address) = (machine.address, None);
+    let path = machine.directory.join("node.toml");
+    export_config(&config, &path).unwrap();
+    site.nodes[2].pause().unwrap();
+    let copy = machine.start("node");
+    wait_until("the copy waits", || has_logged(&copy, "may only be paused"));
+    run_with_config("upgrade", &path).expect_failure(1, &["restart it instead"]);
 }
 
 #[test]

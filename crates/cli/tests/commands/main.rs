@@ -4,6 +4,7 @@ mod bandwidth;
 mod closed_pipes;
 mod config_export;
 mod configuration_errors;
+mod connections;
 mod contract;
 mod crashes;
 mod direct_mode;

@@ -1,11 +1,80 @@
 //! What an operator's monitoring shows.
 
-use std::process::{Command, Stdio};
+use std::net::SocketAddr;
+use std::process::{Child, Command, Stdio};
 
 use quic_handoff_cluster::{PortRange, spawn_dependent_process};
 use serde_json::{Value, json};
 
-use crate::support::{TestSite, fetch_http, run_to_completion, verify_clients, wait_until};
+use crate::registry::wait_for_voters;
+use crate::support::{
+    TIMEOUT, TestSite, fetch_http, run_to_completion, verify_clients, wait_until,
+};
+
+/// A server that scrapes a site, and evaluates the shipped alerts.
+struct Prometheus {
+    process: Child,
+    address: SocketAddr,
+    targets: Vec<SocketAddr>,
+    _ports: PortRange,
+}
+
+impl Prometheus {
+    fn start(site: &TestSite) -> Self {
+        let nodes = site.layout.nodes.iter().map(|node| node.metrics_address);
+        let routers = site.layout.routers.iter().map(|it| it.metrics_address);
+        let targets: Vec<_> = nodes.chain(routers).map(Option::unwrap).collect();
+        let config = json!({
+            "global": { "scrape_interval": "200ms", "evaluation_interval": "200ms" },
+            "rule_files": ["alerts.yml"],
+            "scrape_configs": [{ "job_name": "site", "static_configs": [{ "targets": targets }] }],
+        });
+        std::fs::write(site.directory().join("prometheus.yml"), config.to_string()).unwrap();
+        // `promtool test rules` checks how long each condition must last.
+        let rules =
+            include_str!("../../../../deploy/prometheus/alerts.yml").replace(" for: ", " # for: ");
+        std::fs::write(site.directory().join("alerts.yml"), rules).unwrap();
+        let mut ports = PortRange::reserve(1).unwrap();
+        let address = ports.take_address(1);
+        let mut command = Command::new("prometheus");
+        command.current_dir(site.directory()).stderr(Stdio::null());
+        command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]);
+        command.arg(format!("--web.listen-address={address}"));
+        let prometheus = Self {
+            process: spawn_dependent_process(command).unwrap(),
+            address,
+            targets,
+            _ports: ports,
+        };
+        wait_until("every member is scraped", || {
+            prometheus.evaluate_query("sum(up)") == Some(vec![prometheus.targets.len() as f64])
+        });
+        prometheus
+    }
+
+    fn evaluate_query(&self, query: &str) -> Option<Vec<f64>> {
+        let mut command = Command::new("promtool");
+        command.args(["query", "instant", "-o", "json"]);
+        command.arg(format!("http://{}", self.address)).arg(query);
+        let samples: Vec<Value> = serde_json::from_str(&run_to_completion(command).stdout).ok()?;
+        samples
+            .iter()
+            .map(|sample| sample["value"][1].as_str()?.parse().ok())
+            .collect()
+    }
+
+    fn is_firing(&self, name: &str) -> Option<bool> {
+        let query = format!("ALERTS{{alertname='QuicHandoff{name}', alertstate='firing'}}");
+        Some(!self.evaluate_query(&query)?.is_empty())
+    }
+}
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
 
 #[test]
 fn site_status_shows_a_dead_node() {
@@ -28,45 +97,8 @@ fn site_status_shows_a_dead_node() {
 #[ignore = "needs prometheus, promtool and the Python package prometheus-client"]
 fn prometheus_evaluates_every_query_of_the_dashboard() {
     let site = TestSite::start(2);
-    let nodes = site.layout.nodes.iter().map(|node| node.metrics_address);
-    let routers = site
-        .layout
-        .routers
-        .iter()
-        .map(|router| router.metrics_address);
-    let targets: Vec<_> = nodes.chain(routers).map(Option::unwrap).collect();
-    let config = json!({
-        "global": { "scrape_interval": "200ms" },
-        "scrape_configs": [{ "job_name": "site", "static_configs": [{ "targets": targets }] }],
-    });
-    std::fs::write(site.directory().join("prometheus.yml"), config.to_string()).unwrap();
-    let mut ports = PortRange::reserve(1).unwrap();
-    let address = ports.take_address(1);
-    let mut command = Command::new("prometheus");
-    command.current_dir(site.directory()).stderr(Stdio::null());
-    command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb"]);
-    command.arg(format!("--web.listen-address={address}"));
-    let mut prometheus = spawn_dependent_process(command).unwrap();
-    let evaluate_query = |query: &str| -> Option<Vec<f64>> {
-        let mut command = Command::new("promtool");
-        command.args([
-            "query",
-            "instant",
-            "-o",
-            "json",
-            &format!("http://{address}"),
-            query,
-        ]);
-        let samples: Vec<Value> = serde_json::from_str(&run_to_completion(command).stdout).ok()?;
-        samples
-            .iter()
-            .map(|sample| sample["value"][1].as_str()?.parse().ok())
-            .collect()
-    };
-    wait_until("every member is scraped", || {
-        evaluate_query("sum(up)") == Some(vec![targets.len() as f64])
-    });
-
+    let prometheus = Prometheus::start(&site);
+    let evaluate_query = |query: &str| prometheus.evaluate_query(query);
     let clients = site.connect_clients_to_node(0, 20);
     site.run_on_node(0, "drain").expect_success();
     wait_until("the drain is scraped", || {
@@ -93,7 +125,7 @@ fn prometheus_evaluates_every_query_of_the_dashboard() {
     }
 
     // The server tolerates pages that the OpenMetrics specification forbids. This parser does not.
-    for &target in &targets {
+    for &target in &prometheus.targets {
         let response = fetch_http(target, "/metrics");
         let mut command = Command::new("python3");
         command.args([
@@ -104,7 +136,39 @@ fn prometheus_evaluates_every_query_of_the_dashboard() {
         ]);
         run_to_completion(command).expect_success();
     }
-    prometheus.kill().unwrap();
-    prometheus.wait().unwrap();
     verify_clients(clients);
+}
+
+#[test]
+#[ignore = "needs prometheus and promtool"]
+fn alerts_and_the_check_agree_on_drain_capacity_routers_and_the_quorum() {
+    let set_limits = |layout: &mut quic_handoff_cluster::SiteLayout| {
+        (layout.nodes.iter_mut()).for_each(|node| node.limits.max_connections = 20)
+    };
+    let mut site = TestSite::start_with(2, |_| {}, set_limits);
+    wait_for_voters(&site, 0, 3);
+    let prometheus = Prometheus::start(&site);
+    let problems = [
+        ("NoDrainCapacity", "could not be drained"),
+        ("NoRouter", "no router is live"),
+        ("NoQuorum", "has no quorum"),
+    ];
+    let wait_for_problems = |site: &TestSite, expected: [bool; 3]| {
+        wait_until(&format!("the problems are {expected:?}"), || {
+            let message = site.run_on_node(0, "status --site --check").stderr;
+            (problems.iter().zip(expected)).all(|(&(alert, text), is_expected)| {
+                prometheus.is_firing(alert) == Some(is_expected)
+                    && message.contains(text) == is_expected
+            })
+        })
+    };
+    wait_for_problems(&site, [false; 3]);
+    let clients = [0, 1].map(|index| site.connect_clients_to_node(index, 12));
+    wait_for_problems(&site, [true, false, false]);
+    clients.into_iter().for_each(|it| drop(verify_clients(it)));
+    // A router that has announced its stop is not silent.
+    site.routers[0].terminate(TIMEOUT).unwrap();
+    wait_for_problems(&site, [false, true, false]);
+    site.nodes[1].kill().unwrap();
+    wait_for_problems(&site, [true; 3]);
 }

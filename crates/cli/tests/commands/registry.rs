@@ -151,6 +151,32 @@ fn held_rack_stays_drained_through_a_restart_and_a_rollout_until_undrain() {
 }
 
 #[test]
+fn hold_of_a_stopped_node_is_listed_and_can_be_ended() {
+    let mut site = TestSite::start(3);
+    wait_for_voters(&site, 0, 4);
+    (site.run_as_admin("drain --node 2 --hold --reason CHG-2")).expect_success();
+    site.nodes[1].terminate(TIMEOUT).unwrap();
+    let get_holds =
+        |site: &TestSite| site.run_as_admin("status --site --json").parse_json()["holds"].clone();
+    wait_until("the other nodes have the hold, and miss node 2", || {
+        [0, 2].iter().all(|&index| {
+            let status = site.get_status(index).unwrap();
+            status.node_count == 2 && !status.registry.unwrap().holds.is_empty()
+        })
+    });
+    assert_eq!(get_holds(&site)["2"], "CHG-2");
+    let outcome = site.run_as_admin("undrain --node 1,3").expect_success();
+    assert!(
+        outcome
+            .stderr
+            .contains("node 2 does not run, and stays held")
+    );
+    site.run_as_admin("undrain --node 2").expect_success();
+    site.restart_node(1).unwrap();
+    assert_eq!(get_holds(&site), serde_json::json!({}));
+}
+
+#[test]
 fn check_fails_without_room_for_a_drain_a_router_or_a_quorum() {
     let mut site = TestSite::start(2);
     wait_for_voters(&site, 0, 3);

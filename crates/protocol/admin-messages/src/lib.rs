@@ -1,5 +1,6 @@
 //! The requests and responses of a node's admin API, without I/O.
 
+mod connection;
 mod drain;
 mod drain_summary;
 mod handshake;
@@ -8,6 +9,7 @@ mod router;
 mod status;
 mod token;
 
+pub use connection::{AddressFilter, ConnectionReport};
 pub use drain::{
     DrainOptions, DrainPhase, DrainPlan, DrainProgress, PlannedTarget, RejectedTarget,
     TimeoutAction,

@@ -4,8 +4,8 @@ use quic_handoff_types::{ConnectionKey, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DrainOptions, DrainPlan, DrainProgress, HandshakeSettings, IdRotationStatus, MemberStatus,
-    NewToken, NodeStatus, RouterCommand, RouterStatus, TokenStatus,
+    AddressFilter, ConnectionReport, DrainOptions, DrainPlan, DrainProgress, HandshakeSettings,
+    IdRotationStatus, MemberStatus, NewToken, NodeStatus, RouterCommand, RouterStatus, TokenStatus,
 };
 
 /// A request to a node. The method of the admin crate's `Client` with the same name describes it.
@@ -54,6 +54,9 @@ pub enum Request {
     RevokeToken {
         id: u64,
     },
+    EndHold {
+        server_id: ServerId,
+    },
     RemoveMember {
         /// `None` for a router.
         server_id: Option<ServerId>,
@@ -61,6 +64,13 @@ pub enum Request {
     },
     ListConnections {
         limit: usize,
+    },
+    FindConnections {
+        filter: AddressFilter,
+        limit: usize,
+    },
+    CloseConnection {
+        key: ConnectionKey,
     },
     InspectConnection {
         key: ConnectionKey,
@@ -89,6 +99,8 @@ pub enum Response {
     Progress(DrainProgress),
     /// Keys of connections on the node.
     Connections(Vec<ConnectionKey>),
+    /// The connections that were found, or the one that was closed.
+    Reports(Vec<ConnectionReport>),
     /// A connection's redacted state, if it is on the node.
     Connection(Option<serde_json::Value>),
     /// A connection's new qlog records, if it is running on the node.

@@ -64,6 +64,9 @@ pub struct NodeStatus {
     pub node_count: usize,
     /// The live routers that it knows.
     pub router_count: usize,
+    /// Whether it knows none, although clients seem to need one.
+    #[serde(default)]
+    pub lacks_router: bool,
     /// Changes with each start of the process.
     pub incarnation: u64,
     /// The software release.
@@ -122,6 +125,9 @@ pub struct RegistryStatus {
     pub version: (u64, u64),
     /// The silence after which the site evicts the node. There is none after a drain, or beside a node of release 0.1.1.
     pub eviction_timeout_ms: Option<u64>,
+    /// The reason of each node's hold, by server ID.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<(ServerId, String)>,
     /// The latest members that have been removed: a node's ID, and the site address.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed_members: Vec<(Option<ServerId>, SocketAddr)>,

@@ -50,6 +50,54 @@ pub(crate) fn select_targets(
     health: &mut TargetHealth,
 ) -> Selection {
     health.evaluate_nodes(now, site);
+    let counts = (connection_count, max_group_size);
+    let plan = plan_targets(site, now, counts, options, current_targets, health);
+    // A load report is older than the target's own credit, so one without room stops no transfer.
+    let full_ids = (plan.rejected_targets.iter())
+        .filter(|it| it.reason == RejectedTarget::FULL_REASON)
+        .map(|it| it.server_id)
+        .filter(|id| current_targets.contains(id));
+    let target_ids =
+        BTreeSet::from_iter(plan.targets.iter().map(|it| it.server_id).chain(full_ids));
+    let mut ready_targets = Vec::new();
+    for server_id in target_ids {
+        let Some(&node) = site.membership.table().get_node(server_id) else {
+            continue;
+        };
+        (site.membership).request_heartbeat(node.endpoint.site_address);
+        site.probes.request_stream(now, &node, Instant::default());
+        match site
+            .links
+            .get_dial_state(now, node.server_id, &node.endpoint)
+        {
+            Some(DialState::Ready | DialState::Unusable { .. })
+                if !matches!(
+                    health.get_state(node.server_id),
+                    TargetState::Unverified | TargetState::Suspect | TargetState::Failed(_)
+                ) =>
+            {
+                ready_targets.push(node.server_id)
+            }
+            Some(_) => {}
+            None => site.links.dial(node.server_id, node.endpoint),
+        }
+    }
+    Selection {
+        plan,
+        ready_targets,
+        has_group: max_group_size.is_some(),
+    }
+}
+
+/// Chooses targets by what is known now.
+pub(crate) fn plan_targets(
+    site: &SiteView,
+    now: Instant,
+    (connection_count, max_group_size): (u64, Option<usize>),
+    options: &DrainOptions,
+    current_targets: &[ServerId],
+    health: &TargetHealth,
+) -> DrainPlan {
     let add_reserve = |load: NodeLoad| match health.uses_reserve {
         true => NodeLoad {
             spare: compute_spare_with_reserve(load),
@@ -90,41 +138,7 @@ pub(crate) fn select_targets(
             ..create_plan(true)
         };
     }
-    // A load report is older than the target's own credit, so one without room stops no transfer.
-    let full_ids = (plan.rejected_targets.iter())
-        .filter(|it| it.reason == RejectedTarget::FULL_REASON)
-        .map(|it| it.server_id)
-        .filter(|id| current_targets.contains(id));
-    let target_ids =
-        BTreeSet::from_iter(plan.targets.iter().map(|it| it.server_id).chain(full_ids));
-    let mut ready_targets = Vec::new();
-    for server_id in target_ids {
-        let Some(&node) = site.membership.table().get_node(server_id) else {
-            continue;
-        };
-        (site.membership).request_heartbeat(node.endpoint.site_address);
-        site.probes.request_stream(now, &node, Instant::default());
-        match site
-            .links
-            .get_dial_state(now, node.server_id, &node.endpoint)
-        {
-            Some(DialState::Ready | DialState::Unusable { .. })
-                if !matches!(
-                    health.get_state(node.server_id),
-                    TargetState::Unverified | TargetState::Suspect | TargetState::Failed(_)
-                ) =>
-            {
-                ready_targets.push(node.server_id)
-            }
-            Some(_) => {}
-            None => site.links.dial(node.server_id, node.endpoint),
-        }
-    }
-    Selection {
-        plan,
-        ready_targets,
-        has_group: max_group_size.is_some(),
-    }
+    plan
 }
 
 fn find_rejection_reason(

@@ -46,10 +46,15 @@ impl Membership {
         self.join_error == Some(JoinError::RejectedKeys)
     }
 
+    /// Whether the local node takes no connections because a silent process has its server ID.
+    pub fn is_possible_duplicate(&self) -> bool {
+        matches!(self.join_error, Some(JoinError::PossibleDuplicate(_)))
+    }
+
     /// Whether the local node has started, but takes no connections until a silent process with its
     /// server ID is proven dead, and has a serving node to which it passes the packets that it gets.
     pub fn awaits_death_of_duplicate(&self) -> bool {
-        matches!(self.join_error, Some(JoinError::PossibleDuplicate(_)))
+        self.is_possible_duplicate()
             && self.tick_count > DUPLICATE_WAIT_TICKS
             && self.join_status == JoinStatus::Joined
             && self.local.state == MemberState::Serving

@@ -133,6 +133,7 @@ pub struct Membership {
     new_suspects: Vec<SocketAddr>,
     /// The site addresses of the live routers at the latest table change.
     routers: Vec<SocketAddr>,
+    has_had_router: bool,
     /// The ticks between the heartbeats of a router and a node that is not its ring neighbour.
     router_interval: u32,
     /// Up to this tick no heartbeat is brief, because a value that routers use has changed.
@@ -204,6 +205,7 @@ impl Membership {
             suspects: Vec::new(),
             new_suspects: Vec::new(),
             routers: Vec::new(),
+            has_had_router: false,
             router_interval: 1,
             full_heartbeat_end: 0,
             network: NetworkState::default(),
@@ -257,6 +259,11 @@ impl Membership {
     /// [`poll_table`](Self::poll_table).
     pub fn has_router(&self) -> bool {
         !self.routers.is_empty()
+    }
+
+    /// Whether [`has_router`](Self::has_router) has ever been true.
+    pub fn has_had_router(&self) -> bool {
+        self.has_had_router
     }
 
     /// Whether the heartbeats of all of several members have stopped at once. They stay in the table

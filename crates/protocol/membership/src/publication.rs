@@ -40,6 +40,7 @@ impl Membership {
             self.collect_suspects();
             let routers = self.members().filter(|member| member.role == Role::Router);
             self.routers = routers.map(|router| router.endpoint.site_address).collect();
+            self.has_had_router |= self.has_router();
             self.member_digest = self.compute_member_digest();
             // A member that has just started has no earlier table to route by.
             let lag = if self.tick_count <= 1 {

@@ -82,13 +82,15 @@ pub(crate) enum Operation {
     Admit(Admission),
     #[prost(message, tag = "4")]
     Remove(Removal),
+    #[prost(uint64, tag = "5")]
+    EndHold(u64),
 }
 
 /// An operator's or a new member's change of the registry. The default one only updates the member's copy.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 #[prost(skip_debug)]
 pub struct Change {
-    #[prost(oneof = "Operation", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "Operation", tags = "1, 2, 3, 4, 5")]
     operation: Option<Operation>,
 }
 
@@ -117,6 +119,11 @@ impl Change {
             site_address: encode_address(site_address),
         })
         .into()
+    }
+
+    /// Ends the hold of a node that does not run. A running one ends its own.
+    pub fn end_hold(server_id: ServerId) -> Self {
+        Operation::EndHold(server_id.0.into()).into()
     }
 
     /// Revokes a node's server ID for good, or a router's site address until a member is admitted there.
@@ -179,7 +186,12 @@ impl State {
             }
             Some(Operation::Admit(admission)) => self.evaluate_admission(admission),
             Some(Operation::Remove(removal)) => self.evaluate_removal(removal),
-            Some(Operation::DeleteToken(_)) | None => Evaluation::Finished(Ok(None)),
+            Some(Operation::EndHold(key)) if self.get_hold(*key).reason.is_some() => {
+                Evaluation::Pending(vec![HoldValue::default().to_record(*key)])
+            }
+            Some(Operation::DeleteToken(_) | Operation::EndHold(_)) | None => {
+                Evaluation::Finished(Ok(None))
+            }
         }
     }
 

@@ -24,7 +24,7 @@ use std::time::Duration;
 use prost::Message as _;
 use protobuf::Message as _;
 use quic_handoff_routing::{Endpoint, Incarnation, Role};
-use quic_handoff_types::{Instant, Random, timing};
+use quic_handoff_types::{Instant, Random, ServerId, timing};
 use rand::{RngExt, SeedableRng};
 
 pub use admission::{
@@ -273,6 +273,13 @@ impl Registry {
     /// The reason of the local member's hold, if its copy has one.
     pub fn get_hold(&self) -> Option<String> {
         self.follower.copy.get_hold(self.get_hold_key()).reason
+    }
+
+    /// The nodes that have a hold, each with its reason.
+    pub fn iter_node_holds(&self) -> impl Iterator<Item = (ServerId, String)> {
+        let copy = &self.follower.copy;
+        (copy.iter_keys(state::Table::Holds))
+            .filter_map(|key| Some((ServerId(key.try_into().ok()?), copy.get_hold(key).reason?)))
     }
 
     fn get_hold_key(&self) -> u64 {

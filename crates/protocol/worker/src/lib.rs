@@ -33,4 +33,4 @@ pub use config::WorkerConfig;
 pub use egress::{SendSockets, SocketPool};
 pub use groups::GroupSummary;
 pub use output::Output;
-pub use worker::{ConnectionSummary, NodeShared, Worker};
+pub use worker::{ConnectionSummary, NodeShared, Page, Worker};

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use quic_handoff_types::{ConnectionKey, ServerId};
 
 use crate::{
-    Channel, DrainOptions, DrainPhase, DrainPlan, DrainProgress, HandshakeSettings,
-    IdRotationStatus, MemberStatus, NewToken, NodeState, NodeStatus, Protocol, Request, Response,
-    SiteTls, TokenStatus,
+    AddressFilter, Channel, ConnectionReport, DrainOptions, DrainPhase, DrainPlan, DrainProgress,
+    HandshakeSettings, IdRotationStatus, MemberStatus, NewToken, NodeState, NodeStatus, Protocol,
+    Request, Response, SiteTls, TokenStatus,
 };
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -218,6 +218,11 @@ impl Client {
         call!(self, Request::RevokeToken { id }, Tokens).map(drop)
     }
 
+    /// Ends the hold of the node `server_id`, which does not run.
+    pub fn end_hold(&mut self, server_id: ServerId) -> Result<(), Error> {
+        call!(self, Request::EndHold { server_id }, Tokens).map(drop)
+    }
+
     /// Removes the drained or dead node `server_id`, or without one the router at `address`.
     pub fn remove_member(
         &mut self,
@@ -230,6 +235,23 @@ impl Client {
     /// The keys of up to `limit` (at most 100,000) of the node's connections.
     pub fn list_connections(&mut self, limit: usize) -> Result<Vec<ConnectionKey>, Error> {
         call!(self, Request::ListConnections { limit }, Connections)
+    }
+
+    /// Up to `limit` (at most 10,001) of the node's connections whose clients match `filter`.
+    pub fn find_connections(
+        &mut self,
+        filter: AddressFilter,
+        limit: usize,
+    ) -> Result<Vec<ConnectionReport>, Error> {
+        call!(self, Request::FindConnections { filter, limit }, Reports)
+    }
+
+    /// Closes a connection. Returns `None` if it is not running on this node.
+    pub fn close_connection(
+        &mut self,
+        key: ConnectionKey,
+    ) -> Result<Option<ConnectionReport>, Error> {
+        call!(self, Request::CloseConnection { key }, Reports).map(|mut reports| reports.pop())
     }
 
     /// A connection's state without secrets or payloads, or `None` if it is not on this node.

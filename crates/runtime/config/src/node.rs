@@ -78,6 +78,17 @@ impl NodeConfig {
         save_config(self, path)
     }
 
+    /// The name of one of the node's state files.
+    pub fn format_state_file_name(&self, extension: &str) -> String {
+        let (site, server_id) = (&self.site, self.server_id);
+        format!("{}-{server_id}-{}.{extension}", site.name, site.address)
+    }
+
+    /// The file beside `config_path` whose presence tells the node that its site has a registry.
+    pub fn get_marker_path(&self, config_path: &Path) -> PathBuf {
+        config_path.with_file_name(self.format_state_file_name("started"))
+    }
+
     /// Loads the site credentials, and checks that they are this node's.
     pub fn load_credentials(&self) -> Result<SiteCredentials, ConfigError> {
         SiteCredentials::load_for_role(

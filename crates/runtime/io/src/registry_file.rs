@@ -52,6 +52,14 @@ impl RegistryFile {
             {
                 Storage::Empty
             }
+            // The marker of `join` has text. Such a member must not create a registry either.
+            Err(error)
+                if error.kind() == io::ErrorKind::NotFound
+                    && (marker_path.iter().flat_map(std::fs::metadata)).any(|it| it.len() > 0) =>
+            {
+                tracing::info!("this member fetches the registry from the others");
+                Storage::Lost
+            }
             Err(error) => {
                 tracing::warn!(?path, %error, "this member has lost its part of the registry, and catches up from the others; if all have, run `quic-handoff recover-registry`");
                 Storage::Lost

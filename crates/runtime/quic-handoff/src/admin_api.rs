@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::sync::mpsc::Sender;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -15,17 +14,19 @@ use quic_handoff_membership::Change;
 use quic_handoff_routing as routing;
 
 use crate::admission::{answer_change, answer_join, check_revocation, create_token};
+use crate::connection_requests::{
+    describe_connection, find_connections, list_keys, search_workers,
+};
 use crate::control::{Event, MAX_WAIT, Requester};
 use crate::peer_link::answer_peer;
 use crate::shared::{Shared, THREAD_TIMEOUT};
-use crate::worker::{Inspection, Message};
+use crate::worker::Message;
 
 /// Allows every other node of the largest site to dial at once, beside the operators.
 const MAX_CONNECTIONS: usize = 448;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const SEND_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_LISTED_CONNECTIONS: usize = 100_000;
 
 /// Serves peers and operators until the result is dropped.
 pub(crate) fn start_listener(shared: Arc<Shared>) -> io::Result<TcpServer> {
@@ -49,19 +50,13 @@ pub(crate) fn start_listener(shared: Arc<Shared>) -> io::Result<TcpServer> {
 pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak<()>) -> Response {
     let mut workers = shared.workers.iter();
     let response = match request {
-        Request::ListConnections { limit } => {
-            let limit = limit.min(MAX_LISTED_CONNECTIONS);
-            let keys = workers.try_fold(Vec::new(), |mut keys, worker| {
-                let limit = limit - keys.len();
-                keys.extend(
-                    worker.call(THREAD_TIMEOUT, |reply| Message::ListConnections {
-                        limit,
-                        reply,
-                    })?,
-                );
-                Some(keys)
-            });
-            keys.map(Response::Connections)
+        Request::ListConnections { limit } => list_keys(shared, limit).map(Response::Connections),
+        Request::FindConnections { filter, limit } => {
+            find_connections(shared, filter, limit).map(Response::Reports)
+        }
+        Request::CloseConnection { key } => {
+            search_workers(shared, |reply| Message::CloseConnection { key, reply })
+                .map(|report| Response::Reports(Vec::from_iter(report)))
         }
         Request::InspectConnection { key } => {
             search_workers(shared, |reply| Message::InspectConnection { key, reply })
@@ -86,6 +81,7 @@ pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak
         Request::CreateToken(token) => Some(create_token(shared, token)),
         Request::ListTokens => Some(answer_change(shared, Change::default())),
         Request::RevokeToken { id } => Some(answer_change(shared, Change::delete_token(id))),
+        Request::EndHold { server_id } => Some(answer_change(shared, Change::end_hold(server_id))),
         Request::RemoveMember { server_id, address } => {
             let role = server_id.map_or(routing::Role::Router, routing::Role::Node);
             Some(answer_change(shared, Change::remove_member(role, address)))
@@ -120,37 +116,6 @@ fn describe_handshakes(shared: &Shared) -> HandshakeSettings {
         service_addresses: (config.service.mode == ReplyMode::Direct)
             .then(|| config.service.addresses.clone()),
     }
-}
-
-/// Asks each worker until one has an answer. Returns `None` if a worker does not reply.
-fn search_workers<T>(
-    shared: &Shared,
-    create_message: impl Fn(Sender<Option<T>>) -> Message,
-) -> Option<Option<T>> {
-    let workers = shared.workers.iter();
-    let mut replies = workers.map(|worker| worker.call(THREAD_TIMEOUT, &create_message));
-    replies
-        .find(|reply| !matches!(reply, Some(None)))
-        .unwrap_or(Some(None))
-}
-
-/// A snapshot's JSON form gives only the length of secrets and payloads.
-fn describe_connection(inspection: Inspection) -> serde_json::Value {
-    let Inspection {
-        worker_index,
-        summary,
-        snapshot,
-    } = inspection;
-    serde_json::json!({
-        "key": summary.key.to_string(),
-        "worker": worker_index,
-        "epoch": summary.epoch,
-        "client_address": summary.client_address,
-        "age_ms": summary.age.as_millis() as u64,
-        "round_trip_time_ms": summary.round_trip_time.as_micros() as f64 / 1e3,
-        "estimated_snapshot_bytes": summary.snapshot_size,
-        "snapshot": snapshot,
-    })
 }
 
 fn serve_connection(shared: &Shared, socket: TcpStream, slot: &ConnectionSlot) -> io::Result<()> {
@@ -199,6 +164,8 @@ fn serve_requests(shared: &Shared, mut channel: Channel) -> io::Result<()> {
                         | Request::CreateToken(_)
                         | Request::RevokeToken { .. }
                         | Request::RemoveMember { .. }
+                        | Request::EndHold { .. }
+                        | Request::CloseConnection { .. }
                         | Request::ReloadConfig
                 ) {
                     tracing::info!(?request, "received an admin request");

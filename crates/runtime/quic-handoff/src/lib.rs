@@ -44,6 +44,7 @@
 mod admin_api;
 mod admission;
 mod application_metrics;
+mod connection_requests;
 mod control;
 mod error;
 mod exit_proof;

@@ -401,6 +401,16 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
             membership.list_silent_routers().count() as u64,
         ),
         Metric::new(
+            "lacks_router",
+            "Whether no router is live, although clients seem to need one",
+            controller.lacks_router().into(),
+        ),
+        Metric::new(
+            "has_drain_capacity",
+            "Whether the serving peers could take this node's connections, or it is leaving",
+            (controller.has_drain_capacity(quic_handoff_io::read_clock())).into(),
+        ),
+        Metric::new(
             "registry_has_quorum",
             "Whether the registry's leader has answered this node within the last 2 s",
             u64::from(

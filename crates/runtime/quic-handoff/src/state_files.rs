@@ -29,19 +29,16 @@ impl StateFiles {
         controller: &mut Controller,
         waker: Waker,
     ) -> io::Result<(Self, Storage)> {
-        let (site, server_id) = (&config.site, config.server_id);
         let directory = find_state_directory(config_path)?;
-        let format_name =
-            |extension| format!("{}-{server_id}-{}.{extension}", site.name, site.address);
-        let [members_path, nodes_path, registry_path] =
-            ["members", "nodes", "registry"].map(|it| directory.join(format_name(it)));
+        let [members_path, nodes_path, registry_path] = ["members", "nodes", "registry"]
+            .map(|it| directory.join(config.format_state_file_name(it)));
         // The addresses are only hints, so a damaged file stops no node.
         let text = std::fs::read_to_string(&members_path).unwrap_or_default();
         controller.restore_known_members(KnownMembers {
             addresses: text.lines().filter_map(|line| line.parse().ok()).collect(),
             is_last_node: text.lines().any(|line| line == LAST_NODE_LINE),
         });
-        let marker_path = std::path::absolute(config_path)?.with_file_name(format_name("started"));
+        let marker_path = config.get_marker_path(&std::path::absolute(config_path)?);
         let (registry, storage) = RegistryFile::open(registry_path, Some(marker_path), waker)?;
         if matches!(storage, Storage::Empty | Storage::Unavailable) {
             controller.restore_known_nodes(read_nodes(&nodes_path).map_err(|cause| {

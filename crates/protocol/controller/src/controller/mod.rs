@@ -2,6 +2,7 @@
 
 mod handover;
 mod hold;
+mod risks;
 #[cfg(test)]
 mod tests;
 

@@ -112,7 +112,7 @@ impl<State> ConnectionTable<State> {
     }
 
     /// One more than the highest slot.
-    pub(super) fn count_slots(&self) -> Slot {
+    pub(crate) fn count_slots(&self) -> Slot {
         (self.len() + self.free_slots.len()) as Slot
     }
 

@@ -7,6 +7,7 @@ mod input;
 mod local_moves;
 mod pairs;
 mod relief;
+mod search;
 mod shared;
 mod status;
 
@@ -24,6 +25,7 @@ use rand::SeedableRng;
 use self::balancing::Balancer;
 use self::handoff_wait::HandoffWait;
 use self::pairs::Pairs;
+pub use self::search::Page;
 pub use self::shared::NodeShared;
 pub use self::status::ConnectionSummary;
 use crate::admission::Admission;

@@ -7,4 +7,5 @@ mod isolation;
 mod lookups;
 mod overload;
 mod resets;
+mod search;
 mod support;

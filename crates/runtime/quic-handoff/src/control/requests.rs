@@ -124,6 +124,9 @@ impl ControlThread {
             | Request::GetIdRotation
             | Request::CreateToken(_)
             | Request::ListTokens
+            | Request::EndHold { .. }
+            | Request::FindConnections { .. }
+            | Request::CloseConnection { .. }
             | Request::RevokeToken { .. }
             | Request::RemoveMember { .. }
             | Request::GetHandshakeSettings
@@ -258,6 +261,7 @@ impl ControlThread {
             is_ready: controller.is_in_service() && controller.is_state_applied(),
             node_count: count_members(false) + 1,
             router_count: count_members(true),
+            lacks_router: controller.lacks_router(),
             incarnation: local.endpoint.incarnation.0,
             release: local.release.clone(),
             application: self.shared.application.name.clone(),
@@ -275,6 +279,7 @@ impl ControlThread {
                 version: registry.get_copy_version(),
                 eviction_timeout_ms: (registry.advertisement().get_eviction_timeout())
                     .map(|it| it.as_millis() as u64),
+                holds: registry.iter_node_holds().collect(),
                 removed_members: (registry.iter_removed_members())
                     .map(|(role, address)| (role.server_id(), address))
                     .collect(),

@@ -45,6 +45,10 @@ impl ControlThread {
             return Err("an upgrade in place is in progress; repeat this when it has ended".into());
         }
         if *request == Request::ReserveUpgrade {
+            // The processes of an upgrade do not wait, and would take clients.
+            if self.controller.membership().is_possible_duplicate() {
+                return Err("the node takes no connections while a silent process has its server ID; restart it instead".into());
+            }
             self.reservation = Some(Reservation {
                 connection,
                 was_cordoned: self.controller.get_state() == NodeState::Cordoned,

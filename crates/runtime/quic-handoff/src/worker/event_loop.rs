@@ -20,7 +20,7 @@ use super::input_delay::InputDelay;
 use super::local_tunnel::LocalBatch;
 use super::machine::Packing;
 use super::sockets::{HANDOFF, Sockets, TUNNEL};
-use super::{Inspection, Message};
+use super::{Inspection, Message, PageRequest};
 use crate::control::{Event, WorkerReport};
 use crate::mailbox::Mailbox;
 
@@ -244,6 +244,7 @@ impl<A: Application> EventLoop<A> {
     }
 
     fn handle_messages(&mut self, now: Instant) -> ControlFlow<()> {
+        let mut page_requests = Vec::new();
         // A reply fails only if the caller has stopped waiting.
         while let Ok(message) = self.messages.try_recv() {
             match message {
@@ -253,9 +254,9 @@ impl<A: Application> EventLoop<A> {
                     self.worker
                         .set_clock_origin(crate::settings::read_clock_origin());
                 }
-                Message::ListConnections { limit, reply } => {
-                    let connections = self.worker.list_connections(now).take(limit);
-                    let _ = reply.send(connections.map(|connection| connection.key).collect());
+                Message::GetPage(cursor, request) => page_requests.push((cursor, request)),
+                Message::CloseConnection { key, reply } => {
+                    let _ = reply.send(self.worker.close_connection(now, key));
                 }
                 Message::InspectConnection { key, reply } => {
                     let _ = reply.send(self.inspect_connection(now, key));
@@ -278,18 +279,23 @@ impl<A: Application> EventLoop<A> {
                 Message::Stop => return ControlFlow::Break(()),
             }
         }
+        // They follow the loop, so that packets are read before the next page of each search.
+        for (cursor, request) in page_requests {
+            match request {
+                PageRequest::Keys(reply) => drop(reply.send(self.worker.list_keys(cursor))),
+                PageRequest::Reports(filter, reply) => {
+                    drop(reply.send(self.worker.find_connections(now, filter, cursor)))
+                }
+            }
+        }
         ControlFlow::Continue(())
     }
 
     fn inspect_connection(&self, now: Instant, key: ConnectionKey) -> Option<Inspection> {
-        let summary = self
-            .worker
-            .list_connections(now)
-            .find(|connection| connection.key == key)?;
+        let report = self.worker.report_connection(now, key)?;
         let snapshot = self.worker.inspect_connection(now, key);
         Some(Inspection {
-            worker_index: self.index,
-            summary,
+            report,
             snapshot: snapshot.map(Box::new),
         })
     }

@@ -13,14 +13,14 @@ use std::sync::mpsc::{self, Sender};
 use std::task::Wake;
 use std::thread::{self, JoinHandle};
 
-use quic_handoff_admin::IdRotationStatus;
+use quic_handoff_admin::{AddressFilter, ConnectionReport, IdRotationStatus};
 use quic_handoff_application::{Application, Descriptor, WorkerContext};
 use quic_handoff_config::{NodeConfig, RoutingKeyrings};
 use quic_handoff_fast_path::{FastPath, FastPathOptions, Steering, WorkerPath};
 use quic_handoff_io::{Poller, Waker};
 use quic_handoff_snapshot::Snapshot;
 use quic_handoff_types::{ConnectionKey, WorkerId};
-use quic_handoff_worker::{ConnectionSummary, NodeShared, WorkerConfig};
+use quic_handoff_worker::{NodeShared, Page, WorkerConfig};
 use quic_handoff_worker_messages::Command;
 
 use crate::control::Event;
@@ -37,9 +37,11 @@ pub(crate) enum Message {
     Command(Command),
     /// Asks for an [`Event::Status`].
     ReportStatus,
-    ListConnections {
-        limit: usize,
-        reply: Sender<Vec<ConnectionKey>>,
+    /// Asks for the page of a search that starts at this cursor.
+    GetPage(usize, PageRequest),
+    CloseConnection {
+        key: ConnectionKey,
+        reply: Sender<Option<ConnectionReport>>,
     },
     InspectConnection {
         key: ConnectionKey,
@@ -57,10 +59,14 @@ pub(crate) enum Message {
     Stop,
 }
 
+pub(crate) enum PageRequest {
+    Keys(Sender<Page<ConnectionKey>>),
+    Reports(AddressFilter, Sender<Page<ConnectionReport>>),
+}
+
 /// One running connection.
 pub(crate) struct Inspection {
-    pub(crate) worker_index: usize,
-    pub(crate) summary: ConnectionSummary,
+    pub(crate) report: ConnectionReport,
     /// Its state, without the application's.
     pub(crate) snapshot: Option<Box<Snapshot>>,
 }
