@@ -56,6 +56,8 @@ pub struct Member {
     pub role: Role,
     /// Its state.
     pub state: MemberState,
+    /// A hash of its label `zone`.
+    pub zone_hash: u64,
     /// `None` for release 0.1.1.
     pub advertisement: Option<Advertisement>,
 }

@@ -53,15 +53,37 @@ impl VoterSelector {
         let staying_count = (voters.iter().chain(&learners))
             .filter(|id| !is_leaving(id) && !has_failed(id))
             .count();
+        let count_zone_voters = |member: &Member| {
+            let replicas = voters.iter().chain(&learners).filter(|id| is_staying(id));
+            (replicas.filter(|id| candidates[id].zone_hash == member.zone_hash)).count()
+        };
+        // The voters are spread evenly, so that a site of three or more zones can lose any of them.
+        let is_settled = learners.is_empty() && voters.iter().all(is_current);
+        let crowded_voter = (voters.iter().copied())
+            .filter(|&id| is_settled && id != replica.id())
+            .max_by_key(|id| count_zone_voters(candidates[id]));
+        let max_zone_count = crowded_voter.map_or(0, |id| count_zone_voters(candidates[&id]));
+        let improves_spread = |id: &u64, member: &Member| {
+            staying_count == MAX_VOTER_COUNT
+                && count_zone_voters(member) + 1 < max_zone_count
+                && member.advertisement.is_some_and(|it| it.has_storage)
+                && !self.removal_ticks.contains_key(id)
+        };
         let next_candidate = (candidates.iter())
             .filter(|(id, _)| is_staying(id) && !voters.contains(id) && !learners.contains(id))
             .min_by_key(|&(id, member)| {
                 let has_storage = member.advertisement.is_some_and(|it| it.has_storage);
                 let is_router = member.role == Role::Router;
                 let removal_tick = self.removal_ticks.get(id);
-                (removal_tick, !has_storage, is_router, mix_bits(*id))
+                (
+                    removal_tick,
+                    !has_storage,
+                    count_zone_voters(member),
+                    is_router,
+                    mix_bits(*id),
+                )
             })
-            .filter(|_| staying_count < MAX_VOTER_COUNT);
+            .filter(|(id, member)| staying_count < MAX_VOTER_COUNT || improves_spread(id, member));
         let other_voters = || voters.iter().copied().filter(|&id| id != replica.id());
 
         let has_caught_up = |id: &u64| {
@@ -73,6 +95,7 @@ impl VoterSelector {
         } else if let Some(id) = (learners.iter().copied())
             .find(|id| has_failed(id) || !is_staying(id))
             .or_else(|| other_voters().find(is_unusable))
+            .or(crowded_voter.filter(|_| staying_count > MAX_VOTER_COUNT))
         {
             (ConfChangeType::RemoveNode, id)
         } else if let Some((&id, member)) = next_candidate {

@@ -72,6 +72,7 @@ impl SiteView for View<'_> {
                 endpoint: info.endpoint,
                 role: info.role,
                 state: info.state,
+                zone_hash: quic_handoff_routing::hash_bytes(info.location.zone.as_bytes()),
                 advertisement: info.registry,
             })
             .collect()

@@ -53,6 +53,26 @@ fn get_registry_id(site: &VirtualSite, index: usize) -> u64 {
 }
 
 #[test]
+fn site_of_three_zones_keeps_its_quorum_when_any_zone_loses_power() {
+    for failed_zone in 0..3 {
+        let mut site = start_site(1, 0);
+        // The first zone has all five voters before the others start.
+        let zones = [0, 0, 0, 0, 0, 1, 1, 2, 2];
+        for (index, zone) in zones.into_iter().enumerate() {
+            site.start_member_with(index, Role::Node(ServerId(index as u16)), |info| {
+                info.location.zone = zone.to_string();
+            });
+            site.run_for(SECOND);
+        }
+        site.run_until(3 * SECOND, has_converged);
+        let voters = list_voters(&site, 0);
+        site.run_while_asserting(3 * SECOND, |site| list_voters(site, 0) == voters);
+        (site.stopped).extend((0..zones.len()).filter(|&index| zones[index] == failed_zone));
+        site.run_until(10 * SECOND, has_converged);
+    }
+}
+
+#[test]
 fn site_of_any_size_gets_up_to_five_voters_and_prefers_nodes() {
     for (node_count, router_count) in [(1, 0), (1, 1), (2, 0), (2, 1), (4, 3), (12, 2)] {
         let site = start_site(node_count, router_count);
