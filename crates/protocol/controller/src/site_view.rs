@@ -192,11 +192,18 @@ impl SiteView {
         !self.lifecycle.may_get_successor() && !self.has_peer_in_state(MemberState::Serving)
     }
 
-    /// Whether a balancer has no other node through which to reach this draining one's connections.
+    /// Whether a balancer has no other node through which to reach this one's connections. A cordoned node
+    /// may be the one that is cut off, and would then take the packets of the silent nodes' clients.
     pub(crate) fn is_only_route(&self, has_connections: bool) -> bool {
-        self.state() == MemberState::Draining
-            && has_connections
-            && !self.has_peer_in_state(MemberState::Serving)
+        has_connections
+            && match self.state() {
+                MemberState::Draining => !self.has_peer_in_state(MemberState::Serving),
+                MemberState::Cordoned => {
+                    !self.has_peer_in_state(MemberState::Serving)
+                        && !self.membership.may_silent_node_have_connections()
+                }
+                _ => false,
+            }
     }
 
     /// Whether a serving node of this machine receives on the same service addresses. The kernel then

@@ -5,7 +5,7 @@ mod balancer_check;
 use std::time::Duration;
 
 use quic_handoff_routing::MemberState;
-use quic_handoff_types::{ArrivalIntervals, Instant, ReplyMode};
+use quic_handoff_types::{ArrivalIntervals, Instant, OutageDetector, ReplyMode};
 
 pub(crate) use self::balancer_check::BalancerCheck;
 use crate::site_view::SiteView;
@@ -31,6 +31,7 @@ pub(crate) struct StopConditions {
     acknowledgement_time: Option<Instant>,
     /// The same for the routers alone.
     routing_time: Option<Instant>,
+    outage_detector: OutageDetector,
     balancer_timer: QuietTimer,
     tunnel_timer: QuietTimer,
 }
@@ -50,6 +51,7 @@ impl StopConditions {
             ready_time: drain_start_time,
             acknowledgement_time: None,
             routing_time: None,
+            outage_detector: OutageDetector::default(),
             balancer_timer: QuietTimer::default(),
             tunnel_timer: QuietTimer::default(),
         }
@@ -74,18 +76,28 @@ impl StopConditions {
             self.ready_time = now;
         }
         let mut quiet_period = site.lifecycle.get_policy().balancer_quiet_period;
+        let mut may_be_outage = false;
         if self.is_shutdown && !site.lifecycle.get_policy().balancer_timeout.is_zero() {
             quiet_period = [self.initial_arrivals, workers.service_arrivals]
                 .iter()
                 .fold(quiet_period, |period, it| it.compute_quiet_period(period));
+            let peer_packet = (site.membership.get_latest_peer_packet()).filter(|_| {
+                site.has_peer_in_state(MemberState::Serving) && !site.shares_service_sockets()
+            });
+            may_be_outage = (self.outage_detector).may_be_outage(
+                now,
+                last_service_packet,
+                peer_packet,
+                quiet_period,
+            );
         }
         let is_balancer_quiet = self.balancer_timer.poll_expiry(
             (last_service_packet.unwrap_or_default()).max(self.ready_time),
             quiet_period,
             sample_time,
-        );
-        self.has_balancer_traffic =
-            !is_balancer_quiet && last_service_packet.is_some_and(|it| now - it < quiet_period);
+        ) && !may_be_outage;
+        self.has_balancer_traffic = may_be_outage
+            || !is_balancer_quiet && last_service_packet.is_some_and(|it| now - it < quiet_period);
         let is_applied = site.state() == MemberState::Drained
             && site.membership.is_state_applied_by_recent_routers();
         self.routing_time = is_applied.then(|| self.routing_time.unwrap_or(now));

@@ -109,6 +109,9 @@ impl Membership {
                 request.acknowledged_mtu = request.acknowledged_mtu.max(heartbeat.probed_mtu);
             } else {
                 self.record_arrival(&info, self.receiver.count_gaps().0 > skipped_count);
+                if !heartbeat.is_brief {
+                    self.record_service_packet(now, &info);
+                }
                 self.handle_heartbeat(now, info, state_version, heartbeat);
             }
         }

@@ -152,6 +152,8 @@ pub struct Membership {
     pending_tables: VecDeque<PendingTable>,
     table: Arc<MemberTable>,
     counters: HeartbeatCounters,
+    /// See [`Self::get_latest_peer_packet`].
+    latest_peer_packet: Instant,
     deaths: Deaths,
     registry: Registry,
     change_log: ChangeLog,
@@ -222,6 +224,7 @@ impl Membership {
             pending_tables: VecDeque::new(),
             table: Arc::default(),
             counters: HeartbeatCounters::default(),
+            latest_peer_packet: Instant::default(),
             deaths: Deaths::default(),
             change_log: ChangeLog::default(),
             subscription: None,

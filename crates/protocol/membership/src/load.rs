@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_routing::{HandshakeShare, MemberState, Role};
-use quic_handoff_types::NodeLoad;
+use quic_handoff_types::{Instant, NodeLoad};
 
 use super::peer::Peer;
 use super::{MemberInfo, Membership};
@@ -57,6 +57,22 @@ impl Membership {
     /// Sets the [`MemberInfo::service_idle_duration`] that later heartbeats carry.
     pub fn set_service_idle_duration(&mut self, duration: Duration) {
         self.local.service_idle_duration = Some(duration);
+    }
+
+    /// The latest time at which another member of the local role has had a client's packet on its service
+    /// address. `None` if none has, or if no other node has connections.
+    pub fn get_latest_peer_packet(&self) -> Option<Instant> {
+        let has_connections = self.members().any(|it| it.load > 0);
+        Some(self.latest_peer_packet).filter(|&time| has_connections && time > Instant::default())
+    }
+
+    pub(super) fn record_service_packet(&mut self, now: Instant, sender: &MemberInfo) {
+        if let Some(idle_duration) = sender.service_idle_duration
+            && (sender.role == Role::Router) == (self.local.role == Role::Router)
+            && idle_duration <= sender.uptime
+        {
+            self.latest_peer_packet = self.latest_peer_packet.max(now - idle_duration);
+        }
     }
 
     /// Asks routers to route as if this draining node were drained, which they learn late. Other

@@ -26,8 +26,8 @@ pub struct MemberInfo {
     /// What they use and what is spare, once a node has measured that.
     #[serde(default)]
     pub measured_load: Option<NodeLoad>,
-    /// For how long a node's sockets on the service address had received nothing at its latest
-    /// heartbeat. `None` in `relay` mode.
+    /// For how long its sockets on the service address had received nothing at its latest
+    /// heartbeat. `None` for a node in `relay` mode.
     #[serde(skip)]
     pub service_idle_duration: Option<Duration>,
     /// How often its load has halved its weight for new handshakes.

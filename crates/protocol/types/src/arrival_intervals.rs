@@ -11,6 +11,10 @@ const SMOOTHING_DIVISOR: u32 = 8;
 /// Independent arrivals leave a gap of this many mean intervals once in 9 million.
 const QUIET_INTERVAL_COUNT: u32 = 16;
 const MAX_QUIET_PERIOD: Duration = Duration::from_secs(6);
+/// An outage of all clients ends the packets of all members within this time, as heartbeats show them.
+const OUTAGE_SPREAD: Duration = Duration::from_millis(300);
+/// Silence in the whole site for longer is taken for idle clients.
+const MAX_OUTAGE: Duration = Duration::from_secs(15);
 
 /// The mean interval between recent arrivals. A few quiet clients leave long gaps.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +46,34 @@ impl ArrivalIntervals {
     /// The silence that shows the end of the arrivals. It is at least `min_period`.
     pub fn compute_quiet_period(&self, min_period: Duration) -> Duration {
         min_period.max(MAX_QUIET_PERIOD.min(self.mean_interval * QUIET_INTERVAL_COUNT))
+    }
+}
+
+/// Tells a balancer's removal of a member from an outage in front of the balancer, which silences the others too.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OutageDetector {
+    /// Since when another member is known to have had a packet well after the local member's last.
+    evidence_time: Option<Instant>,
+}
+
+impl OutageDetector {
+    /// Whether the silence since `last_packet` may be an outage. `peer_packet` is the latest packet that another
+    /// member has announced. Call it at least at every heartbeat.
+    pub fn may_be_outage(
+        &mut self,
+        now: Instant,
+        last_packet: Option<Instant>,
+        peer_packet: Option<Instant>,
+        quiet_period: Duration,
+    ) -> bool {
+        let (Some(last_packet), Some(peer_packet)) = (last_packet, peer_packet) else {
+            return false;
+        };
+        let has_evidence = peer_packet > last_packet + OUTAGE_SPREAD;
+        self.evidence_time = has_evidence.then(|| self.evidence_time.unwrap_or(now));
+        // After an outage, the first packet may reach another member.
+        let is_in_doubt = (self.evidence_time).is_none_or(|time| now - time < quiet_period / 2);
+        is_in_doubt && last_packet - peer_packet < quiet_period && now - last_packet < MAX_OUTAGE
     }
 }
 

@@ -19,7 +19,7 @@ mod time;
 mod timer_wheel;
 pub mod timing;
 
-pub use arrival_intervals::ArrivalIntervals;
+pub use arrival_intervals::{ArrivalIntervals, OutageDetector};
 pub use chunked_vec::ChunkedVec;
 pub use client_response::ClientResponse;
 pub use cost::{Cost, NodeLoad};

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use quic_handoff_config::RouterDrainConfig;
-use quic_handoff_types::{ArrivalIntervals, Instant, timing};
+use quic_handoff_types::{ArrivalIntervals, Instant, OutageDetector, timing};
 
 /// A router that no balancer needs exits once it has forwarded nothing for this long.
 const IDLE_PERIOD: Duration = Duration::from_millis(300);
@@ -37,12 +37,16 @@ pub(crate) struct Traffic {
     pub(crate) client_packet_count: u64,
     /// Everything that the router has passed on.
     pub(crate) forwarded_count: u64,
+    /// When another router last had a client's packet.
+    pub(crate) peer_packet: Option<Instant>,
 }
 
 pub(crate) struct StopTimer {
     config: RouterDrainConfig,
     traffic: Traffic,
     client_arrivals: ArrivalIntervals,
+    outage_detector: OutageDetector,
+    has_clients: bool,
     last_forward_time: Instant,
     /// When the stop was requested, and the `client_packet_count` then.
     request: Option<(Instant, u64)>,
@@ -54,6 +58,8 @@ impl StopTimer {
             config,
             traffic: Traffic::default(),
             client_arrivals: ArrivalIntervals::default(),
+            outage_detector: OutageDetector::default(),
+            has_clients: false,
             last_forward_time: Instant::default(),
             request: None,
         }
@@ -69,13 +75,24 @@ impl StopTimer {
         if traffic.forwarded_count != previous.forwarded_count {
             self.last_forward_time = now;
         }
-    }
-
-    /// Whether a client's packet has arrived within the quiet period.
-    pub(crate) fn has_clients(&self, now: Instant) -> bool {
         let quiet_period =
             (self.client_arrivals).compute_quiet_period(self.config.balancer_quiet_period);
-        (self.client_arrivals.latest_arrival()).is_some_and(|time| now - time < quiet_period)
+        let last_packet = self.get_last_packet();
+        self.has_clients = (self.outage_detector).may_be_outage(
+            now,
+            last_packet,
+            traffic.peer_packet,
+            quiet_period,
+        ) || last_packet.is_some_and(|time| now - time < quiet_period);
+    }
+
+    pub(crate) fn get_last_packet(&self) -> Option<Instant> {
+        self.client_arrivals.latest_arrival()
+    }
+
+    /// Whether a balancer may still send clients here.
+    pub(crate) fn has_clients(&self) -> bool {
+        self.has_clients
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
@@ -99,7 +116,7 @@ impl StopTimer {
         is_announced: bool,
     ) -> Option<Result<(), BalancerTimeoutError>> {
         let (start_time, initial_count) = self.request?;
-        if has_alternative && self.has_clients(now) {
+        if has_alternative && self.has_clients {
             let error = BalancerTimeoutError {
                 timeout: self.config.balancer_timeout,
                 packet_count: self.traffic.client_packet_count - initial_count,
@@ -148,12 +165,27 @@ mod tests {
         assert_eq!(run_stop(30, 600, true), (660, true));
     }
 
-    /// The packets would resume after 2.5 s, which the router cannot tell from its removal.
+    /// The balancer removes the router after 12 s, and all clients are cut off for `outage_ticks` from 3 s on.
     #[test]
-    #[should_panic(expected = "the router exits during the outage")]
-    fn known_issue_outage_of_the_clients_ends_the_wait() {
-        let (exit_tick, _) = run_stop(1, 30, true);
-        assert!(exit_tick > 55, "the router exits during the outage");
+    fn outage_of_all_clients_does_not_end_the_wait() {
+        for (outage_ticks, expected_tick) in [(25, 130), (1_000, 179)] {
+            let mut timer = StopTimer::new(RouterDrainConfig::default());
+            let (mut now, mut traffic) = (Instant::default(), Traffic::default());
+            timer.start_stop(now);
+            let exit_tick = (1..).find(|tick| {
+                now += TICK;
+                if !(30..30 + outage_ticks).contains(tick) {
+                    traffic.client_packet_count += u64::from(*tick <= 120 && *tick != 55);
+                    traffic.peer_packet = Some(now);
+                }
+                timer.record_traffic(now, traffic);
+                timer.poll_exit(now, true, true).is_some()
+            });
+            assert!(
+                exit_tick.unwrap() >= expected_tick && exit_tick.unwrap() < expected_tick + 25,
+                "{exit_tick:?}"
+            );
+        }
     }
 
     #[test]

@@ -508,7 +508,7 @@ impl Controller {
         self.is_accepting() || self.site.membership.awaits_death_of_duplicate()
     }
 
-    /// Whether a balancer should send client packets here. A draining node without a serving peer
+    /// Whether a balancer should send client packets here. A node without a serving peer
     /// is still their only way to its connections.
     pub fn is_ready_for_balancer(&self) -> bool {
         self.is_in_service() || self.site.is_only_route(self.workers.have_connections())

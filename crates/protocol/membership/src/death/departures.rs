@@ -19,6 +19,20 @@ pub struct Departure {
 }
 
 impl Membership {
+    /// Whether a silent node may hold connections: it is not proven dead, and did not last announce that it has none.
+    pub fn may_silent_node_have_connections(&self) -> bool {
+        let is_empty = |endpoint: &Endpoint| {
+            (self.peers.get(&endpoint.site_address)).is_some_and(|peer| {
+                peer.info.endpoint == *endpoint
+                    && !peer.info.is_contact_only()
+                    && peer.info.load == 0
+            })
+        };
+        self.deaths.registry_link.has_unheard_process()
+            || (self.deaths.process_table.iter())
+                .any(|it| self.is_silent(it) && !is_empty(&it.endpoint))
+    }
+
     /// Every silent process, and each node's latest process if that is not heard.
     pub fn list_departures(&self, now: Instant) -> Vec<Departure> {
         let mut processes = Vec::from_iter(self.deaths.process_table.iter());

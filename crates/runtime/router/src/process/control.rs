@@ -248,8 +248,12 @@ impl<'a> ControlThread<'a> {
         let traffic = Traffic {
             client_packet_count,
             forwarded_count: client_packet_count + other_count,
+            peer_packet: self.membership.get_latest_peer_packet(),
         };
         self.stop_timer.record_traffic(now, traffic);
+        if let Some(time) = self.stop_timer.get_last_packet() {
+            self.membership.set_service_idle_duration(now - time);
+        }
         let lifecycle = &self.shared.lifecycle;
         lifecycle.check_successor();
         let is_removed = self.membership.is_local_router_removed();
@@ -264,7 +268,7 @@ impl<'a> ControlThread<'a> {
         }
         let balancer = BalancerView {
             is_health_checked: self.shared.is_health_checked(now),
-            has_clients: self.stop_timer.has_clients(now) && !(is_leaving && self.shares_sockets),
+            has_clients: self.stop_timer.has_clients() && !(is_leaving && self.shares_sockets),
         };
         (self.drain).poll(now, &mut self.membership, balancer, is_stopping);
         if !is_stopping {

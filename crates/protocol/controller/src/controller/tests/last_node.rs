@@ -81,8 +81,27 @@ fn cordoned_node_that_is_cut_off_stays_out_of_the_balancer() {
 }
 
 #[test]
+fn cordoned_node_is_ready_after_its_only_peer_has_crashed_without_connections() {
+    assert!(is_cordoned_node_ready_alone(&[100, 0]));
+}
+
+#[test]
+fn cordoned_node_is_ready_once_its_peers_are_proven_dead() {
+    let mut site = Site::start(&[100, 100], |_, _| {});
+    site.nodes[0].controller.cordon(site.now).unwrap();
+    site.run_for(Duration::from_secs(1));
+    site.nodes[1].is_paused = true;
+    site.run_for(Duration::from_secs(3));
+    let controller = &mut site.nodes[0].controller;
+    assert!(!controller.is_ready_for_balancer());
+    let server_id = controller.membership().list_silent_nodes()[0];
+    controller.declare_dead(site.now, server_id, true).unwrap();
+    assert!(controller.is_ready_for_balancer());
+}
+
+#[test]
 #[should_panic(expected = "the balancer has no node")]
-fn known_issue_cordoned_node_is_not_ready_after_its_only_peer_has_crashed() {
-    let is_ready = is_cordoned_node_ready_alone(&[100, 0]);
+fn known_issue_cordoned_node_is_not_ready_while_the_crash_of_its_peer_is_unproven() {
+    let is_ready = is_cordoned_node_ready_alone(&[100, 100]);
     assert!(is_ready, "the balancer has no node");
 }

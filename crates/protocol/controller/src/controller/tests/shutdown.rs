@@ -69,6 +69,26 @@ fn empty_node_forwards_until_the_balancer_has_removed_it_or_reports_the_timeout(
     }
 }
 
+/// The balancer removes node 0 after 12 s, and all clients are cut off from 3 s to 5.5 s.
+#[test]
+fn outage_of_all_clients_does_not_end_the_wait_for_the_balancer() {
+    let mut site = Site::start(&[100, 100], |_, config| {
+        config.reply_mode = ReplyMode::Direct
+    });
+    let start_time = site.now;
+    (site.nodes[0].controller).start_shutdown(site.now, Duration::from_secs(3));
+    while !(site.nodes[0].controller.drain_phase()).is_some_and(DrainPhase::is_finished) {
+        let elapsed_ms = (site.now - start_time).as_millis();
+        if !(3_000..5_500).contains(&elapsed_ms) {
+            let receivers = &mut site.nodes[usize::from(elapsed_ms > 12_000)..];
+            (receivers.iter_mut()).for_each(|it| it.receive_from_balancer(site.now));
+        }
+        site.run_step();
+    }
+    assert_eq!((site.now - start_time).as_secs(), 13);
+    assert!(!site.nodes[0].controller.has_cut_off_clients());
+}
+
 #[test]
 fn node_that_shares_its_service_sockets_waits_for_no_balancer() {
     let mut site = Site::start(&[100, 0], |_, config| {
