@@ -34,6 +34,7 @@ pub struct Executor<'a> {
     pub earlier_release: Option<String>,
     pub silence_timeout: Duration,
     pub roots: Roots,
+    pub reachability: super::handshakes::Reachability,
     schedule: Mutex<Schedule>,
     /// Why each deferred node was not patched. It does not stop the others.
     omissions: Mutex<BTreeMap<ServerId, String>>,
@@ -66,6 +67,7 @@ impl<'a> Executor<'a> {
             machine_failures: MachineFailures::default(),
             silence_timeout: SILENCE_TIMEOUT.min(arguments.restart_timeout),
             roots,
+            reachability: Default::default(),
             schedule: Mutex::new(schedule),
             omissions: Mutex::default(),
         }

@@ -7,7 +7,7 @@ use quic_handoff_admin::{DrainOptions, NodeState, NodeStatus, TimeoutAction};
 
 use super::Arguments;
 use super::executor::Executor;
-use super::handshakes::{check_profile, record_baseline};
+use super::handshakes::{check_client, check_profile, record_baseline};
 use super::hold::{HoldWatcher, get_hold_count, is_held, is_withdrawn};
 use super::in_place::is_taking_over;
 use super::routers::create_operator_command;
@@ -293,6 +293,7 @@ impl<'a> NodePatch<'a> {
                         let status = self.return_to_service(&mut session, status)?;
                         match wait_until_ready(&mut session, status) {
                             status if status.is_ready || is_held_after_patch(&status) => {
+                                check_client(self.executor, &mut session, &status)?;
                                 return Ok(status);
                             }
                             status => format!("it is {} and not ready", status.state),

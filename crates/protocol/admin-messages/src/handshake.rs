@@ -14,6 +14,8 @@ pub struct HandshakeSettings {
     pub client_roots: Option<Vec<String>>,
     /// Whether it refuses a client without a certificate.
     pub requires_client_certificate: bool,
+    /// A new connection ID, in hexadecimal, with which a client's first packet reaches this node.
+    pub initial_id: String,
     /// The addresses from which it replies, in `direct` mode.
     pub service_addresses: Option<Vec<SocketAddr>>,
 }

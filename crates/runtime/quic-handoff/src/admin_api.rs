@@ -102,7 +102,17 @@ pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak
 fn describe_handshakes(shared: &Shared) -> HandshakeSettings {
     let settings = shared.get_settings();
     let (config, credentials) = (&settings.config, &settings.public_credentials);
+    let worker = quic_handoff_types::WorkerId {
+        server_id: config.server_id,
+        index: 0,
+    };
+    // No connection has the key, and no process the incarnation.
+    let incarnation = quic_handoff_routing::Incarnation(rand::random());
+    let mut issuer =
+        quic_handoff_routing::IdIssuer::new(settings.id_keyring.clone(), worker, incarnation);
+    let key = quic_handoff_types::ConnectionKey::from_bits(rand::random::<u64>() >> 8);
     HandshakeSettings {
+        initial_id: hex::encode(&*issuer.issue_id(key).0),
         chains: (credentials.certificates.iter())
             .map(|certificate| certificate.chain.iter().map(hex::encode).collect())
             .collect(),

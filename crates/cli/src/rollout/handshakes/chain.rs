@@ -45,6 +45,9 @@ impl Roots {
 pub struct Chain {
     /// The DNS names and IP addresses for which it is valid.
     pub names: Vec<String>,
+    /// The signature of its first certificate, which identifies that.
+    #[serde(default)]
+    pub signature: String,
     /// Whether its key is RSA, P-256 or P-384, which browsers accept.
     pub has_common_key: bool,
     /// Why a client rejects its first certificate, whichever CAs it trusts.
@@ -74,12 +77,17 @@ impl Authority {
         Ok(Self::describe_subject(&parse_certificate(&der)?))
     }
 
+    /// Without a key or its identifier, only the name counts.
     pub fn is_same(&self, other: &Self) -> bool {
+        self.name == other.name && self.compare_keys(other) != Some(false)
+    }
+
+    /// Whether both have the same key, if that is known.
+    pub fn compare_keys(&self, other: &Self) -> Option<bool> {
         let compare =
             |left: &Option<String>, right: &Option<String>| Some(left.as_ref()? == right.as_ref()?);
-        let has_same_key = compare(&self.public_key, &other.public_key)
-            .or_else(|| compare(&self.key_id, &other.key_id));
-        self.name == other.name && has_same_key != Some(false)
+        compare(&self.public_key, &other.public_key)
+            .or_else(|| compare(&self.key_id, &other.key_id))
     }
 
     fn describe_subject(certificate: &X509Certificate) -> Self {
@@ -142,6 +150,7 @@ impl Chain {
         let unknown_issuer = CertificateError::UnknownIssuer.into();
         Ok(Self {
             names: list_names(&leaf),
+            signature: hex::encode(&leaf.signature_value.data),
             has_common_key: has_common_key(&leaf),
             defect: (defect.filter(|it| *it != unknown_issuer)).map(|it| it.to_string()),
             is_trusted: verify_chain(leaf_der, intermediates, roots.get_store()).is_ok(),

@@ -1,12 +1,13 @@
 //! Checks that new clients can connect to a patched node as they could before.
 //!
-//! The rollout makes no handshake itself. It could not choose the node behind the service address,
-//! and has neither the clients' certificates nor their list of CAs.
+//! It compares the node's settings, starts a handshake itself, and reads the counters of real clients' handshakes.
 
 mod chain;
+mod client;
 mod profile;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 use std::sync::Once;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use anyhow::{Result, bail};
 pub use chain::Roots;
 pub use profile::Profile;
 use quic_handoff_admin::{NodeState, NodeStatus};
+pub use trial::Reachability;
 
 use super::executor::Executor;
 use super::hold::{Withdrawal, is_withdrawn};
@@ -38,7 +40,10 @@ pub fn record_baseline(
     if executor.arguments.allow_handshake_changes || record.had_working_handshakes.is_some() {
         return Ok(());
     }
-    let profile = fetch_profile(executor, session, status)?;
+    let mut profile = fetch_profile(executor, session, status)?;
+    if let Some(profile) = profile.as_mut().filter(|_| status.is_ready) {
+        profile.trials = trial::measure_baseline(executor, session, &profile.get_server_name())?;
+    }
     let state = &mut executor.ledger.lock_entries().state;
     let profile_index = profile.map(|profile| {
         (state.profiles.iter().position(|it| *it == profile)).unwrap_or_else(|| {
@@ -48,7 +53,10 @@ pub fn record_baseline(
     });
     state.nodes.entry(server_id).and_modify(|record| {
         record.profile_index = profile_index;
-        record.had_working_handshakes = Some(!HandshakeCounts::read(status).are_mostly_failures());
+        // The rollouts' own handshakes count as failures.
+        let counts = HandshakeCounts::read(status);
+        record.had_working_handshakes =
+            Some(counts.failed < MIN_FAILURE_COUNT || !counts.are_mostly_failures());
     });
     Ok(())
 }
@@ -59,23 +67,38 @@ pub fn check_profile(
     session: &mut Session,
     status: &NodeStatus,
 ) -> Result<()> {
-    let index = executor.ledger.get_record(status.server_id).profile_index;
-    let baseline = index.and_then(|it| {
-        executor
-            .ledger
-            .lock_entries()
-            .state
-            .profiles
-            .get(it)
-            .cloned()
-    });
-    if let Some(baseline) = baseline.filter(|_| !executor.arguments.allow_handshake_changes)
+    if let Some(baseline) = get_baseline(executor, status)
         && let Some(profile) = fetch_profile(executor, session, status)?
         && let Some(regression) = profile.find_regression(&baseline, &executor.roots)
     {
         return withdraw_node(executor, session, status, &regression);
     }
     Ok(())
+}
+
+/// Tries a client on a patched process that is ready.
+pub fn check_client(executor: &Executor, session: &mut Session, status: &NodeStatus) -> Result<()> {
+    if let Some(baseline) = get_baseline(executor, status).filter(|_| status.is_ready)
+        && session
+            .call(|client| client.get_handshake_settings())?
+            .is_some()
+        && let Some(regression) = trial::find_regression(
+            executor,
+            session,
+            &baseline.get_server_name(),
+            &baseline.trials,
+        )?
+    {
+        return withdraw_node(executor, session, status, &regression);
+    }
+    Ok(())
+}
+
+fn get_baseline(executor: &Executor, status: &NodeStatus) -> Option<Profile> {
+    let index = executor.ledger.get_record(status.server_id).profile_index;
+    let index = index.filter(|_| !executor.arguments.allow_handshake_changes)?;
+    let profiles = &executor.ledger.lock_entries().state.profiles;
+    profiles.get(index).cloned()
 }
 
 /// Finds the causes that no setting shows, once real clients have tried the patched process.
@@ -182,7 +205,8 @@ impl HandshakeCounts {
         let get_count = |name| status.counters.get(name).copied().unwrap_or(0);
         Self {
             completed: get_count("accepted_connections"),
-            failed: get_count("closed_connections.handshake_failure"),
+            failed: get_count("closed_connections.handshake_failure")
+                + get_count("refused_connections"),
         }
     }
 

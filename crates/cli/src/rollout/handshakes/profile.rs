@@ -7,6 +7,7 @@ use quic_handoff_admin::HandshakeSettings;
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Authority, Chain, Roots};
+use super::trial::Baseline;
 use crate::output::format_list;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub struct Profile {
     client_roots: Option<Vec<Authority>>,
     requires_client_certificate: bool,
     service_addresses: Option<Vec<SocketAddr>>,
+    /// What a real client has found.
+    #[serde(default)]
+    pub trials: Baseline,
 }
 
 impl Profile {
@@ -36,7 +40,14 @@ impl Profile {
                 .context("cannot parse its tls.client_ca")?,
             requires_client_certificate: settings.requires_client_certificate,
             service_addresses: settings.service_addresses.clone(),
+            trials: Baseline::new(),
         })
+    }
+
+    /// A name for which the node has a certificate.
+    pub fn get_server_name(&self) -> String {
+        let name = self.chains.iter().flat_map(|it| &it.names).next();
+        name.map_or("localhost".into(), |it| it.replace('*', "rollout"))
     }
 
     /// Describes a client that could connect to a node with the profile `old`, and cannot now.
@@ -89,8 +100,22 @@ fn compare_chains(old: &Chain, new: &Chain, roots: &Roots) -> Option<String> {
     if let (None, Some(defect)) = (&old.defect, &new.defect) {
         return Some(format!("is rejected: {defect}"));
     }
-    let has_old_anchor =
-        (old.anchors.iter()).any(|old| new.issuers.iter().any(|it| it.is_same(old)));
+    let has_anchor = |is_match: fn(&Authority, &Authority) -> bool| {
+        (old.anchors.iter()).any(|old| new.issuers.iter().any(|it| is_match(it, old)))
+    };
+    let has_old_anchor = has_anchor(Authority::is_same);
+    if has_old_anchor
+        && !old.is_trusted
+        && !new.is_trusted
+        && old.signature != new.signature
+        && !has_anchor(|new, old| new.is_same(old) && new.compare_keys(old).is_some())
+    {
+        let name = &old.anchors[0].name;
+        return Some(format!(
+            "or the earlier one has no authority key identifier, so its CA may be another than {name:?} of the same name \
+             (--ca-certificate names the CAs that clients trust)"
+        ));
+    }
     // Clients of a private CA need not trust the public ones.
     let is_accepted = match (old.is_trusted, new.is_trusted) {
         (true, is_trusted) => is_trusted,

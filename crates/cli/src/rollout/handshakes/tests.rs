@@ -118,13 +118,24 @@ fn every_name_must_stay_covered() {
 }
 
 #[test]
-#[should_panic(expected = "left: None")]
-fn known_issue_authority_of_the_same_name_passes_without_a_key_identifier() {
+fn authority_without_a_key_identifier_must_be_named_unless_the_certificate_stays() {
     let [old, new] = [(); 2].map(|()| Authority::create("root", None));
-    let leaf = new.issue_leaf_with(&[NAME], KeyPair::generate().unwrap(), |parameters| {
-        parameters.use_authority_key_identifier_extension = false
-    });
-    check_chains(&[&[old.issue_leaf(&[NAME])]], &[&[leaf]], Some("root"));
+    let issue = |authority: &Authority| {
+        [
+            authority.issue_leaf_with(&[NAME], KeyPair::generate().unwrap(), |parameters| {
+                parameters.use_authority_key_identifier_extension = false
+            }),
+        ]
+    };
+    let (first, renewed, foreign) = (issue(&old), issue(&old), issue(&new));
+    check_chains(&[&[old.issue_leaf(&[NAME])]], &[&foreign], Some("root"));
+    check_chains(&[&first], &[&foreign], Some("--ca-certificate"));
+    check_chains(&[&first], &[&first], None);
+    let mut roots = create_system_roots(&[]);
+    roots.named = Some(Arc::new(create_store(&[&old])));
+    let [first, renewed, foreign] = [first, renewed, foreign].map(|it| create_settings(&[&it]));
+    check_change(&first, &renewed, &roots, None);
+    check_change(&first, &foreign, &roots, Some("another CA"));
 }
 
 #[test]

@@ -40,6 +40,21 @@ fn rollout_stops_at_a_wrong_certificate_until_it_is_corrected() {
     verify_clients(clients);
 }
 
+/// No setting that the node reports shows the change, and no other client connects.
+#[test]
+fn rollout_stops_if_its_own_client_cannot_use_a_patched_node() {
+    let mut site = TestSite::start(2);
+    site.layout.nodes[0].transport.max_bidirectional_streams = Some(0);
+    site.layout.write_configs().unwrap();
+    (site.run_rollout("true", "")).expect_failure(1, &["node 1", "no bidirectional stream"]);
+    assert_eq!(site.get_status(0).unwrap().state, NodeState::Cordoned);
+    site.layout.nodes[0].transport.max_bidirectional_streams = None;
+    site.layout.write_configs().unwrap();
+    site.run_rollout("true", "").expect_success();
+    let counters = site.get_status(1).unwrap().counters;
+    assert_eq!(counters["accepted_connections"], 0);
+}
+
 #[test]
 fn rollout_stops_if_real_handshakes_fail_on_a_patched_node() {
     let mut site = TestSite::start(2);
