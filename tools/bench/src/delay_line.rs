@@ -15,12 +15,13 @@ use quic_handoff_history::print_progress;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// The table whose packets take the delay line.
-pub(crate) const ROUTING_TABLE: u8 = 100;
+pub const ROUTING_TABLE: u8 = 100;
 const DELAY_DEVICE: &str = "delay";
 /// A thread without packets notices the stop within this time.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(30);
 
-pub(crate) struct DelayLine {
+/// Delays the packets of [`ROUTING_TABLE`] until it is dropped. The namespace must have a device named `site`.
+pub struct DelayLine {
     is_stopped: Arc<AtomicBool>,
     threads: Vec<JoinHandle<io::Result<()>>>,
 }

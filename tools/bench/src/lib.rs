@@ -29,6 +29,7 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 pub use command::{Arguments, run_bench};
+pub use delay_line::{DelayLine, ROUTING_TABLE};
 pub use failover::FailoverReport;
 pub use fault::Fault;
 pub use quinn_server::{QuinnServerArguments, start_quinn_server};
