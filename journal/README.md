@@ -93,6 +93,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Operations
 
 - [What a rollout checks, and what stops it](rollout.md)
+- [Zones, and draining routers](zones.md)
 - [Upgrading a node in place](in-place-upgrade.md)
 - [Upgrading a connector](connector-handover.md)
 - [Safe defaults for the units and for Kubernetes](deployment-safety.md)

@@ -17,12 +17,12 @@ A restart ends a drain, so a held node cannot be patched. The difficulty is to t
 
 | Option | Result |
 |---|---|
-| A real handshake from the rollout | It cannot choose the node behind the service address, may have no route to it, and has no client certificate. Not built |
+| **A real handshake from the rollout** | First rejected, because it seemed unable to choose the node. But routers decode the ID of an Initial packet too, so the node issues one for it. It closes instead of sending its Finished, so it needs no client certificate and no application sees it. Without a route to the service address it is skipped |
 | **Compare the node's settings before and after** | Finds a change at the first contact with the new process, without any traffic. 0.1.1 reports none |
 | **Read the node's handshake counters** | Finds any cause in any release, but only after 16 clients have failed. An unpatched node is the control |
 
 Nobody tells a server which CAs its clients trust. So a chain must lead to the CA at which the old one ended, identified by name and
-key identifier. If this machine's CAs accepted the old chain, any of them will do. Two CAs of one name cannot be told apart if the certificates have no key identifiers.
+key identifier. If this machine's CAs accepted the old chain, any of them will do. Without key identifiers, a new certificate needs `--ca-certificate`.
 
 ## Slow sites
 

@@ -11,8 +11,11 @@ and behind a balancer that follows `/ready`, all 118 to 141 connections on the h
 
 **Result.** With a balancer and with a router, the drain was refused, and every connection on the source survived.
 
-**Still open.** A node that an operator has cordoned stays out of the balancer. Making it ready caused [KB329](kb329-isolated-cordoned-node-is-ready.md), and was undone.
+**Second fix.** A cordoned node with connections is ready while no node serves, if each silent node is proven dead or had no connections. Without that condition it caused
+[KB329](kb329-isolated-cordoned-node-is-ready.md). The systemd unit proves a process's crash at once.
 
-**Tests.** `last_node::drain_is_refused_if_the_last_other_node_fails_while_connections_remain` and `known_issue_cordoned_node_is_not_ready_after_its_only_peer_has_crashed`.
+**Still open.** After a power loss of nodes with connections, it cannot tell that from its own isolation until there is a proof.
+
+**Tests.** `last_node::drain_is_refused_if_the_last_other_node_fails_while_connections_remain`, and those of that module that begin with `cordoned_node` or `known_issue`.
 
 **Cost.** New clients are refused until the drain's timeout. A refusal after 5 s caused [KB342](kb342-isolated-source-is-refused.md).

@@ -5,6 +5,9 @@ Clients stalled for up to 13.5 s, and with a router 1 of 40 timed out.
 
 **Cause.** Silence for `drain.balancer_quiet_period` counts as the balancer's removal.
 
-**Open.** The other members heard nothing in that time either, which could tell the two apart. A longer quiet period avoids it.
+**Fix.** Routers now announce the age of their latest client packet, as nodes did. If the other members fell silent within a quiet period of this one, the silence
+counts only once one of them has had packets again for half a quiet period, or after 15 s. A site without connections does not wait.
 
-**Test.** `known_issue_outage_of_the_clients_ends_the_wait`.
+**Still open.** An outage of one member's clients alone looks like its removal, and so does one of over 15 s. A longer limit would hold every member of a site of idle clients for as long.
+
+**Tests.** `outage_of_all_clients_does_not_end_the_wait`, `outage_of_all_clients_does_not_end_the_wait_for_the_balancer` and `known_issue_outage_of_the_clients_ends_the_wait`.

@@ -4,6 +4,8 @@
 
 **Cause.** Neither chain holds the CA's certificate, so only the name is left to compare.
 
-**Open.** `--ca-certificate` gives the rollout that CA's key. Refusing every such chain would also stop ordinary renewals by CAs that omit the identifier.
+**Fix.** A new certificate whose CA is known only by its name stops the rollout, which asks for `--ca-certificate`. An unchanged certificate passes.
 
-**Test.** `known_issue_authority_of_the_same_name_passes_without_a_key_identifier`.
+**Cost.** An ordinary renewal by a private CA that omits the identifier needs that option. RFC 5280 requires the identifier.
+
+**Test.** `authority_without_a_key_identifier_must_be_named_unless_the_certificate_stays`.

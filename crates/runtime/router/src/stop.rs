@@ -188,6 +188,14 @@ mod tests {
         }
     }
 
+    /// The packets would resume after 2.5 s. No other router has clients, so that looks like the router's removal.
+    #[test]
+    #[should_panic(expected = "the router exits during the outage")]
+    fn known_issue_outage_of_the_clients_ends_the_wait() {
+        let (exit_tick, _) = run_stop(1, 30, true);
+        assert!(exit_tick > 55, "the router exits during the outage");
+    }
+
     #[test]
     fn stop_fails_if_the_balancer_outlasts_the_timeout() {
         assert_eq!(run_stop(1, i32::MAX, true), (1_200, false));
