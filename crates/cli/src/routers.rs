@@ -1,5 +1,6 @@
 //! Finds, drains and undrains routers, through a node that passes the requests on.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -100,6 +101,14 @@ impl RouterRelay {
 
     pub fn get_status(&mut self, address: SocketAddr) -> Result<RouterStatus> {
         self.call_router(address, None)
+    }
+
+    /// The reason of each hold of a router among `members` that answers.
+    pub fn list_holds(&mut self, members: &[MemberStatus]) -> BTreeMap<SocketAddr, String> {
+        iter_routers(members)
+            .filter(|it| it.state != NodeState::Serving && takes_router_requests(it))
+            .filter_map(|it| Some((it.address, self.get_status(it.address).ok()?.hold?)))
+            .collect()
     }
 
     /// Applies `action` to the process with `status`, and updates that.

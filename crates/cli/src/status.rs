@@ -14,6 +14,7 @@ use crate::connector::{
 use crate::missing_nodes::{MissingEntry, list_missing_nodes};
 use crate::output::{print_json, print_result, print_table};
 use crate::registry::{describe_registry, select_latest_view};
+use crate::routers::RouterRelay;
 use crate::site::{NodeAddress, NodeSelection, Site};
 use crate::site_check::list_problems;
 
@@ -45,8 +46,11 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
             (arguments.check).then(|| list_problems(&site, &members, &statuses, &missing_nodes));
         let holds = registry.iter().flat_map(|it| &it.holds);
         let holds = BTreeMap::from_iter(holds.map(|(server_id, reason)| (server_id.0, reason)));
+        let mut relay = RouterRelay::new(Site::load(&arguments.selection.config)?);
+        let router_holds = relay.list_holds(&members);
         if arguments.json {
             print_json(&json!({
+                "router_holds": router_holds,
                 "site": site.name,
                 "members": members,
                 "absent_nodes": absent_nodes,
@@ -61,6 +65,10 @@ pub fn run_status(arguments: &Arguments) -> Result<()> {
             for (server_id, reason) in holds {
                 print_result(format_args!("node {server_id} is held: {reason:?}"))?;
             }
+            for (address, reason) in router_holds {
+                print_result(format_args!("router {address} is held: {reason:?}"))?;
+            }
+            print_zones(&members)?;
             if let Some(registry) = registry {
                 print_result(format_args!("registry: {}", describe_registry(registry)))?;
             }
@@ -241,4 +249,19 @@ fn print_members(
         members.iter().map(|member| member.connections).sum::<u64>(),
         missing_nodes.len()
     ))
+}
+
+fn print_zones(members: &[MemberStatus]) -> Result<()> {
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    for member in members.iter().filter(|it| !it.zone.is_empty()) {
+        zones.entry(&member.zone).or_default().push(member);
+    }
+    zones.into_iter().try_for_each(|(zone, members)| {
+        let node_count = members.iter().filter_map(|it| it.server_id).count();
+        print_result(format_args!(
+            "zone {zone:?}: nodes {node_count}, routers {}, connections {}",
+            members.len() - node_count,
+            members.iter().map(|it| it.connections).sum::<u64>()
+        ))
+    })
 }

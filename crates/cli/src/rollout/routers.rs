@@ -92,6 +92,16 @@ impl<'a> RouterRollout<'a> {
         }
         addresses.retain(|it| !patched.contains(it));
         addresses.sort_by_key(|&it| Some(it) != *started);
+        // A distant router gets clients only while a nearer one is drained.
+        let mut is_used = |router: &&MemberStatus| {
+            takes_router_requests(router)
+                && (self.relay.get_status(router.address)).is_ok_and(|it| it.has_clients)
+        };
+        let used_addresses = Vec::from_iter(
+            iter_routers(&members)
+                .filter(&mut is_used)
+                .map(|it| it.address),
+        );
         for address in addresses {
             let members = self.relay.site().list_members()?;
             let Some(router) = iter_routers(&members).find(|it| it.address == address) else {
@@ -106,7 +116,8 @@ impl<'a> RouterRollout<'a> {
                 ));
                 continue;
             }
-            (self.patch_router(router, &members)).with_context(|| format!("router {address}"))?;
+            (self.patch_router(router, &members, used_addresses.contains(&address)))
+                .with_context(|| format!("router {address}"))?;
             report.patched_routers.push(address);
         }
         match report.failures.is_empty() && self.path.exists() {
@@ -116,12 +127,16 @@ impl<'a> RouterRollout<'a> {
         }
     }
 
-    fn patch_router(&mut self, router: &MemberStatus, members: &[MemberStatus]) -> Result<()> {
+    fn patch_router(
+        &mut self,
+        router: &MemberStatus,
+        members: &[MemberStatus],
+        had_clients: bool,
+    ) -> Result<()> {
         let address = router.address;
         let mut status =
             (takes_router_requests(router).then(|| self.relay.get_status(address))).transpose()?;
-        let (had_clients, is_health_checked) =
-            (status.as_ref()).map_or((false, false), |it| (it.has_clients, it.is_health_checked));
+        let is_health_checked = status.as_ref().is_some_and(|it| it.is_health_checked);
         let is_drained = !self.arguments.in_place;
         if is_drained
             && let Some(reason) = list_refusals([(address, is_health_checked)], members).pop()

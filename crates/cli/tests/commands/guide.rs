@@ -7,13 +7,17 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 
+use quic_handoff_admin::{Client, SiteTls};
 use quic_handoff_cluster::{ClusterDescription, run_in_new_namespace};
+use quic_handoff_config::AdminConfig;
 use quic_handoff_load::Generator;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::support::*;
-use crate::zone_network::{ROUTER_IPS, SERVICE_ADDRESSES, ZoneNetwork, start_health_checks};
+use crate::zone_network::{
+    ROUTER_IPS, SERVICE_ADDRESSES, ZoneNetwork, is_first_router_used, start_health_checks,
+};
 
 const GUIDE: &str = include_str!("../../../../docs/operations.md");
 const CLIENTS_PER_FAMILY: u64 = 20;
@@ -94,10 +98,10 @@ impl Workstation {
 
     /// Runs the guide's next block, which must contain `fragment`.
     #[track_caller]
-    fn run_next_block(&mut self, fragment: &str) {
+    fn run_next_block(&mut self, fragment: &str) -> Outcome {
         let block = self.remaining_blocks.pop_front().unwrap();
         assert!(block.contains(fragment), "{block}");
-        self.run_script(block);
+        self.run_script(block)
     }
 
     fn connect_clients(&self) -> [Generator; 2] {
@@ -117,19 +121,14 @@ impl Workstation {
         })
     }
 
-    /// The state and the connection count of the member at each of `ips`, if it is live.
+    /// The state and the connection count of each member at `ips` that node 3 hears.
     fn list_members(&self, ips: &[Ipv4Addr]) -> Vec<(String, u64)> {
-        let status = run_with_config("status --site --json", &self.get_path("site/admin.toml"));
-        let status = status.expect_success().parse_json();
-        let members = status["members"].as_array().unwrap().iter();
-        members
-            .filter(|it| ips.iter().any(|ip| it["address"] == format!("{ip}:7000")))
-            .map(|it| {
-                (
-                    it["state"].as_str().unwrap().into(),
-                    it["connections"].as_u64().unwrap(),
-                )
-            })
+        let config = AdminConfig::load(&self.get_path("site/admin.toml")).unwrap();
+        let tls = SiteTls::new(&config.load_credentials().unwrap());
+        let mut client = Client::connect(&tls, (ZONE_B[1], 7000).into()).unwrap();
+        (client.list_members().unwrap().iter())
+            .filter(|it| ips.iter().any(|&ip| it.address.ip() == ip))
+            .map(|it| (it.state.to_string(), it.connections))
             .collect()
     }
 
@@ -201,7 +200,8 @@ fn operations_guide_loses_only_the_clients_of_a_machine_without_power() {
             guide.list_members(&ZONE_A[3..]).iter().any(|it| it.1 > 0)
         });
         guide.run_next_block("rollout");
-        guide.run_next_block("keys");
+        let outcome = guide.run_next_block("keys");
+        assert_eq!(outcome.stdout.matches("is the only key").count(), 2);
         guide.wait_for_members(&ZONE_A, "serving", CLIENT_COUNT);
 
         guide.run_next_block("rack=r12 --hold");
@@ -213,10 +213,7 @@ fn operations_guide_loses_only_the_clients_of_a_machine_without_power() {
         guide.cycle_power(&ZONE_A);
         guide.wait_for_members(&ZONE_B, "serving", CLIENT_COUNT);
         guide.run_next_block("undrain");
-        wait_until(
-            "the route has returned",
-            crate::zone_network::is_first_router_used,
-        );
+        wait_until("the route has returned", is_first_router_used);
         let later_clients = guide.connect_clients();
         guide.wait_for_members(&ZONE_A, "serving", CLIENT_COUNT);
 

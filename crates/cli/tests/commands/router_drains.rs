@@ -63,6 +63,8 @@ fn selected_router_stays_drained_through_a_restart_until_it_is_undrained() {
     site.run_as_admin(&format!("drain --router {second} --dry-run"))
         .expect_failure(3, &[]);
 
+    let status = site.run_as_admin("status --site --json").parse_json();
+    assert_eq!(status["router_holds"], json!({ &first: "CHG-1" }));
     site.routers[0].restart().unwrap();
     wait_until("the new process has drained", || {
         wait_for_states(&site, ["drained", "serving"]) != old_incarnations

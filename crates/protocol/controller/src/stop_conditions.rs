@@ -82,7 +82,9 @@ impl StopConditions {
                 .iter()
                 .fold(quiet_period, |period, it| it.compute_quiet_period(period));
             let peer_packet = (site.membership.get_latest_peer_packet()).filter(|_| {
-                site.has_peer_in_state(MemberState::Serving) && !site.shares_service_sockets()
+                site.has_peer_in_state(MemberState::Serving)
+                    && !site.shares_service_sockets()
+                    && (site.membership.table().get_upgrade_peer(site.server_id)).is_none()
             });
             may_be_outage = (self.outage_detector).may_be_outage(
                 now,

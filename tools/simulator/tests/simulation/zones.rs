@@ -156,3 +156,87 @@ fn drained_router_takes_the_clients_again_when_the_last_other_one_fails() {
         .min_duration = millis(12_000);
     assert!(compute_max_stall(&run_lossless(&scenario)) < millis(3_000));
 }
+
+#[test]
+#[ignore = "needs a release build to be quick"]
+fn zone_of_15_000_connections_is_evacuated_within_the_limits() {
+    let mut workload = Workload::reference().scale_rates(0.2).unwrap();
+    workload.connection.mean_lifetime = None;
+    let mut scenario = create_site(0, workload);
+    (scenario.client_count, scenario.worker_count) = (15_000, 8);
+    scenario.checks_histories = false;
+    for node in 1..=3 {
+        let targets = vec![4, 5];
+        scenario.add_action(at_time(500), Action::Drain { node, targets });
+        scenario.add_action(Trigger::SafeToStop(node), Action::kill(node));
+    }
+    let outcome = run_scenario(&scenario);
+    assert_eq!(
+        (
+            outcome.count_lost_connections(),
+            count_moved(&outcome, &[1, 2, 3])
+        ),
+        (0, 15_000)
+    );
+    for drain in &outcome.drains {
+        println!("node {}: {}", drain.node, drain.progress);
+        assert!(drain.progress.safe_to_stop_ms.unwrap() <= 10_000.0);
+    }
+    println!("stall {:?}", compute_max_stall(&outcome));
+    assert_stall_is_bounded(&scenario, &outcome);
+}
+
+#[test]
+#[ignore = "temporary"]
+fn temporary_seeds() {
+    let (mut failures, mut max) = (0, Duration::ZERO);
+    for seed in 0..240u64 {
+        let workload = [
+            create_varied_workload,
+            create_rooms_workload,
+            quic_handoff_simulator::create_mixed_workload,
+        ][seed as usize % 3]();
+        let mut scenario = create_site(seed, workload);
+        scenario.ingress = [Ingress::Relay, Ingress::Direct][seed as usize / 3 % 2];
+        scenario.routing_lag = millis(seed % 5 * 100);
+        scenario.zone_round_trip = millis([30, 30, 60][seed as usize / 12 % 3]);
+        add_evacuation(&mut scenario);
+        if seed / 6 % 2 == 1 {
+            scenario.enable_replication();
+        }
+        let outcome = run_scenario(&scenario);
+        let stall = outcome
+            .clients
+            .iter()
+            .filter(|it| !it.is_impaired)
+            .filter_map(|it| it.stall)
+            .max()
+            .unwrap_or_default();
+        max = max.max(stall);
+        let joins: u64 = outcome
+            .clients
+            .iter()
+            .map(|it| it.counters.failed_joins)
+            .sum();
+        let phases = Vec::from_iter(outcome.drains.iter().map(|it| it.progress.phase));
+        let stopped = outcome.log.contains("stops after its drain");
+        if !outcome.is_passed()
+            || outcome.count_lost_connections() > 0
+            || stall > MAX_STALL
+            || joins > 0
+            || !stopped
+            || phases.iter().any(|it| *it != DrainPhase::SafeToStop)
+        {
+            failures += 1;
+            println!(
+                "seed {seed} passed {} lost {} stall {stall:?} joins {joins} {stopped} {phases:?}",
+                outcome.is_passed(),
+                outcome.count_lost_connections()
+            );
+            if !outcome.is_passed() {
+                println!("{outcome}");
+            }
+        }
+    }
+    println!("{failures} failures, stall {max:?}");
+}
