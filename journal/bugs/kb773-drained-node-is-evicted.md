@@ -4,4 +4,8 @@
 
 **Symptom.** In 4 of 4 trials, one of the two exited when it resumed, although a node that is safe to stop should not be evicted. Its next process served. Nothing was lost.
 
-**Likely cause.** A drained node withdraws its eviction timeout with a later heartbeat, and the leader evicts by the registered one. That was not verified.
+**Cause.** A drained node withdraws its eviction timeout with a later heartbeat, and the leader evicts by the registered one.
+
+**Fix.** The leader evicts no drained node without groups (`node_without_groups_is_not_evicted_if_it_pauses_right_after_its_drain`).
+
+**Still open.** A node with groups leaves their directory after it has announced its drain, and the leader learns that a heartbeat later. Waiting for it would lengthen each such drain.

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import evictions
 import features
 import guarantees
 import takeovers
@@ -29,6 +30,7 @@ CHECKS: dict[str, Callable[[History, Counts], Iterator[str]]] = {
     "reports": features.check_reports,
     "capacity": features.check_capacity,
     "resets": features.check_resets,
+    "evictions": evictions.check_evictions,
     "handshakes": features.check_handshakes,
     "rooms": features.check_rooms,
     "commands": guarantees.check_commands,

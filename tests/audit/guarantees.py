@@ -148,10 +148,10 @@ def check_fence(
 
 
 def check_survival(history: History, counts: Counts) -> Iterator[str]:
-    """Only a crash, or the timeout of a SIGTERM in a full site, may end an established connection."""
+    """Only a crash, an eviction, or the timeout of a SIGTERM in a full site, may end an established connection."""
     crashes = [
         event
-        for event in history.select_events("crash")
+        for event in history.select_events("crash", "eviction")
         if event["member"].startswith("node")
     ]
     # An upgrade in place leaves its connections with the same member.

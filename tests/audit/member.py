@@ -26,6 +26,7 @@ RESTART_DELAY_S = 0.7
 UPGRADE_TIMEOUT_S = 20
 LAST_STEP_TIMEOUT_S = 10
 INTERRUPTION_DELAY_S = 0.03
+EVICTED_EXIT_TIMEOUT_S = 3
 LOSS_PERCENT = 10
 CANARY_COUNT = 10
 # The checker requires that these succeed, which a later drain or link fault could prevent.
@@ -210,6 +211,8 @@ class Member:
                 )
             case "power-loss":
                 self.cut_power(step.duration_s)
+            case "evict":
+                self.cause_eviction(step)
             case "report-exit" | "declare-dead":
                 self.crash_and_prove_death(step.action)
             case "pause":
@@ -255,6 +258,20 @@ class Member:
                 shutil.rmtree(directory)
                 Path(directory).mkdir(mode=0o700)
             time.sleep(duration_s)
+
+    def cause_eviction(self, step: Step) -> None:
+        """Applies the fault `step.argument`, and then waits for the process to exit by itself."""
+        process = self.process
+        self.signalled_pids.add(process.pid)
+        with self.events.record_period("eviction", self.name) as event:
+            self.apply_step(
+                Step(step.time_s, self.name, step.argument, step.duration_s)
+            )
+            try:
+                event["exit_status"] = process.wait(EVICTED_EXIT_TIMEOUT_S)
+            except subprocess.TimeoutExpired:
+                event["exit_status"] = None
+                process.kill()
 
     def crash_and_prove_death(self, command: str) -> None:
         """The node restarts too late for its new process to be the proof."""

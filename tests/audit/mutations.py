@@ -7,6 +7,7 @@ from pathlib import Path
 
 from check import CHECKS
 from events import Record
+from evictions import EVICTION_TIMEOUT_US
 from exemptions import DETECTION_US, FAULTS, SHUTDOWN_TIMEOUT_US
 from features import MAX_HANDSHAKE_US, MAX_VOICE_INTERVAL_US
 from guarantees import MAX_DRAIN_US
@@ -169,6 +170,31 @@ def omit_reset(history: History) -> None:
             "end_us": last["last_us"],
         }
     )
+
+
+def add_eviction(history: History, silence_us: int, exit_status: int | None) -> None:
+    """Resets an active connection `silence_us` after its owner has fallen silent."""
+    remove_events(history, "overload")
+    connection = find_connection(history, "interactive")
+    last = history.ranges[connection["id"]][-1]
+    history.connections = [connection]
+    connection["outcome"] = "stateless_reset"
+    connection["ended_us"] = last["last_us"] + silence_us
+    period = {"start_us": last["last_us"], "end_us": connection["ended_us"]}
+    event = {"kind": "eviction", "member": last["member"], "exit_status": exit_status}
+    history.events.append(event | period)
+
+
+def evict_early(history: History) -> None:
+    add_eviction(history, EVICTION_TIMEOUT_US - 600_000, 1)
+
+
+def evict_late(history: History) -> None:
+    add_eviction(history, EVICTION_TIMEOUT_US + 2_100_000, 1)
+
+
+def keep_evicted_process(history: History) -> None:
+    add_eviction(history, EVICTION_TIMEOUT_US, None)
 
 
 def close_beside_idle_peers(history: History) -> None:
@@ -415,6 +441,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "reports": [overstate_confirmed, hide_muted_target],
     "capacity": [refuse_idle_site],
     "resets": [omit_reset],
+    "evictions": [evict_early, evict_late, keep_evicted_process],
     "handshakes": [delay_handshake],
     "rooms": [
         split_room,

@@ -54,6 +54,9 @@ TAKEOVERS = [
 ]
 # From the end of an outage until its member has restarted and every connection is protected again.
 TAKEOVER_RECOVERY_S = 4
+# `site.eviction_timeout` in the plan `evictions`. The other plans keep the default.
+EVICTION_TIMEOUT_S = 3
+EVICTING_OUTAGE_S = 6
 
 
 @dataclass(frozen=True)
@@ -62,7 +65,7 @@ class Step:
     member: str
     action: str
     duration_s: float = 0.0
-    # The other member of a link or a drain, the action after an upgrade, or an element of `KEY_ROTATION`.
+    # The other member of a link or a drain, the action after an upgrade, the cause of an eviction, or an element of `KEY_ROTATION`.
     argument: str = ""
 
 
@@ -265,6 +268,26 @@ def generate_crashes(generator: random.Random, duration_s: float) -> Iterator[St
     yield Step(duration_s - 4, choose_nodes(generator, sources)[0], "drain-kill")
 
 
+def generate_evictions(generator: random.Random, duration_s: float) -> Iterator[Step]:
+    """Outages that must evict their node, and between them a short and a wide one that must not."""
+    sources = generator.sample(NODES, len(NODES))
+    yield Step(FIRST_DRAIN_S, sources[-1], "drain-kill")
+    time_s = FIRST_DRAIN_S + 4
+    for fault in itertools.cycle(["pause", "short", "power-loss", "wide", "isolate"]):
+        if time_s + EVICTING_OUTAGE_S > duration_s - 3:
+            return
+        outage_s: float = EVICTING_OUTAGE_S
+        if fault == "short":
+            outage_s = EVICTION_TIMEOUT_S - 1
+            yield Step(time_s, sources[0], "pause", outage_s)
+        elif fault == "wide":
+            yield from (Step(time_s, node, "pause", outage_s) for node in sources[:2])
+        else:
+            yield Step(time_s, sources[0], "evict", outage_s, fault)
+            sources.append(sources.pop(0))
+        time_s += outage_s + 5
+
+
 def generate_shutdowns(generator: random.Random, duration_s: float) -> Iterator[Step]:
     """SIGTERM to one node, to two and to all four at once, and an upgrade in place of all four."""
     sources = generator.sample(NODES, len(NODES))
@@ -310,6 +333,7 @@ def generate_release_change(
 
 PLANS = {
     "crashes": generate_crashes,
+    "evictions": generate_evictions,
     "release-change": generate_release_change,
     "interrupted-upgrades": generate_interrupted_upgrades,
     "shutdowns": generate_shutdowns,

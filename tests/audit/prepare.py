@@ -7,7 +7,7 @@ import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
-from plan import KEY_ROTATION, NODES, PLANS, ROUTERS
+from plan import EVICTION_TIMEOUT_S, KEY_ROTATION, NODES, PLANS, ROUTERS
 from settings import (
     BACKEND_PORT,
     CONNECTOR_PORT,
@@ -124,6 +124,10 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
         if options.retry_threshold is not None:
             text = text.replace(
                 "[limits]", f"[limits]\nretry_threshold = {options.retry_threshold}"
+            )
+        if settings.plan == "evictions":
+            text = text.replace(
+                "[site]", f'[site]\neviction_timeout = "{EVICTION_TIMEOUT_S}s"'
             )
         probe_settings = ""
         if options.event_cost_us:

@@ -196,7 +196,9 @@ impl Leader {
             let (Some(timeout), lease) = (process.eviction_timeout, get_lease(process)) else {
                 return false;
             };
+            // A drained node withdraws its timeout only with a later heartbeat.
             if process.is_dead
+                || process.is_drained && !process.uses_groups
                 || is_within(lease.request_tick, timeout)
                 || live.contains(&process.endpoint.incarnation)
             {

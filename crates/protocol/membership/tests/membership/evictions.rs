@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_membership::Storage;
+use quic_handoff_membership::{EvictionConfig, RegistryConfig, Storage};
 use quic_handoff_routing::{Incarnation, MemberState};
 use quic_handoff_types::mutation::{Mutation, set_active_mutation};
 use rand::RngExt;
@@ -198,4 +198,23 @@ fn drained_node_is_evicted_only_while_it_may_hold_groups() {
             may_hold_groups
         );
     }
+}
+
+#[test]
+fn node_without_groups_is_not_evicted_if_it_pauses_right_after_its_drain() {
+    let mut site = start_evicting_site(4, 0);
+    restart_node(&mut site, 3);
+    site.members[3].configure_registry(RegistryConfig {
+        eviction: EvictionConfig {
+            timeout: Some(TIMEOUT),
+            ..EvictionConfig::default()
+        },
+        ..RegistryConfig::default()
+    });
+    site.run_until(5 * SECOND, has_converged);
+    site.members[3].set_state(MemberState::Drained);
+    site.run_until(SECOND, |site| site.members[3].is_state_applied_by_nodes());
+    site.stopped.insert(3);
+    let process = get_incarnation(&site, 3);
+    site.run_while_asserting(3 * TIMEOUT, |site| !is_evicted(site, process));
 }
