@@ -84,3 +84,8 @@ Another 94 timed out after the dead machine's clients had, and we do not know wh
 - `load` reported a lag of 6 s in run 2, and voided its count of lost connections. After an outage an ACK sets the probe timer to a past time, which it had counted as its own delay.
 - We thought that `load` does not notice an idle connection's loss at the end of a run, and added a PING. It does: the summary had left out the connections that were still waiting when
   the script stopped the generators. There were 948 of those in run 1, when the nodes held 5,999,995 at the rollout's end, and 242 in run 2.
+
+## The next questions
+
+Do a deeper pipeline of moves and shorter checks bring the rollout to 54 s? Where do the packets of KB660's clients go? What breaks first when the load and the share of draining nodes rise?
+Each needs the full size: the first two did not show on one machine or in the simulator.
