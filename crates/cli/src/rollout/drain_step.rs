@@ -37,7 +37,6 @@ impl NodePatch<'_> {
             self.update_record(|record| record.withdrawal = Some(withdrawal.finish(status)))?;
             return Ok(None);
         }
-        self.wait_for_targets(session)?;
         // The checks have taken time, in which an operator may have acted.
         *status = session.get_status()?;
         if is_held(&self.get_record(), status) {
@@ -89,7 +88,7 @@ impl NodePatch<'_> {
 
     /// Waits until the node hears the preferred target that has just been patched. Fails if that
     /// target, or anything else, has stopped the rollout meanwhile.
-    fn wait_for_targets(&self, session: &mut Session) -> Result<()> {
+    pub fn wait_for_targets(&self, session: &mut Session) -> Result<()> {
         let executor = self.executor;
         if let [target] = self.assignment.preferred_targets[..]
             && let Some(incarnation) = executor.monitor.get_patched_incarnation(target)

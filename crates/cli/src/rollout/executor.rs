@@ -15,7 +15,9 @@ use super::machine_failures::MachineFailures;
 use super::monitor::{MONITOR_INTERVAL, Monitor};
 use super::patch::{NodePatch, Outcome};
 use super::report::Report;
-use super::schedule::{Assignment, Completion, Schedule, Step};
+use super::schedule::{
+    Assignment, Completion, Schedule, Step, TROUBLED_DRAIN_DIVISOR, advance_slow_nodes,
+};
 use super::state::{RolloutState, Stage};
 use crate::output::print_progress;
 use crate::site::Site;
@@ -49,9 +51,16 @@ impl<'a> Executor<'a> {
         members: Vec<MemberStatus>,
         roots: Roots,
     ) -> Self {
+        let mut pending_nodes: Vec<_> = state.list_nodes_at(Stage::Pending).collect();
+        // With fewer at once, one slow node would halve the concurrency.
+        if usize::from(arguments.max_unavailable) > TROUBLED_DRAIN_DIVISOR {
+            let loads = members.iter();
+            let spare_cpu = loads.filter_map(|it| Some((it.server_id?, it.load?.spare.cpu)));
+            advance_slow_nodes(&mut pending_nodes, &spare_cpu.collect());
+        }
         // Nodes that may be down come first, because they count as unavailable.
         let queue: Vec<_> = (state.list_nodes_at(Stage::Started))
-            .chain(state.list_nodes_at(Stage::Pending))
+            .chain(pending_nodes)
             .filter(|server_id| !arguments.skip.contains(server_id))
             .collect();
         let settled = (state.nodes.keys().copied())

@@ -1,5 +1,6 @@
 //! Patches one node: drains it, runs the operator's command, and waits until it serves again.
 
+use std::panic::resume_unwind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -55,6 +56,17 @@ impl<'a> NodePatch<'a> {
     }
 
     pub fn patch_node(&self) -> Result<Outcome> {
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| self.start_target_check());
+            self.run_steps(|| thread.join().unwrap_or_else(|it| resume_unwind(it)))
+        })
+    }
+
+    /// `wait_for_target_check` returns the result of [`Self::start_target_check`].
+    fn run_steps(
+        &self,
+        wait_for_target_check: impl FnOnce() -> Option<TargetCheck<'a>>,
+    ) -> Result<Outcome> {
         let is_resumed = self.get_record().stage == Stage::Started;
         if self.arguments.in_place && is_resumed {
             self.wait_for_earlier_upgrade()?;
@@ -84,8 +96,12 @@ impl<'a> NodePatch<'a> {
         if is_held(&self.get_record(), &status) {
             return Ok(Outcome::Held(status.state));
         }
-        let target_check = self.start_target_check();
-        match self.drain_node(&mut session, &mut status) {
+        let discovery = match status.state {
+            NodeState::Drained => Ok(()),
+            _ => self.wait_for_targets(&mut session),
+        };
+        let target_check = wait_for_target_check();
+        match discovery.and_then(|()| self.drain_node(&mut session, &mut status)) {
             Ok(None) => {}
             Ok(Some(outcome)) => return Ok(outcome),
             Err(_) if self.executor.site.connect(self.node).is_err() && self.has_stopped() => {
@@ -159,7 +175,8 @@ impl<'a> NodePatch<'a> {
     /// patched meanwhile. Simultaneous checks use different ones, because each restarts its source's
     /// path checks. A rollout that may close connections accepts a patch to which they cannot move.
     fn start_target_check(&self) -> Option<TargetCheck<'a>> {
-        if self.arguments.deadline.to_drain_options().on_timeout == TimeoutAction::Close {
+        let on_timeout = self.arguments.deadline.to_drain_options().on_timeout;
+        if self.arguments.in_place || on_timeout == TimeoutAction::Close {
             return None;
         }
         let executor = self.executor;

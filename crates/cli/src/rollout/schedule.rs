@@ -12,7 +12,7 @@ const TARGET_COUNT: usize = 8;
 /// How often one node's drain is started at most.
 const MAX_ATTEMPT_COUNT: u32 = 8;
 /// The site struggles if one in this many drains goes badly. Fewer only show slow machines.
-const TROUBLED_DRAIN_DIVISOR: usize = 4;
+pub const TROUBLED_DRAIN_DIVISOR: usize = 4;
 
 pub struct Schedule {
     queue: VecDeque<ServerId>,
@@ -66,6 +66,21 @@ pub enum Completion {
     Deferred,
     /// It is no target, and needs no further turn.
     Ended,
+}
+
+/// Moves the nodes with under a third of the median `spare_cpu` forward, because their drains take
+/// longest. They are spaced out, so that they do not reduce the concurrency.
+pub fn advance_slow_nodes(queue: &mut Vec<ServerId>, spare_cpu: &BTreeMap<ServerId, u64>) {
+    let mut values: Vec<_> = spare_cpu.values().copied().collect();
+    values.sort_unstable();
+    let threshold = values.get(values.len() / 2).map_or(0, |median| median / 3);
+    let is_slow = |id: &mut ServerId| spare_cpu.get(id).is_some_and(|&it| it < threshold);
+    let mut slow_nodes: Vec<_> = queue.extract_if(.., is_slow).collect();
+    slow_nodes.sort_by_key(|id| spare_cpu[id]);
+    for (rank, server_id) in slow_nodes.into_iter().enumerate() {
+        let index = rank * (TROUBLED_DRAIN_DIVISOR + 1);
+        queue.insert(index.min(queue.len()), server_id);
+    }
 }
 
 impl Schedule {
@@ -270,6 +285,19 @@ mod tests {
             finish_wave(&mut schedule, &wave[..37], true);
             finish_wave(&mut schedule, &wave[37..], false);
         }
+    }
+
+    #[test]
+    fn slow_nodes_come_early_and_apart() {
+        let mut queue: Vec<_> = (1..=12).map(ServerId).collect();
+        let get_spare_cpu = |id: ServerId| match id.0 {
+            11 => 20,
+            12 => 0,
+            _ => 100 + u64::from(id.0),
+        };
+        let spare_cpu = queue.iter().map(|&id| (id, get_spare_cpu(id))).collect();
+        advance_slow_nodes(&mut queue, &spare_cpu);
+        assert_eq!(queue, [12, 1, 2, 3, 4, 11, 5, 6, 7, 8, 9, 10].map(ServerId));
     }
 
     #[test]

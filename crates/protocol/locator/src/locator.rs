@@ -146,6 +146,11 @@ impl<P> OwnerLocator<P> {
         self.lookups.list_overdue_ids()
     }
 
+    /// Whether no packet waits for an answer that is still likely to come.
+    pub fn are_all_lookups_late(&self) -> bool {
+        self.lookups.are_all_late()
+    }
+
     /// Whether no packet waits for an answer.
     pub fn is_idle(&self) -> bool {
         self.lookups.is_empty()

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quic_handoff_peer::{Priority, Route};
-use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, Random, ServerId, WorkerId, timing};
 use rand::RngExt;
 
 use crate::context::{Context, Shared};
@@ -89,6 +89,8 @@ pub struct Member {
 struct Lookup {
     /// Whether a packet has arrived since the previous lookup of the key failed.
     has_new_packet: bool,
+    /// Whether the key's previous lookup has failed, or this one has had no answer for [`timing::MAX_STALL`].
+    is_late: bool,
     search: Search,
     query_count: u8,
     expires_at: Instant,
@@ -188,11 +190,16 @@ impl<P> Lookups<P> {
         (self.pending.values()).all(|it| !it.has_new_packet || is_backed_off(it))
     }
 
+    pub fn are_all_late(&self) -> bool {
+        (self.pending.values()).all(|it| !it.has_new_packet || it.is_late)
+    }
+
     pub fn has_packets(&self) -> bool {
         !self.backlog.is_empty()
     }
 
     pub fn take_packets(&mut self) -> Vec<P> {
+        (self.pending.values_mut()).for_each(|it| it.has_new_packet = false);
         std::mem::replace(&mut self.backlog, Backlog::new()).into_packets()
     }
 
@@ -255,6 +262,7 @@ impl<P> Lookups<P> {
         self.schedule.insert((due_at, key));
         let lookup = Lookup {
             has_new_packet: false,
+            is_late: self.failures.contains(key),
             search,
             query_count: 0,
             expires_at: now.max(due_at) + LOOKUP_TIMEOUT,
@@ -422,6 +430,7 @@ impl<P> Lookups<P> {
             now + (FIRST_QUERY_TIMEOUT * (1 << lookup.query_count)).max(retry_timeout)
         };
         lookup.query_count += 1;
+        lookup.is_late |= now + LOOKUP_TIMEOUT >= lookup.expires_at + timing::MAX_STALL;
         self.schedule.insert((lookup.due_at, key));
         Some((lookup.query_count, lookup.search))
     }

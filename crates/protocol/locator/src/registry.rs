@@ -171,7 +171,7 @@ mod tests {
     use super::*;
     use crate::{LocatorConfig, OwnerLocator};
 
-    const NODE_COUNT: u16 = 400;
+    const SITE_SIZE: u16 = 400;
 
     /// Records the destination of each message.
     struct Host(Vec<ServerId>);
@@ -198,7 +198,7 @@ mod tests {
 
     /// Node 1 has `incarnation`.
     fn create_table(incarnation: u64) -> Arc<MemberTable> {
-        let nodes = (1..=NODE_COUNT).map(|id| NodeEntry {
+        let nodes = (1..=SITE_SIZE).map(|id| NodeEntry {
             server_id: ServerId(id),
             endpoint: Endpoint {
                 site_address: ([192, 0, 2, 1], 7000 + id).into(),
@@ -215,7 +215,7 @@ mod tests {
     #[test]
     fn only_the_keys_of_a_restarted_registry_node_are_registered_early() {
         let local = WorkerId {
-            server_id: ServerId(NODE_COUNT),
+            server_id: ServerId(SITE_SIZE),
             index: 0,
         };
         let mut locator = OwnerLocator::new(local, 1, 1400, LocatorConfig::default());
@@ -241,6 +241,6 @@ mod tests {
         let mut renewed = list_destinations(&mut locator, now + timing::DIRECTORY_RENEWAL_INTERVAL);
         renewed.sort();
         renewed.dedup();
-        assert_eq!(renewed.len(), usize::from(NODE_COUNT) - 1);
+        assert_eq!(renewed.len(), usize::from(SITE_SIZE) - 1);
     }
 }

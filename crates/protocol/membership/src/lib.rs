@@ -380,7 +380,12 @@ impl Membership {
     /// their socket buffer, or learn it from a member that reaches both.
     pub fn is_state_delivered_to_nodes(&self) -> bool {
         let start_tick = self.announcement_tick.max(self.unapplied_tick);
-        let is_repeated = self.tick_count > start_tick + ANNOUNCEMENT_REPEAT_TICKS;
+        // Each publisher sends its feed once in a tick, and repeats it without the local node.
+        let tick_count = match self.local.is_follower() && !self.notifies_followers {
+            true => 1,
+            false => ANNOUNCEMENT_REPEAT_TICKS,
+        };
+        let is_repeated = self.tick_count > start_tick + tick_count;
         self.is_state_acknowledged(|peer| {
             peer.info.role != Role::Router && (peer.is_monitored || !is_repeated)
         })

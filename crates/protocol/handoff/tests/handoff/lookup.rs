@@ -307,6 +307,20 @@ fn key_that_fails_twice_is_not_looked_up_until_its_backoff_ends_or_a_node_return
 }
 
 #[test]
+fn packets_of_a_late_lookup_can_be_taken_before_it_fails() {
+    let mut network = Network::new(2, 1, 1);
+    let (now, key) = (network.now, ConnectionKey::from_bits(7));
+    let locator = &mut network.get_process(0, 0).stack.locator;
+    locator.hold_packet(now, key, Search::default(), 1, 100);
+    assert!(!locator.are_all_lookups_late());
+    network.run_for(milliseconds(400));
+    let locator = &mut network.get_process(0, 0).stack.locator;
+    assert!(locator.are_all_lookups_late() && !locator.is_idle());
+    assert_eq!(locator.take_lookup_packets(), [1]);
+    assert!(locator.is_idle());
+}
+
+#[test]
 fn lookup_without_a_packet_keeps_no_node_from_stopping() {
     let mut network = Network::new(2, 1, 1);
     let (now, key) = (network.now, quic_handoff_types::ConnectionKey::from_bits(7));

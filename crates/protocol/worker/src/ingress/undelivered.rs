@@ -73,7 +73,9 @@ impl UndeliveredPackets {
         }
         let has_other_node = |id| members.route_past_node(&[], id, now).is_some();
         let may_take = is_drained && has_other_node(local_id);
-        if !core.forwarder.are_all_stalled(now) || !protocols.is_idle() {
+        let is_waiting_for_owner =
+            !protocols.handoff.is_idle() || !protocols.locator.are_all_lookups_late();
+        if !core.forwarder.are_all_stalled(now) || is_waiting_for_owner {
             return !self.queue.is_empty() || may_take && protocols.locator.has_lookup_packets();
         }
         if may_take {
