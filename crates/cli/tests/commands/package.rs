@@ -17,14 +17,17 @@ fn trace_postinst(previous_version: &str, rmem_max: u32, wmem_max: u32) -> Vec<S
     for (name, value) in [("rmem_max", rmem_max), ("wmem_max", wmem_max)] {
         fs::write(root.join("proc/sys/net/core").join(name), value.to_string()).unwrap();
     }
+    if !previous_version.is_empty() {
+        fs::create_dir_all(root.join("etc/quic-handoff")).unwrap();
+    }
     symlink("/bin/echo", root.join("lib/systemd/systemd-sysctl")).unwrap();
 
     let (_, rest) = PACKAGE_SCRIPT.split_once("<<'SCRIPT'\n").unwrap();
     let mut script = rest.split_once("\nSCRIPT\n").unwrap().0.to_owned();
-    for path in ["/run/", "/proc/", "/lib/"] {
+    for path in ["/run/", "/proc/", "/lib/", "/etc/"] {
         script = script.replace(path, &format!(".{path}"));
     }
-    for program in ["systemctl", "systemd-sysusers"] {
+    for program in ["systemctl", "systemd-sysusers", "install -d"] {
         script = script.replace(program, "echo");
     }
     let output = Command::new("sh")
@@ -43,6 +46,7 @@ fn first_installation_applies_only_the_buffer_limit_that_is_too_low() {
         trace_postinst("", 212_992, 64 << 20),
         [
             "quic-handoff.conf",
+            "-m 750 -o quic-handoff -g quic-handoff ./etc/quic-handoff",
             "daemon-reload",
             "--prefix=/net/core/rmem_max"
         ]
