@@ -464,3 +464,11 @@ P4 allows 1,024 connections in doubt, which needs a round trip of over 24 ms. Bo
 | 8 rollouts, 2 with replication | A power loss, pause or partition of a random node | Only a dead machine's clients were lost, and none with replication. Each rollout ended or resumed |
 | 3 with echoes, 8 faults each | Pauses and partitions of one node or of over a third, erased files of drained nodes and of both routers | Exactly the evicted nodes' clients were reset. [KB773](bugs/kb773-drained-node-is-evicted.md) |
 | 5 with rooms and replication, after the fix of KB772 | Two nodes and a router are cut off for 5 s | 2 failed: [KB774](bugs/kb774-replicated-rooms-split-in-a-partition.md), open |
+
+The audit's plan `evictions` then ran for 62 s in `relay` mode with a timeout of 3 s. Each run had three evictions, and none in a pause of 2 s or of two nodes at once.
+
+| Load | Cores | Active clients reset | Latest reset after the fault | Violations |
+|---|---:|---:|---:|---|
+| `small-rooms` | 2, shared | 194 | 3.3 s | 0 |
+| `small` | 2, shared | 217 | 3.7 s | 1: no drain succeeded. The only one was still waiting when the first pause hit its target, and reported that |
+| `small` | 16 | 243 | 3.1 s | 0 |
