@@ -189,3 +189,27 @@ pub(crate) const ROOM_JOIN_STORM: HardCase = HardCase {
     ],
     ..DEFAULTS
 };
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_load::Workload;
+
+    use super::*;
+
+    #[test]
+    fn workloads_are_valid() {
+        for case in [
+            SATURATED_SOURCE,
+            BULK_DOWNLOADS,
+            HOT_CONNECTIONS,
+            OVERLOAD,
+            HANDSHAKE_STORM,
+            MILLION_IDLE,
+            ROOM_JOIN_STORM,
+        ] {
+            for clients in case.clients.iter().chain(case.event.get_clients()) {
+                Workload::parse(clients.workload).expect(case.title);
+            }
+        }
+    }
+}

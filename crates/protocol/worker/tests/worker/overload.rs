@@ -2,42 +2,49 @@
 
 use std::time::Duration;
 
-use quic_handoff_types::{Instant, timing};
+use quic_handoff_types::Instant;
 use quic_handoff_worker::Output;
 
 use crate::support::{Fixture, STEP};
 
-/// Each sends 100 datagrams a second, so that they need 70% of the core.
-const PLAYER_COUNT: usize = 70;
-const PLAYER_PERIOD: Duration = Duration::from_millis(10);
-/// Each sends 500 during the surge, so that they need 300%.
-const HEAVY_COUNT: usize = 60;
-const HEAVY_PERIOD: Duration = Duration::from_millis(2);
+const SURGE_START: Instant = Instant::from_micros(1_000_000);
 const SURGE_END: Instant = Instant::from_micros(4_000_000);
+const END: Instant = Instant::from_micros(6_000_000);
 
-/// Returns the client's index, the send time and the delay of each datagram that was echoed.
-fn run_surge(fixture: &mut Fixture) -> Vec<(usize, Instant, Duration)> {
-    let mut next_send_times = vec![fixture.network.now; fixture.clients.len()];
-    let (mut replies, mut work_time) = (Vec::new(), STEP);
-    while fixture.network.now < SURGE_END + Duration::from_secs(2) {
+/// A number of clients, and the milliseconds between the datagrams of each.
+type Clients = (usize, u64);
+
+/// The send time and the delay of each datagram that was echoed.
+type Replies = Vec<(Instant, Duration)>;
+
+/// The players send throughout, and the heavy clients during the surge. Returns the replies of each kind.
+fn run_surge(players: Clients, heavy: Clients) -> [Replies; 2] {
+    let mut fixture = Fixture::new(|_| {});
+    let client_count = players.0 + heavy.0;
+    assert_eq!(fixture.connect("192.0.2.1", client_count), client_count);
+    let mut schedules = Vec::new();
+    for (kind, (count, period_ms), times) in [
+        (0, players, fixture.network.now..END),
+        (1, heavy, SURGE_START..SURGE_END),
+    ] {
+        let period = Duration::from_millis(period_ms);
+        let phases = (0..count).map(|index| period * index as u32 / count as u32);
+        schedules.extend(phases.map(|phase| (kind, period, times.start + phase..times.end)));
+    }
+    let (mut replies, mut work_time) = ([Vec::new(), Vec::new()], STEP);
+    while fixture.network.now < END {
         let now = fixture.network.now;
-        for (index, (client, time)) in
-            (fixture.clients.iter_mut().zip(&mut next_send_times)).enumerate()
-        {
+        for (client, (kind, period, times)) in fixture.clients.iter_mut().zip(&mut schedules) {
             let mut datagrams = client.connection.datagrams();
-            while *time <= now && (index < PLAYER_COUNT || *time < SURGE_END) {
-                let payload = time.as_micros().to_be_bytes().repeat(5);
+            while times.start <= now && !times.is_empty() {
+                let payload = times.start.as_micros().to_be_bytes().repeat(5);
                 datagrams.send(payload.into(), true).unwrap();
-                *time += if index < PLAYER_COUNT {
-                    PLAYER_PERIOD
-                } else {
-                    HEAVY_PERIOD
-                };
+                times.start += *period;
             }
             while let Some(reply) = datagrams.recv() {
                 let sent_at =
                     Instant::from_micros(u64::from_be_bytes(*reply.first_chunk().unwrap()));
-                replies.push((index, sent_at, now - sent_at));
+                replies[*kind].push((sent_at, now - sent_at));
             }
         }
         let work_start = fixture.network.read_meter_clock();
@@ -49,20 +56,25 @@ fn run_surge(fixture: &mut Fixture) -> Vec<(usize, Instant, Duration)> {
     replies
 }
 
+fn find_max_delay(replies: &Replies, start: Instant) -> Duration {
+    let delays = replies.iter().filter(|it| it.0 >= start).map(|it| it.1);
+    delays.max().unwrap()
+}
+
+/// The players need 70% of the core, and the heavy clients 300%.
 #[test]
 fn players_keep_their_share_during_a_surge_and_its_backlog_ends_with_it() {
-    let mut fixture = Fixture::new(|_| {});
-    let client_count = PLAYER_COUNT + HEAVY_COUNT;
-    assert_eq!(fixture.connect("192.0.2.1", client_count), client_count);
-    let replies = run_surge(&mut fixture);
-    let player_delays = (replies.iter())
-        .filter(|&&(index, sent_at, _)| {
-            index < PLAYER_COUNT && sent_at + Duration::from_secs(1) > SURGE_END
-        })
-        .map(|reply| reply.2);
-    let max_delay = player_delays.max().unwrap();
-    let heavy_replies = replies.iter().filter(|reply| reply.0 >= PLAYER_COUNT);
-    let backlog_time = heavy_replies.map(|it| it.1 + it.2).max().unwrap() - SURGE_END;
-    assert!(max_delay < timing::MAX_STALL / 6, "{max_delay:?}");
+    let [player_replies, heavy_replies] = run_surge((70, 10), (60, 2));
+    let max_delay = find_max_delay(&player_replies, SURGE_START + Duration::from_secs(1));
+    assert!(max_delay < Duration::from_millis(50), "{max_delay:?}");
+    let backlog_time = heavy_replies.iter().map(|it| it.0 + it.1).max().unwrap() - SURGE_END;
     assert!(backlog_time < Duration::from_secs(1), "{backlog_time:?}");
+}
+
+/// The players need 67% of the core, and the heavy clients 150%, at only three times a player's rate.
+#[test]
+fn players_are_told_from_heavy_clients_in_the_first_round() {
+    let [player_replies, _] = run_surge((220, 33), (150, 10));
+    let max_delay = find_max_delay(&player_replies, Instant::default());
+    assert!(max_delay < Duration::from_millis(100), "{max_delay:?}");
 }

@@ -32,25 +32,17 @@ pub(super) fn write_frame(
             ethernet[12..].copy_from_slice(&0x0800u16.to_be_bytes());
             let header = packet.first_chunk_mut::<20>()?;
             let [high, low] = udp_length.checked_add(20)?.to_be_bytes();
-            header[..12].copy_from_slice(&[
-                0x45,
-                ecn as u8,
-                high,
-                low,
-                0,
-                0,
-                0x40,
-                0,
-                HOP_LIMIT,
-                UDP_PROTOCOL,
-                0,
-                0,
-            ]);
-            header[12..16].copy_from_slice(&source.octets());
-            header[16..].copy_from_slice(&destination.octets());
-            let checksum = finish_checksum(sum_words(header));
-            header[10..12].copy_from_slice(&checksum);
-            (header.len(), sum_words(&header[12..]))
+            let mut words = [
+                [0x45, ecn as u8, high, low],
+                [0, 0, 0x40, 0],
+                [HOP_LIMIT, UDP_PROTOCOL, 0, 0],
+                source.octets(),
+                destination.octets(),
+            ];
+            // Reading the sums back from `buffer` would wait until it is in the cache.
+            [words[2][2], words[2][3]] = finish_checksum(sum_words(words.as_flattened()));
+            header.copy_from_slice(words.as_flattened());
+            (header.len(), sum_words(words[3..].as_flattened()))
         }
         // https://www.rfc-editor.org/rfc/rfc8200#section-3
         (IpAddr::V6(source), IpAddr::V6(destination)) => {
@@ -69,7 +61,10 @@ pub(super) fn write_frame(
             ]);
             header[8..24].copy_from_slice(&source.octets());
             header[24..].copy_from_slice(&destination.octets());
-            (header.len(), sum_words(&header[8..]))
+            (
+                header.len(),
+                sum_words(&source.octets()) + sum_words(&destination.octets()),
+            )
         }
         _ => return None,
     };
@@ -95,8 +90,7 @@ pub(super) fn write_frame(
 #[inline]
 fn sum_words(bytes: &[u8]) -> u64 {
     let (words, remainder) = bytes.as_chunks();
-    let mut last_word = [0; 4];
-    last_word[..remainder.len()].copy_from_slice(remainder);
+    let last_word = std::array::from_fn(|index| remainder.get(index).copied().unwrap_or(0));
     let sum: u64 = words
         .iter()
         .map(|&word| u64::from(u32::from_ne_bytes(word)))
@@ -106,7 +100,8 @@ fn sum_words(bytes: &[u8]) -> u64 {
 
 #[inline]
 fn finish_checksum(mut sum: u64) -> [u8; 2] {
-    while sum > 0xffff {
+    // Four folds suffice for a sum under 2^63, and a branch on it would be mispredicted.
+    for _ in 0..4 {
         sum = (sum & 0xffff) + (sum >> 16);
     }
     (!(sum as u16)).to_ne_bytes()

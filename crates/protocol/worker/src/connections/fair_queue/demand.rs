@@ -74,11 +74,25 @@ impl Demand {
     pub(super) fn compute_micros(&mut self, now: Instant) -> Option<f32> {
         self.decay_sums(now);
         let age = Some(now - self.start_time?).filter(|&age| age >= MIN_AGE)?;
-        let measured_part = 1.0 - (-age.div_duration_f32(HALF_LIFE)).exp2();
         let packet_count = (self.arrived_count - self.arrived_count.sqrt()).max(0.0);
-        let micros = packet_count * self.compute_packet_micros() + self.other_micros;
-        self.peak_micros = self.peak_micros.max(micros / measured_part);
+        self.peak_micros = self.peak_micros.max(self.scale_micros(packet_count, age));
         Some(self.peak_micros.max(MIN_DEMAND_MICROS))
+    }
+
+    /// The same as a sample of the usual demand, which has no deduction while it is new. The deduction is
+    /// then most of an estimate, so an ordinary connection with one more packet would look heavy.
+    pub(super) fn compute_usual_micros(&mut self, now: Instant) -> Option<f32> {
+        let (micros, age) = (self.compute_micros(now)?, now - self.start_time?);
+        Some(match age < HALF_LIFE {
+            true => micros.max(self.scale_micros(self.arrived_count, age)),
+            false => micros,
+        })
+    }
+
+    /// The time for `packet_count` packets and the other work, as if `age` covered the sums' whole memory.
+    fn scale_micros(&self, packet_count: f32, age: Duration) -> f32 {
+        let measured_part = 1.0 - (-age.div_duration_f32(HALF_LIFE)).exp2();
+        (packet_count * self.compute_packet_micros() + self.other_micros) / measured_part
     }
 
     pub(super) fn estimate_input_time(&self, packet_count: usize) -> Duration {

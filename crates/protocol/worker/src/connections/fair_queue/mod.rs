@@ -59,6 +59,8 @@ pub(crate) struct Flow {
     demand: Demand,
     /// The turn that it waits for.
     turn_id: Option<u64>,
+    /// Whether its demand has decided that turn's position.
+    is_turn_weighted: bool,
 }
 
 /// How long the parts of a turn are expected to take, and the limit for its input.
@@ -255,6 +257,7 @@ impl FairQueue {
         if flow.turn_id.is_none() {
             let is_weighted = class == Class::Bulk || self.priority_detector.has_grown();
             let demand = flow.demand.compute_micros(now).filter(|_| is_weighted);
+            flow.is_turn_weighted = demand.is_some();
             self.turn_count += 1;
             let id = *flow.turn_id.insert(self.turn_count);
             self.turns[class as usize].push(now, Turn { id, slot }, demand);
@@ -269,17 +272,27 @@ impl FairQueue {
         class: Class,
         table: &mut ConnectionTable<State>,
     ) -> Option<(Slot, TurnTimes)> {
-        let queue = &mut self.turns[class as usize];
-        let is_late = queue.measure_wait(now) > MAX_ROUND_TIME;
-        let estimate_time = |turn: Turn| {
-            let flow = find_flow(table, turn.slot).filter(|it| it.turn_id == Some(turn.id))?;
-            let times = flow.plan_turn(is_late);
-            Some(times.input + times.output)
-        };
-        let slot = queue.pop(now, estimate_time)?.slot;
-        let flow = find_flow_mut(table, slot)?;
-        flow.turn_id = None;
-        Some((slot, flow.plan_turn(is_late)))
+        let is_late = self.turns[class as usize].measure_wait(now) > MAX_ROUND_TIME;
+        loop {
+            let estimate_time = |turn: Turn| {
+                let flow = find_flow(table, turn.slot).filter(|it| it.turn_id == Some(turn.id))?;
+                let times = flow.plan_turn(is_late);
+                Some(times.input + times.output)
+            };
+            let slot = self.turns[class as usize].pop(now, estimate_time)?.slot;
+            let metadata = &mut table.get_mut(slot)?.metadata;
+            let flow = metadata.flow.as_deref_mut()?;
+            flow.turn_id = None;
+            // At the start of an overload, a whole round was queued before its demands were known.
+            let is_misplaced = !flow.is_turn_weighted
+                && self.priority_detector.has_grown()
+                && (flow.demand.compute_micros(now))
+                    .is_some_and(|it| self.turns[class as usize].is_heavy(it));
+            match is_misplaced {
+                true => self.request_turn(now, slot, metadata),
+                false => return Some((slot, flow.plan_turn(is_late))),
+            }
+        }
     }
 }
 

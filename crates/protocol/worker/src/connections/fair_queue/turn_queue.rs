@@ -80,6 +80,8 @@ pub(super) struct TurnQueue {
     fifo_debt: f32,
     /// The turns that were taken as the oldest since the heap was last cleaned.
     fifo_count: usize,
+    /// The latest of those: its slot, its expected duration, and the part of its time that is debt.
+    latest_fifo_turn: Option<(Slot, Duration, f32)>,
 }
 
 impl TurnQueue {
@@ -118,7 +120,9 @@ impl TurnQueue {
         let share = share.clamp(MIN_FIFO_SHARE, 1.0);
         let is_oldest_next = self.by_virtual_time.peek()?.1 == oldest;
         if self.fifo_debt <= 0.0 && !is_oldest_next {
-            self.fifo_debt = (1.0 - share) * estimate_time(oldest)?.as_secs_f32();
+            let duration = estimate_time(oldest)?;
+            self.fifo_debt = (1.0 - share) * duration.as_secs_f32();
+            self.latest_fifo_turn = Some((oldest.slot, duration, 1.0 - share));
             // Its other entry may never reach the top of the heap.
             self.fifo_count += 1;
             if 2 * self.fifo_count > self.by_virtual_time.len() {
@@ -140,6 +144,14 @@ impl TurnQueue {
     /// The slots of the turns that are next if no connection has an unusual demand.
     pub(super) fn list_likely_slots(&self) -> impl Iterator<Item = Slot> {
         self.by_virtual_time.ascending.iter().map(|it| it.1.slot)
+    }
+
+    /// Charges the oldest turns with any part of `duration` that was not expected of the turn in `slot`.
+    /// A client that has waited fills its packets, which then cost many times as much.
+    pub(super) fn charge_overrun(&mut self, slot: Slot, duration: Duration) {
+        if let Some((_, expected, weight)) = self.latest_fifo_turn.take_if(|it| it.0 == slot) {
+            self.fifo_debt += weight * duration.saturating_sub(expected).as_secs_f32();
+        }
     }
 
     /// Moves the usual demand towards the `demand` of a connection whose turn took `duration`.

@@ -238,7 +238,8 @@ impl<A: Application> Core<A> {
             }
             (flow.demand).record_input(now, duration.saturating_sub(late_time), packet_count);
             let turn_time = duration + flow.demand.estimate_output_time();
-            if let Some(demand) = flow.demand.compute_micros(now) {
+            self.fair_queue.turns[class as usize].charge_overrun(slot, turn_time);
+            if let Some(demand) = flow.demand.compute_usual_micros(now) {
                 self.fair_queue.turns[class as usize].record_turn(demand, turn_time);
             }
         }
