@@ -26,8 +26,8 @@ impl Simulation<'_> {
             let scenario = simulation.scenario;
             let is_healthy = |router: &RouterProcess| {
                 check_time < router.disconnection_time.min(router.withdrawal_time)
-                    // An anycast route is announced only by a router that has joined.
-                    && (scenario.second_zone.is_empty() || router.count_nodes() > 0)
+                    // An anycast route is announced only by a router that is ready.
+                    && (scenario.second_zone.is_empty() || router.has_started())
             };
             let is_remote = |index| scenario.is_in_second_zone(Member::Router(index));
             let healthy_indices = (0..)

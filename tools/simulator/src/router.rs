@@ -94,6 +94,10 @@ impl RouterProcess {
         (self.drain).apply_action(RouterAction::Drain, &mut self.membership);
     }
 
+    pub(crate) fn has_started(&self) -> bool {
+        self.drain.has_started()
+    }
+
     pub(crate) fn is_drained(&self) -> bool {
         self.membership.local().state == MemberState::Drained
     }

@@ -1,4 +1,4 @@
-//! Decides a router's state while an operator drains it, and answers that operator.
+//! Decides whether balancers and nodes should use a router, and answers an operator who drains it.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -10,6 +10,9 @@ use quic_handoff_admin_messages::{
 use quic_handoff_membership::Membership;
 use quic_handoff_routing::{MemberState, Role};
 use quic_handoff_types::Instant;
+
+/// A router that starts waits this long at most for registered nodes, which may be dead, and for the registry.
+const MAX_START_DURATION: Duration = Duration::from_secs(2);
 
 /// What a router's sockets show about the network in front of it.
 #[derive(Clone, Copy, Default)]
@@ -24,6 +27,8 @@ pub struct BalancerView {
 pub struct RouterDrain {
     labels: BTreeMap<String, String>,
     quiet_period: Duration,
+    start_deadline: Option<Instant>,
+    has_started: bool,
     command_count: u64,
     /// Whether this process has been told to drain. A hold in the registry has the same effect.
     is_requested: bool,
@@ -41,6 +46,8 @@ impl RouterDrain {
         Self {
             labels,
             quiet_period,
+            start_deadline: None,
+            has_started: false,
             command_count: 0,
             is_requested: false,
             ready_time: Instant::default(),
@@ -53,6 +60,12 @@ impl RouterDrain {
     /// Whether `/ready` must fail. It passes again while the router is the last one of a service address.
     pub fn is_withdrawn(&self) -> bool {
         self.is_withdrawn
+    }
+
+    /// Whether the router has heard the whole site, and its hold. Before that it would hash the connection IDs of
+    /// distant nodes, and their packets would wait for lookups.
+    pub fn has_started(&self) -> bool {
+        self.has_started
     }
 
     /// Applies `action`.
@@ -79,6 +92,9 @@ impl RouterDrain {
         balancer: BalancerView,
         is_stopping: bool,
     ) {
+        self.has_started = self.has_started
+            || now >= *self.start_deadline.get_or_insert(now + MAX_START_DURATION)
+            || has_heard_site(membership);
         let mut requesters = Vec::new();
         for (sender, bytes) in membership.take_admin_messages() {
             if let Some(RouterMessage::Request(number, command)) = RouterMessage::decode(&bytes) {
@@ -118,6 +134,7 @@ impl RouterDrain {
             unmet_condition: self.unmet_condition.map(|it| it.describe(balancer)),
             awaits_balancer: self.unmet_condition == Some(UnmetCondition::Balancer),
             is_ready: state == NodeState::Serving
+                && self.has_started
                 && has_node(membership)
                 && membership.is_state_applied_by_nodes(),
             is_health_checked: balancer.is_health_checked,
@@ -204,6 +221,13 @@ impl UnmetCondition {
             }
         })
     }
+}
+
+fn has_heard_site(membership: &Membership) -> bool {
+    let table = membership.table();
+    membership.is_state_applied_by_nodes()
+        && membership.registry().has_synchronized()
+        && (membership.iter_registered_peers()).all(|it| table.get_node(it.server_id).is_some())
 }
 
 /// Whether the router has a node to send packets to.

@@ -113,6 +113,14 @@ fn evacuated_zone_is_powered_off_and_returns_without_a_loss_or_a_stall() {
     }
 }
 
+/// Its seeds are in its own zone, and answer a round trip before the nodes that have the connections.
+#[test]
+fn returning_router_is_not_ready_until_it_has_heard_the_distant_nodes() {
+    let mut scenario = create_site(0, quic_handoff_simulator::create_mixed_workload());
+    add_evacuation(&mut scenario);
+    assert!(compute_max_stall(&run_lossless(&scenario)) < millis(100));
+}
+
 #[test]
 fn rooms_are_joined_throughout_an_evacuation() {
     for seed in 0..2 {

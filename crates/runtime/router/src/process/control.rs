@@ -114,6 +114,8 @@ impl<'a> ControlThread<'a> {
         has_worker_exited: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
         let (mut has_joined, mut is_receiving) = (false, self.shared.is_receiving());
+        // A router that takes over has its predecessor's clients already.
+        let is_successor = !is_receiving;
         loop {
             let timeout = self.membership.next_timeout() - read_clock();
             drop(self.poller.wait([&self.socket], timeout)?);
@@ -166,6 +168,7 @@ impl<'a> ControlThread<'a> {
             }
             // The machine stays ready while another process takes this one's place.
             let is_ready = has_node(&self.membership)
+                && (is_successor || self.drain.has_started())
                 && !self.drain.is_withdrawn()
                 && !self.membership.is_isolated()
                 && (!self.stop_timer.is_stopping() || self.shared.is_replaced());
