@@ -42,6 +42,21 @@ Afterwards 600 seeds passed. Reading found a fourth: one of two voters took itse
 Two errors only cost time. A new voter ignores a transfer of leadership until it has applied its own promotion, and knew no addresses before its next tick.
 Together they made a handover take 0.5 to 0.9 s.
 
+## What else could go
+
+Each mechanism that tells members of processes was switched off in turn, under 80 tests with the registry and 56 without it, which stands for a lost quorum or release 0.1.1.
+Two of the 56 need the registry, and are not counted.
+
+| Mechanism | Tests that fail without it | Decision |
+|---|---:|---|
+| A leaving node lists the silent processes | 0 | Deleted |
+| A node asks routers for the silent processes | 0 | Deleted. 0.1.1 still gets an answer |
+| Members tell a node of its silent interim node | 0 | Deleted |
+| Neighbours repeat the silent processes | 0 | Kept: it covers those three without a quorum and in a rollback, and repairs a lost answer to a join |
+| A listed node that never answers counts as silent | 0 | Kept for the same cases |
+| Neighbours repeat the dead processes | 1, without the registry | Kept |
+| A leaving node passes on the drained processes | 1 | Kept: the registry lacks their ranges of IDs |
+
 ## Traffic
 
 Messages a second among 400 nodes and 80 routers, in virtual time (`registry_of_400_nodes_sends_little_during_their_start_a_rollout_and_an_outage`):

@@ -24,8 +24,6 @@ const NEIGHBOR_COUNT: usize = 16;
 const SECOND_DIAL_DELAY: Duration = Duration::from_millis(300);
 /// The time between checks for missing links, while membership does not change.
 const CHECK_INTERVAL: Duration = timing::HEARTBEAT_INTERVAL;
-/// The time between requests for the silent nodes that only a router remembers.
-const REGISTRY_CHECK_INTERVAL: Duration = CHECK_INTERVAL.saturating_mul(3);
 
 /// Two nodes that dial each other at once can each end up with the key that the other replaces. After
 /// two keys within this time, one node dials again when twice as much has passed, well before the
@@ -67,7 +65,6 @@ pub(crate) struct GroupSite {
     /// Since when each live node has had no link.
     unlinked_times: BTreeMap<ServerId, Instant>,
     check_at: Instant,
-    registry_check_at: Instant,
     published: Option<Site>,
     published_lease: Option<Lease>,
     /// Whether the node stays in the directory's registry although it is drained.
@@ -85,7 +82,6 @@ impl GroupSite {
             requested_dials: BTreeMap::new(),
             unlinked_times: BTreeMap::new(),
             check_at: Instant::default(),
-            registry_check_at: Instant::default(),
             published: None,
             published_lease: None,
             keeps_registration: false,
@@ -195,10 +191,6 @@ impl GroupSite {
         let needs_all_links = !is_registered
             && (self.published.as_ref()).is_some_and(|it| !it.absent_seeds.is_empty());
         self.dial_peers(now, view, needs_all_links);
-        if now >= self.registry_check_at {
-            self.registry_check_at = now + REGISTRY_CHECK_INTERVAL;
-            view.membership.request_silent_nodes();
-        }
         let mut commands = Vec::new();
         view.membership.set_may_hold_groups(is_registered);
         let mut site = self.describe_site(now, view);

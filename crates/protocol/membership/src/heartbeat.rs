@@ -38,7 +38,6 @@ pub(super) struct Request {
     /// The suspects to name. A reply names none, or two members that each have a suspect which the
     /// other hears would confirm them to each other at the speed of the network.
     pub suspects: SuspectSelection,
-    pub requests_silent_nodes: bool,
     requests_members: bool,
     includes_members: bool,
     confirmed: Vec<Announcement>,
@@ -414,7 +413,6 @@ impl Membership {
             heartbeat.applied_version = peer.applied_version;
             heartbeat.requests_reply = request.requests_reply;
             heartbeat.requests_members = request.requests_members;
-            heartbeat.requests_silent_nodes = request.requests_silent_nodes;
             heartbeat.confirmed = request.confirmed;
             heartbeat.acknowledged_mtu = request.acknowledged_mtu;
             let subscription = (self.subscription).filter(|it| it.publisher == peer.info.endpoint);

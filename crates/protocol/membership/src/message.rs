@@ -54,7 +54,7 @@ pub(super) struct Heartbeat {
     /// A digest of the nodes in the sender's process table that are neither drained nor dead.
     #[prost(fixed64, optional, tag = "70")]
     pub process_digest: Option<u64>,
-    /// Asks for those of them that the receiver does not hear.
+    /// Asks for those of them that the receiver does not hear. Only release 0.1.1 sets it.
     #[prost(bool, tag = "71")]
     pub requests_silent_nodes: bool,
     /// Whether the sender understands `is_brief`. Release 0.1.1 does not.

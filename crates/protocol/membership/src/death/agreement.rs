@@ -1,8 +1,7 @@
 //! Tells a node whether it hears every process that a router remembers.
 //!
 //! A node that has just started has never heard a paused one. A router's heartbeats therefore carry a
-//! digest of the active processes in its process table, and a node with another digest can ask for the
-//! silent ones.
+//! digest of the active processes in its process table.
 
 use quic_handoff_routing::{Incarnation, MemberState, Role};
 use quic_handoff_types::ServerId;
@@ -45,20 +44,6 @@ impl Membership {
             .map(|process| process.server_id)
             .chain(unheard)
             .collect()
-    }
-
-    /// Asks each router whose process table differs from the local one for its silent processes, so that
-    /// this node can prove or declare them dead.
-    pub fn request_silent_nodes(&mut self) {
-        let local_digest = self.compute_process_digest();
-        for (&address, peer) in self.peers.iter().filter(|(_, peer)| peer.is_heard()) {
-            if peer.info.role == Role::Router
-                && peer.process_digest.is_some_and(|it| it != local_digest)
-            {
-                let request = self.requests.entry(address).or_default();
-                request.requests_silent_nodes = true;
-            }
-        }
     }
 
     pub(crate) fn compute_process_digest(&self) -> u64 {

@@ -24,9 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use quic_handoff_routing::{
-    DeathTable, Endpoint, Incarnation, MemberState, QueryResult, Role, SurvivorReport,
-};
+use quic_handoff_routing::{DeathTable, Endpoint, Incarnation, QueryResult, Role, SurvivorReport};
 use quic_handoff_types::mutation::Mutation;
 use quic_handoff_types::{Instant, ServerId};
 
@@ -132,48 +130,12 @@ impl Membership {
         self.deaths.has_silent_interim_node
     }
 
-    /// Tells each node about its silent interim node, which only its machine can prove dead. After
-    /// a restart it may never have heard of that process.
-    fn report_silent_interim_nodes(&mut self, now: Instant) {
-        let processes: Vec<_> = (self.deaths.process_table.iter().copied())
-            .filter(|process| process.server_id.is_interim() && self.is_silent(process))
-            .collect();
-        self.deaths.has_silent_interim_node = false;
-        for process in processes {
-            self.deaths.has_silent_interim_node |= is_interim_of(&process, self.local.role);
-            let mut peers = self.peers.values();
-            if let Some(peer) =
-                peers.find(|it| is_interim_of(&process, it.info.role) && it.is_heard())
-            {
-                let message =
-                    Message::new(Kind::Predecessors, Incarnation::UNKNOWN, &[process], now);
-                self.deaths.outbox.push((vec![peer.info.endpoint], message));
-            }
-        }
-    }
-
-    /// A node that is leaving tells its peers about the silent processes. A peer that started later
-    /// has never heard them, and so could not prove them dead.
-    fn report_silent_nodes(&mut self, now: Instant) {
-        if !matches!(
-            self.local.state,
-            MemberState::Draining | MemberState::Drained
-        ) {
-            return;
-        }
-        let processes = self.deaths.process_table.iter().copied();
-        let processes: Vec<_> = processes.filter(|it| self.is_silent(it)).collect();
-        if !processes.is_empty() {
-            // In a large site, the neighbours pass them on.
-            let is_told = |peer: &&Peer| peer.is_monitored || !self.is_large_site();
-            let peers = self
-                .peers
-                .values()
-                .filter(|peer| peer.is_heard())
-                .filter(is_told);
-            let message = Message::new(Kind::Notice, Incarnation::UNKNOWN, &processes, now);
-            (self.deaths.outbox).push((peers.map(|peer| peer.info.endpoint).collect(), message));
-        }
+    /// Only the local machine can prove its interim node dead.
+    fn detect_silent_interim_node(&mut self) {
+        let interim_id = self.local.role.server_id().and_then(ServerId::to_interim);
+        let is_silent = |it: &Process| Some(it.server_id) == interim_id && self.is_silent(it);
+        let has_silent_interim_node = self.deaths.process_table.iter().any(is_silent);
+        self.deaths.has_silent_interim_node = has_silent_interim_node;
     }
 
     /// The dead processes that the workers must report on, whenever a new report is needed or the
@@ -248,7 +210,7 @@ impl Membership {
         if is_tick {
             self.deaths.advance_tick(now);
             self.record_unanswering_processes(now);
-            self.report_silent_interim_nodes(now);
+            self.detect_silent_interim_node();
             self.spread_silent_processes(now);
             self.spread_silent_routers();
         }
@@ -258,7 +220,6 @@ impl Membership {
         self.advance_registry(now, is_tick);
         if is_tick || self.is_table_stale {
             self.notify_successors(now);
-            self.report_silent_nodes(now);
             self.spread_dead_processes(now, is_tick);
             self.pass_on_drained_processes(now);
             self.deaths.has_work = true;
@@ -569,10 +530,6 @@ impl Deaths {
             issuers,
         )
     }
-}
-
-fn is_interim_of(process: &Process, role: Role) -> bool {
-    matches!(role, Role::Node(id) if id.to_interim() == Some(process.server_id))
 }
 
 fn is_heard(peers: &Peers, endpoint: &Endpoint) -> bool {
