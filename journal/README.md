@@ -25,6 +25,8 @@ Each file records one design decision: the problem, the options with their numbe
 ## Replication
 
 - [Pairs, witnesses and fences](replication-pairs.md)
+- [Takeovers in `direct` mode](replication-leases.md)
+- [The model checks and their shortcuts](replication-checks.md)
 - [Takeovers on separate machines](replication-on-separate-machines.md)
 
 ## The drain

@@ -50,7 +50,5 @@ Prefetching a connection's `Protection` and the standby's buffers gained less th
 ## Limits
 
 - A client whose congestion window is full at the crash sends nothing before its own probe timeout, unless the successor's first packet can acknowledge something.
-- `simulate --replication` fails about 1% of its seeds with `rooms` or `matches`. Four of five that were read are in `direct` mode, where the clients time out before
-  a proof of death. In the other, a paused owner was replaced by a standby that had just restarted and had only some of its connections, and clients were lost.
 - HTTP/3 and WebTransport sessions write their whole state after each callback.
 - A successor ignores a round trip of DATAGRAM frames ([KB581](bugs/kb581-datagram-twice-in-a-takeover.md)).

@@ -16,7 +16,7 @@ from that design, and why. The state machines are in `crates/protocol/replicatio
 | The witness's memory | Every vote | The latest of each owner worker; earlier ballots are refused | Bounded. A refusal is always safe |
 | Placement | Not specified. The first version kept a standby for as long as it was suitable | One ring of the nodes for each worker index, and a worker always returns to its successor there | Nodes start one after another, so the first two got all replicas: 70,821 of 90,000 on one of six nodes |
 | The fence | By pair | By a range of tunnel session IDs, which the owner leaves when it resigns | No byte more in a reply, and no message that lifts it. The 20-bit sender tag alone would have fenced an unrelated worker in 1 of 440 takeovers at 2,400 workers |
-| `direct` mode | An egress deadline in BPF | A takeover needs a proof of death | The deadline misses `AF_XDP`, the qdisc and a paused virtual machine. Not built, so not measured |
+| `direct` mode | An egress deadline in BPF | [The same](replication-leases.md), or else a proof of death | |
 
 Two nodes without a router have no witness, and so no protection. Letting the standby take over on a proof of death alone repeats packet numbers, because the owner may
 have continued alone before it died.
@@ -36,8 +36,7 @@ neither side had the connection.
 ## What the checks found
 
 The model check lets the owner make every call that its machine accepts, so it holds for any policy. It has 61,461 states for one standby and two witnesses, and 807,417
-for two standbys. It finds a violation for each of 15 shortcuts, and none in the machines. It does not cover handoffs, fences or the data path. Every real bug was
-in those, and the simulator found them:
+for two standbys. It finds [each shortcut](replication-checks.md), and no violation in the machines. The simulator found the real bugs:
 
 | bug | effect |
 |---|---|

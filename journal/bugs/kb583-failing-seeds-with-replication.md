@@ -1,12 +1,16 @@
-# KB583: seeds that fail with replication (open)
+# KB583: seeds that failed with replication
 
-A sweep of `simulate --replication` over 12,000 seeds found 11 failures. Eight no longer fail, one of them because its expectation was wrong. One is KB581.
-The sweep was repeated only for the first 2,000 seeds, which pass. These remain, without an established cause:
+About 1% of the seeds of `simulate --replication` lost clients with rooms or matches. They had these causes. A seed replays only on its commit, and some appeared only with earlier fixes.
 
-| arguments | failure |
-|---|---|
-| `--seed 10156` | P4: a client times out, which no fault explains |
-| `--seed 10804` | P5: a reply is about 0.4 s late. A bound of 150 ms on the standby's timeout did not fix it |
-| `--application matches --seed 284`, on `ed7c3a88` | A paused owner is replaced by a new standby that has only 2 of its connections, and 4 clients are lost |
-
-[The data path's entry](../replication-data-path.md#limits) describes the other failures with rooms and matches.
+| seed | cause | fix |
+|---|---|---|
+| `rooms` 63, 469 and eight more | In `direct` mode, a proof of death came after the clients had timed out, and the successor revived their connections | A connection whose owner was silent for its idle timeout ends. The [lease](../replication-leases.md) makes most of these takeovers timely |
+| `matches` 284 | A node that had just restarted was a standby before it could hold groups, and refused them at the takeover | It answers no invitation until then |
+| `matches` 307, 641 | A protected connection joined a group that the standby lacked. The replaced owner dropped the whole group with it | A join waits until a takeover would take both or neither |
+| `matches` 513, 550 | A successor had the epoch of an uncommitted activation on the replaced node | A takeover raises the epoch by 3 |
+| `probe` 1705 | A target changed its standby after READY. The new one had no note of that batch, and so never answered its source | A new standby gets the last second's notes |
+| `rooms` 493 | A refused owner counted its second of waiting from the start of its isolation. It resigned before the winner's notice, and dropped a handshake that only it had | It counts from the refusal |
+| `gateway` 173 | A replaced target had passed a held datagram to the backend, and the source passed it again | A batch that a successor returns ignores datagrams, as in [KB581](kb581-datagram-twice-in-a-takeover.md) |
+| `matches` 550 | A replaced source reported its standby's connections as `lost` | They do not count |
+| Read | A standby that joined an open log could become eligible with a part of the connections, while its owner took all for copied | It needs a whole copy |
+| Read | A connection that joined or left a group during a copy was skipped | It is queued again |

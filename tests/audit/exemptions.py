@@ -6,7 +6,7 @@ from itertools import compress, pairwise
 
 from events import Record
 from history import History, find_overlapping
-from plan import NODES, ROUTERS
+from plan import NODES
 
 OUTAGES = ("crash", "pause", "isolate", "mute")
 LINK_FAULTS = ("cut-link", "one-way-cut", "lossy-link")
@@ -33,8 +33,6 @@ MIN_SHUTDOWN_PERCENT = 85
 PROTECTION_US = 1_000_000
 # A successor continues above the packet numbers that the owner had reserved. A handoff skips none.
 MIN_TAKEOVER_GAP = 64
-# A connection that has had two takeovers within this time has no standby.
-TAKEOVER_LIMIT_US = 60_000_000
 
 
 def list_takeover_times(history: History, connection: Record) -> list[int]:
@@ -61,19 +59,6 @@ def explain_missing_standby(
         for drain in find_overlapping(history.select_events(*DRAINS), *period)
     ):
         return None
-    takeover_times = list_takeover_times(history, connection)
-    # The limit applies to a whole room, whose earlier takeovers a member may have missed.
-    if connection["workload"] == "rooms":
-        takeover_times = [
-            each["start_us"]
-            for each in history.select_events(*OUTAGES)
-            if each["member"] not in ROUTERS and each["end_us"] < start_us
-        ]
-    recent_takeover_count = sum(
-        start_us - TAKEOVER_LIMIT_US < time_us < start_us for time_us in takeover_times
-    )
-    if recent_takeover_count >= 2:
-        return "third_takeover"
     faults = extend_by_detection(history.select_events(*FAULTS))
     if any(
         each["member"] != outage["member"]

@@ -89,6 +89,8 @@ declare_tests! {
     connector_handover_loses_nothing: assert_nothing_is_lost("--scenario connector-handover");
     single_failure_loses_no_replicated_connection:
         assert_nothing_is_lost("--scenario takeover,witness-killed");
+    kill_at_any_step_of_an_upgrade_loses_no_replicated_connection:
+        assert_nothing_is_lost("--replication --scenario node-upgrade-killed");
     single_failure_loses_no_replicated_room: assert_nothing_is_lost("--rooms --scenario takeover");
     random_faults_break_no_promise: assert_handoffs_keep_promises("--scenario random-faults");
 }

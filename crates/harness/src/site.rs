@@ -387,7 +387,7 @@ fn describe_partners(standby: NodeEntry) -> Partners {
     Partners {
         standbys: vec![WorkerProcess { id, incarnation }],
         witnesses: vec![describe_node(WITNESS_ID).endpoint],
-        needs_proof_of_death: true,
+        replies_directly: true,
     }
 }
 

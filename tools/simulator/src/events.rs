@@ -31,6 +31,8 @@ pub(crate) enum Event {
     Wake(Thread),
     /// A datagram leaves its sender's network interface.
     Depart(Datagram),
+    /// The neighbor that a datagram of the worker with this index has waited for is resolved.
+    ResolveNeighbor(u8, Datagram),
     /// A datagram reaches the network interface of a member, which may queue it.
     ReachInterface(Member, Datagram),
     Arrive(Datagram),
@@ -95,7 +97,7 @@ impl EventQueue {
     pub(crate) fn cancel_departures(&mut self, member: Member) {
         for slot in &mut self.slots {
             slot.take_if(
-                |event| matches!(event, Event::Depart(datagram) if datagram.sender == member),
+                |event| matches!(event, Event::Depart(datagram) | Event::ResolveNeighbor(_, datagram) if datagram.sender == member),
             );
         }
     }

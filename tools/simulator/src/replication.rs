@@ -34,10 +34,10 @@ impl Fences {
 }
 
 impl Scenario {
-    /// Turns replication on. Every node that is killed and stays off is declared dead, because without
-    /// routers that fence it, a takeover needs a proof.
+    /// Turns replication on, in three of four seeds with an egress deadline. Every node that is killed and
+    /// stays off is declared dead, because without that deadline or routers that fence it, a takeover needs a proof.
     pub fn enable_replication(&mut self) {
-        self.has_replication = true;
+        (self.has_replication, self.has_egress_deadline) = (true, !self.seed.is_multiple_of(4));
         for (trigger, action) in self.actions.clone() {
             if let Action::Kill {
                 member: Member::Node(node),
@@ -64,10 +64,14 @@ impl Scenario {
             let is_planned_stop = *trigger == Trigger::SafeToStop(1);
             !is_planned_stop && !action.is_harmless()
         });
-        // Without a fence, only a crash leads to a takeover.
-        let is_covered = |(_, action): &(Trigger, Action)| {
-            self.ingress == Ingress::Relay
-                || !matches!(action, Action::Pause { .. } | Action::Partition { .. })
+        // Without a fence, only the proof of a crash leads to a takeover, and it must precede the idle timeout.
+        let is_covered = |(_, action): &(Trigger, Action)| match action {
+            _ if self.ingress == Ingress::Relay || self.has_egress_deadline => true,
+            Action::Pause { .. } | Action::Partition { .. } => false,
+            Action::Kill { restart_after, .. } => {
+                restart_after.is_none_or(|delay| delay < self.workload.connection.idle_timeout)
+            }
+            _ => true,
         };
         failures.clone().count() <= 1
             && failures.clone().all(is_covered)

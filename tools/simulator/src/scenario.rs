@@ -58,6 +58,8 @@ pub struct Scenario {
     pub has_gateway: bool,
     /// Whether connections have standbys. [`Self::enable_replication`] sets it.
     pub has_replication: bool,
+    /// Whether the kernels enforce the workers' egress deadlines on direct replies.
+    pub has_egress_deadline: bool,
     /// A node crashes when its application reads the byte at this offset of any request stream.
     pub fatal_stream_offset: Option<u64>,
     /// What the nodes add to the rooms application.
@@ -119,6 +121,7 @@ impl Scenario {
             handshake_cost: Duration::ZERO,
             has_gateway: false,
             has_replication: false,
+            has_egress_deadline: false,
             fatal_stream_offset: None,
             matches: Default::default(),
             keeps_generations: false,

@@ -205,6 +205,15 @@ impl Simulation<'_> {
         match event {
             Event::Wake(thread) => self.wake_thread(thread),
             Event::Depart(datagram) => self.transmit_datagram(datagram),
+            Event::ResolveNeighbor(index, datagram) => {
+                if let Member::Node(server_id) = datagram.sender
+                    && let Some(node) = self.nodes.get(&server_id)
+                    && !node.workers[usize::from(index)]
+                        .is_past_deadline(node.get_local_time(simulation))
+                {
+                    self.transmit_datagram(datagram);
+                }
+            }
             Event::ReachInterface(member, datagram) => {
                 match simulation.capacity.cross_interface(simulation.now, member) {
                     Some(time) if time == simulation.now => self.deliver_datagram(datagram),

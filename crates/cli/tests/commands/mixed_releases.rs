@@ -7,6 +7,7 @@ use quic_handoff_load::Workload;
 use crate::crashes::check_crash_in_site;
 use crate::previous_release::build_previous_release;
 use crate::registry::wait_for_voters;
+use crate::replication::wait_until_protected;
 use crate::rooms::{connect_members, select_rooms, verify_members};
 use crate::support::*;
 
@@ -105,5 +106,27 @@ fn drain_during_handshakes(old_index: usize) {
     let clients = connect_clients(options);
     site.drain(0).unwrap();
     site.nodes[0].kill().unwrap();
+    verify_clients(clients);
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn node_of_the_previous_release_is_never_a_standby() {
+    const CLIENT_COUNT: u64 = 40;
+    let mut site = TestSite::prepare_with(
+        3,
+        |options| (options.workers, options.has_replication) = (2, true),
+        |layout| layout.nodes[1].replication = Default::default(),
+    );
+    site.nodes[1].binary = build_previous_release();
+    site.start_members().unwrap();
+    site.wait_until_serving().unwrap();
+    let clients = site.connect_clients_to_node(0, CLIENT_COUNT as usize);
+    // A node's workers use different standbys if they can, so both share node 3 only because they must.
+    wait_until_protected(&site, &[0], CLIENT_COUNT);
+    site.nodes[2].kill().unwrap();
+    wait_until_protected(&site, &[0], 0);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(site.get_status(0).unwrap().protected_connections, 0);
     verify_clients(clients);
 }

@@ -1,7 +1,16 @@
 //! Replication on real processes. The simulator has the other faults, and every timing.
 
+use std::time::Duration;
+
+use quic_handoff_fast_path::EgressDeadline;
+use quic_handoff_io::{SocketOptions, UdpSocket, read_clock};
+use quic_handoff_types::Instant;
 use rustix::process::Signal;
 
+use crate::direct_mode::{
+    SITE_SIZE, connect_both_families, get_ipv4_address, route_service_addresses,
+    run_in_new_namespace, start_site_with,
+};
 use crate::support::*;
 
 const CLIENT_COUNT: u64 = 50;
@@ -59,4 +68,62 @@ fn clients_survive_a_pause_and_then_a_kill_of_their_nodes() {
         sum_statuses(&site, &[0, 2], "connections") == CLIENT_COUNT
     });
     verify_clients(clients);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn kernel_drops_only_the_datagrams_of_a_worker_whose_deadline_has_passed() {
+    run_in_new_namespace(|| {
+        quic_handoff_cluster::run_script("ip link set lo up").unwrap();
+        let receiver = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let bind = || UdpSocket::bind(([127, 0, 0, 1], 0).into(), &SocketOptions::default());
+        let (deadlines, sockets) = (
+            EgressDeadline::attach(2).unwrap(),
+            [(); 3].map(|()| bind().unwrap()),
+        );
+        for (deadline, socket) in deadlines.iter().zip(&sockets) {
+            deadline.add_socket(socket).unwrap();
+        }
+        // The last socket has no deadline, so its datagram ends each round.
+        let list_senders = || {
+            for (index, socket) in (0..).zip(&sockets) {
+                drop(socket.send_to(&[index], receiver.local_addr().unwrap()));
+            }
+            let (mut senders, mut buffer) = (Vec::new(), [0]);
+            while senders.last() != Some(&2) {
+                receiver.recv(&mut buffer).unwrap();
+                senders.push(buffer[0]);
+            }
+            senders
+        };
+        deadlines[0].set_deadline(read_clock() + Duration::from_secs(3_600));
+        assert_eq!(list_senders(), [0, 1, 2]);
+        deadlines[0].set_deadline(read_clock() + Duration::from_millis(1));
+        std::thread::sleep(Duration::from_millis(2));
+        assert_eq!(list_senders(), [1, 2]);
+        deadlines[0].set_deadline(Instant::NEVER);
+        assert_eq!(list_senders(), [0, 1, 2]);
+    });
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and idle cores"]
+fn direct_clients_survive_a_pause_of_their_node_without_a_proof_of_death() {
+    run_in_new_namespace(|| {
+        let (mut site, _namespaces) = start_site_with(1, get_ipv4_address, |layout| {
+            (layout.nodes.iter_mut()).for_each(|node| node.replication.enabled = true);
+        });
+        route_service_addresses(SITE_SIZE..SITE_SIZE + 1);
+        let clients = connect_both_families(&site);
+        let connection_count = sum_statuses(&site, &[0, 1, 2], "connections");
+        wait_until_protected(&site, &[0, 1, 2], connection_count);
+        site.nodes[0].send_signal(Signal::STOP).unwrap();
+        wait_until_protected(&site, &[1, 2], connection_count);
+        site.nodes[0].send_signal(Signal::CONT).unwrap();
+        wait_until("the paused node has resigned", || {
+            site.count_connections(0) == 0
+        });
+        drop(clients.map(verify_clients));
+        drop(connect_both_families(&site).map(verify_clients));
+    });
 }

@@ -1,12 +1,13 @@
 //! Follows the processes that hold a drain's connections, and counts what dies with them.
 //!
 //! A target can pass its connections on before the drain ends. In an upgrade in place they all go to
-//! one known process. After its own drain, any node may have them.
+//! one known process. After its own drain, or once standbys have replaced it, any node may have them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quic_handoff_health::ArrivalStats;
+use quic_handoff_replication::SUCCESSOR_TIMEOUT;
 use quic_handoff_routing::{Incarnation, MemberState, MemberTable, NodeEntry};
 use quic_handoff_types::{Instant, ServerId, timing};
 use quic_handoff_worker_messages::REGISTRATION_DEPENDENCY;
@@ -27,7 +28,7 @@ const FATAL_OUTAGE_FRACTION: f64 = 0.75;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Presence {
     Live,
-    /// It was last seen drained, so it has passed its connections on.
+    /// It was last seen drained, or standbys have replaced all its workers, so it has passed its connections on.
     Drained,
     AbsentSince(Instant),
     /// It is proven dead, or has been absent for [`ABSENCE_TIMEOUT`].
@@ -49,6 +50,8 @@ pub(crate) struct Holders {
     /// Whether the connections depend on something outside their node, such as a gateway's connector.
     /// An application may close them after a shorter outage than their idle timeout.
     pub(crate) has_dependencies: bool,
+    /// Whether standbys may yet answer for a dead process.
+    has_standbys: bool,
 }
 
 struct Holder {
@@ -66,6 +69,9 @@ struct Holder {
     had_long_outage: bool,
     /// The other process of its upgrade in place.
     successor: Option<Incarnation>,
+    worker_count: u8,
+    /// The indexes of the workers that standbys have replaced, lately or since its absence began.
+    replaced_workers: BTreeSet<u8>,
 }
 
 impl Holders {
@@ -86,12 +92,28 @@ impl Holders {
             absent_since: None,
             had_long_outage: false,
             successor: None,
+            worker_count: node.endpoint.worker_count,
+            replaced_workers: BTreeSet::new(),
         })
     }
 
     pub(crate) fn set_arrivals(&mut self, incarnation: Incarnation, report: ArrivalStats) {
         if let Some(holder) = self.processes.get_mut(&incarnation) {
             holder.report = report;
+        }
+    }
+
+    /// Reads which workers of the processes have been replaced by their standbys.
+    pub(crate) fn read_replacements(&mut self, workers: &Workers) {
+        let live_holders = (self.processes.values_mut()).filter(|it| it.presence == Presence::Live);
+        live_holders.for_each(|holder| holder.replaced_workers.clear());
+        for status in workers.statuses().map(|it| &it.replication) {
+            self.has_standbys |= status.is_enabled;
+            for worker in &status.replaced_workers {
+                if let Some(holder) = self.processes.get_mut(&worker.incarnation) {
+                    holder.replaced_workers.insert(worker.id.index);
+                }
+            }
         }
     }
 
@@ -110,7 +132,12 @@ impl Holders {
                 (holder.absent_since, holder.presence) = (Some(now), Presence::AbsentSince(now));
             }
             let was_drained = holder.presence == Presence::Drained;
-            holder.update_presence(now, incarnation, table, self.has_dependencies);
+            holder.update_presence(
+                now,
+                incarnation,
+                table,
+                (self.has_dependencies, self.has_standbys),
+            );
             let counts = holder.count_held();
             if holder.presence == Presence::Drained
                 && (counts != [0; 2] || holder.is_uncertain || !was_drained)
@@ -221,7 +248,7 @@ impl Holder {
         now: Instant,
         incarnation: Incarnation,
         table: &MemberTable,
-        has_dependencies: bool,
+        (has_dependencies, has_standbys): (bool, bool),
     ) {
         let node = table.get_node(self.server_id);
         let node = node.filter(|node| node.endpoint.incarnation == incarnation);
@@ -236,11 +263,14 @@ impl Holder {
             self.had_long_outage |= has_dependencies && has_commit && outage >= ABSENCE_TIMEOUT;
         }
         self.is_draining = node.map_or(self.is_draining, |it| it.state == MemberState::Draining);
+        let awaits_standbys =
+            has_standbys && (self.absent_since).is_some_and(|it| now - it < SUCCESSOR_TIMEOUT);
         self.presence = match (node, self.presence) {
             (Some(node), _) if node.state == MemberState::Drained => Presence::Drained,
             (Some(_), _) => Presence::Live,
             (None, Presence::Drained) => Presence::Drained,
-            _ if table.is_proven_dead(incarnation) => Presence::Gone,
+            _ if self.replaced_workers.len() == usize::from(self.worker_count) => Presence::Drained,
+            _ if table.is_proven_dead(incarnation) && !awaits_standbys => Presence::Gone,
             (None, Presence::Live) => Presence::AbsentSince(now),
             (None, Presence::AbsentSince(time)) if now - time >= ABSENCE_TIMEOUT => Presence::Gone,
             (None, presence) => presence,

@@ -79,7 +79,7 @@ impl PartnerSelector {
             let partners = Partners {
                 witnesses: self.select_witnesses(site, (&nodes, &routers), &standbys, index),
                 standbys: standby_workers,
-                needs_proof_of_death: site.reply_mode == ReplyMode::Direct,
+                replies_directly: site.reply_mode == ReplyMode::Direct,
             };
             if self.announced[index].as_ref() != Some(&partners) {
                 self.announced[index] = Some(partners.clone());

@@ -44,6 +44,15 @@ pub trait Host: PeerOutput + ControlOutput {
     /// connections. Returns the entry's number.
     fn write_entry(&mut self, enrollment_budget: usize, buffer: &mut Vec<u8>) -> u64;
 
+    /// Whether the log has every connection and group.
+    fn protects_all_units(&self) -> bool;
+
+    /// Whether the kernel enforces [`Self::set_lease_end`].
+    fn has_egress_deadline(&self) -> bool;
+
+    /// Lets no packet of a connection in the log leave after `end`.
+    fn set_lease_end(&mut self, end: Instant);
+
     /// Releases the output that waits for the entries up to `number`.
     fn commit_entries(&mut self, number: u64);
 
@@ -55,11 +64,17 @@ pub trait Host: PeerOutput + ControlOutput {
     /// The connections that only later ones have enrolled then stay.
     fn abandon_log(&mut self, successor: Option<WorkerId>, first_missed_entry: Option<u64>);
 
+    /// Whether this worker could run the replicas that it stores.
+    fn can_promote_replicas(&self) -> bool;
+
     /// An empty store.
     fn create_store(&mut self) -> Self::Store;
 
     /// Adds an owner's entry to `store`, or returns why it cannot.
     fn apply_entry(&mut self, store: &mut Self::Store, entry: &[u8]) -> Result<(), String>;
+
+    /// Records that the owner of `store` was last heard at `time`.
+    fn set_silence_start(&mut self, store: &mut Self::Store, time: Instant);
 
     /// Moves the connections and groups `keys` from `store` into a new store.
     fn split_store(&mut self, store: &mut Self::Store, keys: &[ConnectionKey]) -> Self::Store;
@@ -89,8 +104,9 @@ pub struct Partners {
     pub standbys: Vec<WorkerProcess>,
     /// Routers, or else nodes.
     pub witnesses: Vec<Endpoint>,
-    /// Whether no router can fence this node's replies, so that silence must cause no takeover.
-    pub needs_proof_of_death: bool,
+    /// Whether no router can fence this node's replies. A takeover then needs an egress deadline, or a
+    /// proof of death.
+    pub replies_directly: bool,
 }
 
 /// Totals since a worker started.

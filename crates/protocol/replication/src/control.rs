@@ -122,6 +122,17 @@ pub(crate) enum ControlMessage {
     /// Whether each batch was activated, and where to acknowledge that.
     Outcomes(Vec<(BatchId, bool)>, Option<Address>),
     OutcomeAck(Vec<BatchId>),
+    /// From a successor that has all connections of its owner, to a node whose drain may have moved them there.
+    Replacement {
+        fence: Fence,
+        node: Address,
+        reply_to: Address,
+    },
+    /// From that node.
+    ReplacementAck {
+        fence: Fence,
+        node: Address,
+    },
 }
 
 impl ControlMessage {

@@ -5,17 +5,21 @@
 //! which connections may have left, and asks the target before it runs them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use quic_handoff_peer::{Payload, Peer, PeerChannel, PeerOutput, Route};
 use quic_handoff_types::{ConnectionKey, Instant, WorkerId, timing};
 use serde::{Deserialize, Serialize};
 
+/// A source that has no outcome after this time has a fault of its own.
+const RECENT_NOTE_LIFETIME: Duration = Duration::from_secs(1);
+
 /// One preparation of one batch: its handoff ID, and the target's nonce.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId(pub u128, pub u128);
 
 /// A step of a handoff, which a standby gets in one item with the connections' changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Note {
     /// The owner is a target, and is about to send READY or DONE.
     Incoming {
@@ -55,6 +59,8 @@ impl Payload for HeldMessage {
 #[derive(Default)]
 pub struct HandoffGate {
     notes: Vec<Note>,
+    /// The notes of incoming batches in the latest entries, each with its time.
+    recent_notes: VecDeque<(Instant, Note)>,
     /// Each with the index of its item, which is `u64::MAX` until that is written.
     messages: VecDeque<(u64, HeldMessage)>,
 }
@@ -90,10 +96,29 @@ impl HandoffGate {
     }
 
     /// The notes of the entry that has the item index `index`.
-    pub(crate) fn take_notes(&mut self, index: u64) -> Vec<Note> {
+    pub(crate) fn take_notes(&mut self, now: Instant, index: u64) -> Vec<Note> {
+        let is_old = |it: &mut (Instant, _)| it.0 + RECENT_NOTE_LIFETIME <= now;
+        while self.recent_notes.pop_front_if(is_old).is_some() {}
+        let incoming = self
+            .notes
+            .iter()
+            .filter(|it| matches!(it, Note::Incoming { .. }));
+        (self.recent_notes).extend(incoming.map(|note| (now, note.clone())));
         let messages = self.messages.iter_mut().rev();
         (messages.take_while(|it| it.0 == u64::MAX)).for_each(|it| it.0 = index);
         std::mem::take(&mut self.notes)
+    }
+
+    /// Adds the recent notes to the next entry, for a replica that has started after them. A source may
+    /// still wait for their outcomes.
+    pub(crate) fn repeat_notes(&mut self) {
+        (self.notes).extend(self.recent_notes.drain(..).map(|(_, note)| note));
+    }
+
+    /// Forgets the notes, because those of the next log would lack what happens until then.
+    pub(crate) fn clear_notes(&mut self) {
+        self.notes.clear();
+        self.recent_notes.clear();
     }
 
     /// Sends the messages of the items up to `index`.
@@ -111,7 +136,7 @@ impl HandoffGate {
 
 /// What a standby knows of its owner's handoffs.
 #[derive(Default)]
-pub(crate) struct HandoffRecords {
+pub struct HandoffRecords {
     /// The source of each incoming batch, and whether the owner has activated it.
     pub incoming: BTreeMap<BatchId, (WorkerId, bool)>,
     /// When no source waits for each of those any more.
@@ -121,6 +146,7 @@ pub(crate) struct HandoffRecords {
 }
 
 impl HandoffRecords {
+    /// Records a note of the owner's log.
     pub fn apply_note(&mut self, now: Instant, note: Note) {
         match note {
             Note::Incoming {

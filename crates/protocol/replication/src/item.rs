@@ -1,7 +1,8 @@
 //! The sealed messages between an owner and a standby. Integers are big-endian.
 //!
 //! An item fills one or more segments of a stream. It starts with its length (4 bytes), its index (8),
-//! the owner's longest recent pause in milliseconds (2) and an [`Item`] in `postcard`.
+//! the owner's longest recent pause and its lease in milliseconds (2 each), whether it protects all its
+//! connections (1), and an [`Item`] in `postcard`.
 
 use std::time::Duration;
 
@@ -46,6 +47,9 @@ pub(crate) enum Item {
 pub(crate) struct ItemHeader {
     pub index: u64,
     pub owner_pause: Duration,
+    /// Zero if the owner needs no lease.
+    pub lease_duration: Duration,
+    pub protects_all_units: bool,
     pub item: Item,
 }
 
@@ -54,7 +58,10 @@ impl ItemHeader {
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         buffer.put_u32(0);
         buffer.put_u64(self.index);
-        buffer.put_u16(self.owner_pause.as_millis().try_into().unwrap_or(u16::MAX));
+        for duration in [self.owner_pause, self.lease_duration] {
+            buffer.put_u16(duration.as_millis().try_into().unwrap_or(u16::MAX));
+        }
+        buffer.put_u8(self.protects_all_units.into());
         postcard::to_io(&self.item, buffer).expect("a vector has room for any item");
     }
 
@@ -63,10 +70,14 @@ impl ItemHeader {
         bytes.try_get_u32().ok()?;
         let index = bytes.try_get_u64().ok()?;
         let owner_pause = Duration::from_millis(bytes.try_get_u16().ok()?.into());
+        let lease_duration = Duration::from_millis(bytes.try_get_u16().ok()?.into());
+        let protects_all_units = bytes.try_get_u8().ok()? != 0;
         let (item, rest) = postcard::take_from_bytes(bytes).ok()?;
         let header = Self {
             index,
             owner_pause,
+            lease_duration,
+            protects_all_units,
             item,
         };
         Some((header, rest))

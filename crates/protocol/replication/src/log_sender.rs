@@ -7,6 +7,7 @@ use quic_handoff_peer::{Peer, Priority, StreamAck, StreamKind, StreamSender};
 use quic_handoff_types::{Instant, SecretBytes};
 
 use crate::context::{Context, Host};
+use crate::lease::HeldLease;
 
 struct PendingItem {
     index: u64,
@@ -15,6 +16,8 @@ struct PendingItem {
     length: usize,
     /// In running time.
     appended_at: Instant,
+    /// The same in real time, and the lease from then on.
+    lease: (Instant, Duration),
 }
 
 pub(crate) struct LogSender {
@@ -26,6 +29,7 @@ pub(crate) struct LogSender {
     pending_bytes: usize,
     /// When an acknowledgment last covered a new segment, in running time.
     progress_at: Instant,
+    pub lease: HeldLease,
 }
 
 impl LogSender {
@@ -37,10 +41,16 @@ impl LogSender {
             pending: VecDeque::new(),
             pending_bytes: 0,
             progress_at: Instant::default(),
+            lease: HeldLease::default(),
         }
     }
 
-    pub fn append_item(&mut self, context: &mut Context<'_, impl Host>, index: u64, item: &[u8]) {
+    pub fn append_item(
+        &mut self,
+        context: &mut Context<'_, impl Host>,
+        (index, lease_duration): (u64, Duration),
+        item: &[u8],
+    ) {
         for segment in item.chunks(context.channel.max_segment_size()) {
             self.queue.push_back(segment.to_vec().into());
             self.segment_count += 1;
@@ -50,6 +60,7 @@ impl LogSender {
             segment_end: self.segment_count,
             length: item.len(),
             appended_at: context.running_time,
+            lease: (context.now, lease_duration),
         });
         self.pending_bytes += item.len();
         context.statistics.log_bytes += item.len() as u64;
@@ -71,6 +82,8 @@ impl LogSender {
         let mut index = None;
         while let Some(item) = self.pending.pop_front_if(|it| it.segment_end <= count) {
             self.pending_bytes -= item.length;
+            self.lease
+                .handle_ack(context.now, item.lease.0, item.lease.1);
             index = Some(item.index);
         }
         index

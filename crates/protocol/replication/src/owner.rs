@@ -14,10 +14,11 @@ use crate::context::{Context, HandoffEvent, Host, Partners};
 use crate::control::{Address, ControlMessage, Verdict, VoteRequest};
 use crate::handoffs::HandoffGate;
 use crate::item::{Item, ItemHeader, Notice, Start, build_stream_id, set_item_length};
+use crate::lease::{compute_lease_duration, compute_lease_end};
 use crate::log_sender::LogSender;
 use crate::machine::{Contender, OwnerMachine, ReplicaId, WorkerProcess};
 use crate::timing::{
-    HALF_LIFE, HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MIN_OWNER_TIMEOUT,
+    HALF_LIFE, HEARTBEAT_INTERVAL, ISOLATION_TIMEOUT, LOSER_TIMEOUT, MAX_LAG, MIN_OWNER_TIMEOUT,
     MIN_STANDBY_TIMEOUT, PeakSilence,
 };
 
@@ -27,8 +28,6 @@ const ENTRY_INTERVAL: Duration = Duration::from_micros(500);
 /// never queue behind many of them.
 const MAX_ENROLLMENT_BACKLOG: usize = 96 << 10;
 const MAX_ENROLLMENT_BYTES_PER_ENTRY: usize = 32 << 10;
-/// A standby that answers, but is this far behind, is late too.
-const MAX_LAG: Duration = timing::MAX_STALL.checked_div(2).unwrap();
 /// A replica that is not eligible is removed after this much more silence than makes it late.
 const REMOVAL_DELAY: Duration = timing::HEARTBEAT_INTERVAL;
 /// The room in which entries of the usual size are built without a reallocation, which would leave a copy.
@@ -70,11 +69,15 @@ pub(crate) struct Owner {
     /// The item index and the number of each uncommitted entry.
     entries: VecDeque<(u64, u64)>,
     buffer: SecretBytes,
+    /// The lease of the item in `buffer`.
+    lease_duration: Duration,
     next_entry_at: Instant,
     next_heartbeat_at: Instant,
     vote_request: Option<(VoteRequest, RetryTimer)>,
     /// The number of the latest ballot that a replica has won.
     lost_ballot_number: u64,
+    /// When the witness told of that, in running time.
+    refused_at: Instant,
     /// When each standby that has failed may be invited again, and how long it last had to wait.
     failures: BTreeMap<WorkerId, (Instant, Duration)>,
 }
@@ -104,6 +107,7 @@ impl Owner {
             };
             self.is_log_open = true;
             context.host.start_enrollment();
+            context.host.handoff_gate().repeat_notes();
         }
         self.commit_entries(context);
     }
@@ -143,7 +147,8 @@ impl Owner {
             Verdict::Granted => self.machine.handle_grant(request.ballot.number),
             _ => {
                 tracing::warn!("the witness has given the vote to this worker's standby");
-                self.lost_ballot_number = request.ballot.number;
+                (self.lost_ballot_number, self.refused_at) =
+                    (request.ballot.number, context.running_time);
             }
         }
         self.commit_entries(context);
@@ -171,6 +176,7 @@ impl Owner {
         self.handle_late_replicas(context);
         self.invite_standby(context);
         self.reconfigure(context);
+        self.update_lease(context);
         let is_due =
             context.now >= self.next_entry_at || context.host.handoff_gate().is_entry_awaited();
         if self.is_blocked {
@@ -183,7 +189,10 @@ impl Owner {
             self.start_item(context, index, Item::Heartbeat);
             self.send_item(context, index);
         }
-        if self.is_log_open && context.host.is_enrollment_complete() {
+        if self.is_log_open
+            && context.host.is_enrollment_complete()
+            && !context.host.handoff_gate().has_notes()
+        {
             let is_filling =
                 |it: &&mut Replica| matches!(it.copy, Copy::Partial | Copy::Incomplete);
             for replica in self.replicas.iter_mut().filter(is_filling) {
@@ -233,7 +242,7 @@ impl Owner {
     fn append_entry(&mut self, context: &mut Context<'_, impl Host>) {
         let budget = self.compute_enrollment_budget();
         let index = self.machine.append_item();
-        let notes = context.host.handoff_gate().take_notes(index);
+        let notes = context.host.handoff_gate().take_notes(context.now, index);
         self.start_item(context, index, Item::Entry(notes));
         let number = context.host.write_entry(budget, &mut self.buffer);
         self.send_item(context, index);
@@ -243,10 +252,19 @@ impl Owner {
     }
 
     fn start_item(&mut self, context: &Context<'_, impl Host>, index: u64, item: Item) {
+        if self.uses_lease(context.host) {
+            let standbys = self.replicas.iter().map(|it| it.standby.id.server_id);
+            let timeout = standbys
+                .map(|it| context.channel.get_retry_timeout(it))
+                .max();
+            self.lease_duration = compute_lease_duration(timeout.unwrap_or_default());
+        }
         self.buffer.reserve(ITEM_BUFFER_SIZE);
         let header = ItemHeader {
             index,
             owner_pause: self.pauses.get_peak(context.now),
+            lease_duration: self.lease_duration,
+            protects_all_units: context.host.protects_all_units(),
             item,
         };
         header.encode(&mut self.buffer);
@@ -256,7 +274,9 @@ impl Owner {
     fn send_item(&mut self, context: &mut Context<'_, impl Host>, index: u64) {
         set_item_length(&mut self.buffer);
         for replica in &mut self.replicas {
-            replica.sender.append_item(context, index, &self.buffer);
+            replica
+                .sender
+                .append_item(context, (index, self.lease_duration), &self.buffer);
         }
         self.clear_buffer();
         self.next_heartbeat_at = context.now + HEARTBEAT_INTERVAL;
@@ -270,7 +290,25 @@ impl Owner {
         self.buffer.clear();
     }
 
+    fn uses_lease(&self, host: &impl Host) -> bool {
+        self.partners.replies_directly && host.has_egress_deadline()
+    }
+
+    /// Tells the host until when no replica can take over. Returns whether that time has passed.
+    fn update_lease(&self, context: &mut Context<'_, impl Host>) -> bool {
+        if !self.uses_lease(context.host) {
+            return false;
+        }
+        let leases = self.replicas.iter().map(|it| (it.id, it.sender.lease));
+        let end = compute_lease_end(context.now, &self.machine, leases);
+        context.host.set_lease_end(end);
+        end <= context.now
+    }
+
     fn commit_entries(&mut self, context: &mut Context<'_, impl Host>) {
+        if self.update_lease(context) {
+            return;
+        }
         let committed_index = self.machine.committed_index();
         let count = (self.entries).partition_point(|&(index, _)| index <= committed_index);
         if let Some((_, number)) = self.entries.drain(..count).next_back() {
@@ -308,11 +346,13 @@ impl Owner {
             let members = context.host.members();
             let is_unanswerable = has_ended(members, replica.endpoint)
                 && contested.is_some_and(|it| has_ended(members, it.witness));
-            let max_overrun = match self.has_lost_ballot() || is_unanswerable {
-                true => LOSER_TIMEOUT,
-                false => ISOLATION_TIMEOUT,
+            // The winner's notice says which connections it has, so it gets time to arrive.
+            let has_timed_out = match self.has_lost_ballot() {
+                true => overrun.min(context.running_time - self.refused_at) >= LOSER_TIMEOUT,
+                false if is_unanswerable => overrun >= LOSER_TIMEOUT,
+                false => overrun >= ISOLATION_TIMEOUT,
             };
-            if overrun >= max_overrun {
+            if has_timed_out {
                 tracing::error!(
                     standby = %replica.standby.id,
                     "discarding this worker's protected connections, because their silent standby may have taken over"
@@ -368,6 +408,7 @@ impl Owner {
         self.replicas.clear();
         self.entries.clear();
         (self.is_log_open, self.is_blocked, self.vote_request) = (false, false, None);
+        self.update_lease(context);
     }
 
     fn remove_replica(
@@ -401,7 +442,7 @@ impl Owner {
             }
             self.is_log_open = false;
             context.host.close_log();
-            context.host.handoff_gate().take_notes(0);
+            context.host.handoff_gate().clear_notes();
             release_messages(context, u64::MAX);
         }
     }
@@ -442,12 +483,12 @@ impl Owner {
             owner_endpoint: address.endpoint,
             standby: standby.incarnation,
             term: context.host.get_session_term(),
-            needs_proof_of_death: self.partners.needs_proof_of_death,
+            needs_proof_of_death: self.partners.replies_directly && !self.uses_lease(context.host),
         };
         let mut sender = LogSender::new(build_stream_id(context.local.incarnation, id), peer);
         self.start_item(context, index, Item::Start(start));
         set_item_length(&mut self.buffer);
-        sender.append_item(context, index, &self.buffer);
+        sender.append_item(context, (index, self.lease_duration), &self.buffer);
         self.clear_buffer();
         self.replicas.push(Replica {
             id,

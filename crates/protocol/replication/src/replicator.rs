@@ -1,5 +1,6 @@
 //! One worker's roles together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quic_handoff_peer::{Peer, PeerChannel, StreamKind, StreamMessage};
@@ -13,7 +14,7 @@ use crate::machine::{Contender, WorkerProcess};
 use crate::owner::Owner;
 use crate::standby::Standby;
 use crate::takeover::Takeover;
-use crate::timing::{HEARTBEAT_INTERVAL, RunningClock};
+use crate::timing::{HEARTBEAT_INTERVAL, RunningClock, SUCCESSOR_TIMEOUT};
 use crate::witness::Witness;
 
 /// How long a draining node waits for its owners to find other standbys.
@@ -35,6 +36,8 @@ struct Roles<Store> {
     clock: RunningClock,
     /// Since when the node has been draining.
     drain_start: Option<Instant>,
+    /// The workers whose successors have lately reported that they have all their connections, and when.
+    replacements: BTreeMap<WorkerProcess, Instant>,
 }
 
 impl<Store> Replicator<Store> {
@@ -57,6 +60,7 @@ impl<Store> Replicator<Store> {
                 standby: Standby::new(),
                 clock: RunningClock::default(),
                 drain_start: None,
+                replacements: BTreeMap::new(),
             })
         });
         roles.owner.partners = partners;
@@ -136,6 +140,7 @@ impl<Store> Replicator<Store> {
         let node = context.host.members().get_node(context.local.id.server_id);
         let is_draining = node.is_some_and(|it| it.state == MemberState::Draining);
         roles.drain_start = is_draining.then(|| roles.drain_start.unwrap_or(now));
+        (roles.replacements).retain(|_, time| now - *time < SUCCESSOR_TIMEOUT);
         roles.standby.send_acks(context);
         let standby_timeout = roles.standby.poll(context);
         roles.owner.poll(context);
@@ -196,6 +201,11 @@ impl<Store> Replicator<Store> {
         self.roles.as_ref()?.owner.get_standby()
     }
 
+    /// Other nodes' workers that standbys have replaced within [`SUCCESSOR_TIMEOUT`], without a loss.
+    pub fn list_replaced_workers(&self) -> impl Iterator<Item = WorkerProcess> {
+        (self.roles.iter()).flat_map(|roles| roles.replacements.keys().copied())
+    }
+
     /// Totals since the worker started.
     pub fn statistics(&self) -> Statistics {
         self.statistics
@@ -241,6 +251,21 @@ impl<Store> Roles<Store> {
                 for takeover in &mut self.standby.takeovers {
                     takeover.handle_fence_ack(fence, router);
                 }
+            }
+            ControlMessage::Replacement {
+                fence,
+                node,
+                reply_to,
+            } => {
+                self.replacements.insert(fence.owner, context.now);
+                reply_to.send(
+                    &ControlMessage::ReplacementAck { fence, node },
+                    context.host,
+                );
+            }
+            ControlMessage::ReplacementAck { fence, node } => {
+                (self.standby.takeovers.iter_mut())
+                    .for_each(|it| it.handle_replacement_ack(fence, node));
             }
             ControlMessage::OutcomeQuery(query) => {
                 let mut takeovers = self.standby.takeovers.iter();

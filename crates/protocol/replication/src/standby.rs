@@ -13,6 +13,7 @@ use crate::handoffs::HandoffRecords;
 use crate::item::{
     Item, ItemHeader, Notice, Start, build_stream_id, read_item_length, split_stream_id,
 };
+use crate::lease::GrantedLease;
 use crate::machine::{Contender, ReplicaId, ReplicaState, StandbyMachine, WorkerProcess};
 use crate::takeover::Takeover;
 use crate::timing::{
@@ -45,6 +46,8 @@ struct LogReader<Store> {
     /// The first segments of an item, and its length.
     partial_item: Option<(SecretBytes, usize)>,
     owner_pause: Duration,
+    lease: GrantedLease,
+    protects_all_units: bool,
 }
 
 pub(crate) struct Standby<Store> {
@@ -86,7 +89,11 @@ impl<Store> Standby<Store> {
         let machine = self.machines.entry(owner).or_default();
         let current_id = self.replicas.get(&owner).map(|it| it.id);
         match machine.get_state(id) {
-            ReplicaState::Unknown if current_id > Some(id) => return,
+            ReplicaState::Unknown
+                if current_id > Some(id) || !context.host.can_promote_replicas() =>
+            {
+                return;
+            }
             ReplicaState::Unknown if current_id < Some(id) => {
                 machine.depart();
                 let replica = Replica::new(context, peer, segment.stream_id);
@@ -163,7 +170,10 @@ impl<Store> Standby<Store> {
         let Some(replica) = self.replicas.remove(&owner) else {
             return;
         };
-        let Replica { id, peer, log, .. } = replica;
+        let Replica {
+            id, peer, mut log, ..
+        } = replica;
+        (context.host).set_silence_start(&mut log.store, replica.updated_at);
         let silence = context.now - replica.updated_at;
         tracing::warn!(owner = %owner.id, ?silence, "taking over the connections of a silent worker");
         context.statistics.promotions += 1;
@@ -183,7 +193,11 @@ impl<Store> Standby<Store> {
         // A packet can have waited in the owner's queues, and its entry on the way here.
         let delay = HEARTBEAT_INTERVAL + context.channel.get_retry_timeout(owner.id.server_id);
         let replay_start = replica.updated_at - delay;
-        let takeover = Takeover::start(context, fence, log.store, log.handoffs, replay_start);
+        let mut takeover = Takeover::start(context, fence, log.store, log.handoffs, replay_start);
+        takeover.await_lease(context, log.lease);
+        if log.protects_all_units {
+            takeover.inform_sources(context);
+        }
         self.takeovers.push(takeover);
     }
 
@@ -207,7 +221,9 @@ impl<Store> Standby<Store> {
             .is_some_and(|node| node.state == MemberState::Drained);
         for (&owner, replica) in &mut self.replicas {
             match replica.poll(context, owner, &self.machines[&owner]) {
-                Some(time) if !is_drained => timeout = timeout.min(time),
+                Some(time) if !is_drained && context.host.can_promote_replicas() => {
+                    timeout = timeout.min(time)
+                }
                 _ => ended_owners.push(owner),
             }
         }
@@ -236,6 +252,8 @@ impl<Store> Replica<Store> {
                 handoffs: HandoffRecords::default(),
                 partial_item: None,
                 owner_pause: Duration::ZERO,
+                lease: GrantedLease::default(),
+                protects_all_units: false,
             },
             heard_at: context.running_time,
             received_at: context.running_time,
@@ -334,7 +352,9 @@ impl<Store> LogReader<Store> {
     ) -> Result<(), String> {
         let (header, body) = ItemHeader::decode(bytes).ok_or("an item is malformed")?;
         let index = header.index;
-        self.owner_pause = header.owner_pause;
+        (self.owner_pause, self.protects_all_units) =
+            (header.owner_pause, header.protects_all_units);
+        (self.lease).record_item(context.running_time, header.lease_duration);
         let is_accepted = match &header.item {
             Item::Start(start) => {
                 self.start = Some(*start);

@@ -2,14 +2,17 @@
 //! ends its handoffs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use quic_handoff_peer::{Priority, RetryTimer};
+use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, WorkerId, timing};
 
 use crate::context::{Context, HandoffEvent, Host};
 use crate::control::{Address, ControlMessage, Fence, OutcomeQuery};
 use crate::handoffs::{BatchId, HandoffRecords};
-use crate::timing::{ISOLATION_TIMEOUT, MIN_PROBE_DURATION};
+use crate::lease::GrantedLease;
+use crate::timing::{ISOLATION_TIMEOUT, MIN_PROBE_DURATION, SUCCESSOR_TIMEOUT};
 
 /// That many fit in a datagram at the smallest MTU.
 const MAX_OUTCOMES_PER_MESSAGE: usize = 24;
@@ -26,6 +29,11 @@ pub(crate) struct Takeover<Store> {
     unreported: BTreeSet<BatchId>,
     /// The router workers that have not acknowledged the fence, and whether each one's router is live.
     unfenced: Vec<(Address, bool)>,
+    /// The owner's lease, and how much of it was left at the latest poll.
+    lease: GrantedLease,
+    lease_remainder: Duration,
+    /// The nodes that may have drained to the owner, and have not acknowledged its replacement.
+    uninformed: Vec<Address>,
     timer: RetryTimer,
     /// From this time on the connections run, whichever router is silent. It reads the fence before any
     /// reply when it resumes.
@@ -72,6 +80,9 @@ impl<Store> Takeover<Store> {
             unreported: handoffs.incoming.keys().copied().collect(),
             outcomes: handoffs.incoming,
             unfenced,
+            lease: GrantedLease::default(),
+            lease_remainder: Duration::ZERO,
+            uninformed: Vec::new(),
             timer: RetryTimer::start(context.now, timeout, Priority::Urgent),
             fence_deadline: context.now + MIN_PROBE_DURATION.max(3 * timeout),
             started_at: context.now,
@@ -79,6 +90,50 @@ impl<Store> Takeover<Store> {
         };
         takeover.send_messages(context);
         takeover
+    }
+
+    /// Runs no connection before the end of `lease`, unless its holder is proven dead.
+    pub fn await_lease<H: Host>(&mut self, context: &Context<'_, H>, lease: GrantedLease) {
+        let is_dead = (context.host.members()).is_proven_dead(self.fence.owner.incarnation);
+        self.lease = if is_dead {
+            GrantedLease::default()
+        } else {
+            lease
+        };
+        self.lease_remainder = self.lease.measure_remainder(context.running_time);
+    }
+
+    /// Tells the nodes that have handed connections to the owner that those have survived it.
+    pub fn inform_sources<H: Host>(&mut self, context: &mut Context<'_, H>) {
+        let sources = BTreeSet::from_iter(self.outcomes.values().map(|it| it.0.server_id));
+        let nodes = (context.host.members().nodes().iter())
+            .filter(|it| it.state != MemberState::Serving || sources.contains(&it.server_id))
+            .filter(|it| it.endpoint.incarnation != self.fence.owner.incarnation);
+        self.uninformed = Vec::from_iter(nodes.map(|node| Address {
+            endpoint: node.endpoint,
+            worker_index: 0,
+        }));
+        self.send_replacements(context);
+    }
+
+    pub fn handle_replacement_ack(&mut self, fence: Fence, node: Address) {
+        if fence == self.fence {
+            self.uninformed.retain(|address| *address != node);
+        }
+    }
+
+    fn send_replacements<H: Host>(&self, context: &mut Context<'_, H>) {
+        let (fence, Some(reply_to)) = (self.fence, context.get_address()) else {
+            return;
+        };
+        for &node in &self.uninformed {
+            let message = ControlMessage::Replacement {
+                fence,
+                node,
+                reply_to,
+            };
+            node.send(&message, context.host);
+        }
     }
 
     /// The stores whose connections do not run yet, each with whether they may.
@@ -115,6 +170,10 @@ impl<Store> Takeover<Store> {
     /// Returns whether the takeover must be kept.
     pub fn poll<H: Host<Store = Store>>(&mut self, context: &mut Context<'_, H>) -> bool {
         let age = context.now - self.started_at;
+        self.lease_remainder = self.lease.measure_remainder(context.running_time);
+        if age >= SUCCESSOR_TIMEOUT {
+            self.uninformed.clear();
+        }
         if self.is_fenced(context.now)
             && ((self.stores).pop_if(|store| context.host.promote_replicas(store))).is_some()
         {
@@ -128,6 +187,7 @@ impl<Store> Takeover<Store> {
             let routers = context.host.members().iter_router_processes();
             (self.unfenced).retain(|(it, _)| routers.clone().any(|router| router.0 == it.endpoint));
             drop(routers);
+            self.send_replacements(context);
             self.send_messages(context);
         }
         self.has_connections() || age < ISOLATION_TIMEOUT
@@ -141,16 +201,21 @@ impl<Store> Takeover<Store> {
         match self.stores.is_empty() {
             true => timeout,
             false if self.is_fenced(now) => now,
+            false if !self.lease_remainder.is_zero() => timeout.min(now + self.lease_remainder),
             false => timeout.min(self.fence_deadline),
         }
     }
 
     fn is_fenced(&self, now: Instant) -> bool {
-        now >= self.fence_deadline || self.unfenced.iter().all(|(_, is_live)| !is_live)
+        self.lease_remainder.is_zero()
+            && (now >= self.fence_deadline || self.unfenced.iter().all(|(_, is_live)| !is_live))
     }
 
     fn has_messages(&self) -> bool {
-        !(self.unfenced.is_empty() && self.in_doubt.is_empty() && self.unreported.is_empty())
+        !(self.unfenced.is_empty()
+            && self.in_doubt.is_empty()
+            && self.unreported.is_empty()
+            && self.uninformed.is_empty())
     }
 
     /// Sends every message that has had no answer.

@@ -115,6 +115,8 @@ pub struct ReplicaStore {
     replicas: FxHashMap<ConnectionKey, Replica>,
     size: usize,
     max_size: usize,
+    /// When the owner was last heard, once it is being replaced.
+    pub silence_start: Instant,
 }
 
 impl ReplicaStore {
@@ -123,6 +125,7 @@ impl ReplicaStore {
         Self {
             replicas: FxHashMap::default(),
             size: 0,
+            silence_start: Instant::NEVER,
             max_size,
         }
     }
@@ -204,6 +207,7 @@ impl ReplicaStore {
     /// Moves the replicas of `keys`, and those of each group's members, into a store of their own.
     pub fn split_off(&mut self, keys: &[ConnectionKey]) -> Self {
         let (mut other, mut keys) = (Self::new(self.max_size), keys.to_vec());
+        other.silence_start = self.silence_start;
         while let Some(key) = keys.pop() {
             if let Some(replica) = self.take_replica(key) {
                 keys.extend(replica.decode_group().into_iter().flat_map(|it| it.1));

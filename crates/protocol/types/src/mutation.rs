@@ -48,6 +48,16 @@ pub enum Mutation {
     VoteInEarlierBallot,
     /// A witness votes for every contender.
     VoteTwice,
+    /// A successor continues at the logged packet number.
+    ContinueAtLoggedNumber,
+    /// An owner uses packet numbers that no committed entry has reserved.
+    ExceedReservation,
+    /// An owner with two eligible standbys sends while either's lease runs.
+    UseLongestLease,
+    /// An owner counts its lease from the acknowledgment's arrival.
+    CountLeaseFromAck,
+    /// A successor does not wait for the end of its owner's lease.
+    TakeOverWithinLease,
     /// A router sends the replies of a replaced owner.
     SkipRouterFence,
     /// A source sends COMMIT before its standby knows of it.

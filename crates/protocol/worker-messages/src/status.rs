@@ -74,6 +74,10 @@ pub struct ReplicationStatus {
     pub replica_count: usize,
     /// Whether the node is draining, and an owner of those is still copying them to another standby.
     pub is_standby_needed: bool,
+    /// Other nodes' workers whose standbys have lately taken over all their connections.
+    pub replaced_workers: Vec<quic_handoff_replication::machine::WorkerProcess>,
+    /// Whether replication is on.
+    pub is_enabled: bool,
     /// The connections that it has taken over since it started.
     pub takeover_count: u64,
     /// Other totals since then.

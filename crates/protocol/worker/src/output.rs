@@ -48,6 +48,18 @@ pub trait Output {
         true
     }
 
+    /// Whether [`Self::set_egress_deadline`] has an effect.
+    fn has_egress_deadline(&self) -> bool {
+        false
+    }
+
+    /// Drops each datagram of [`Self::send_to_client`] that reaches its interface after `deadline`, even
+    /// while the thread is paused. That includes those that are already queued.
+    fn set_egress_deadline(&mut self, _deadline: Instant) {}
+
+    /// Drops the datagrams of [`Self::send_to_client`] that the kernel has not taken.
+    fn discard_client_datagrams(&mut self) {}
+
     /// Queues a site datagram on the worker's socket for `channel`.
     fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]);
 

@@ -72,12 +72,14 @@ pub(crate) enum Condition {
 #[derive(Clone, Copy)]
 pub(crate) enum Helper {
     MapLookupElem = 1,
+    KtimeGetNs = 5,
     SkbStoreBytes = 9,
     L3CsumReplace = 10,
     CloneRedirect = 13,
     Redirect = 23,
     SkbLoadBytes = 26,
     GetHashRecalc = 34,
+    GetSocketCookie = 46,
     RingbufReserve = 131,
     RingbufSubmit = 132,
     RingbufDiscard = 133,

@@ -1,4 +1,4 @@
-//! BPF maps, ring buffers and the program on an interface's ingress (`bpf(2)`).
+//! BPF maps, ring buffers and the programs on an interface (`bpf(2)`).
 #![allow(unsafe_code, reason = "this module wraps system calls")]
 
 use std::io;
@@ -13,12 +13,15 @@ const MAP_LOOKUP_ELEM: u32 = 1;
 const MAP_UPDATE_ELEM: u32 = 2;
 const PROG_LOAD: u32 = 5;
 const LINK_CREATE: u32 = 28;
+const MAP_TYPE_HASH: u32 = 1;
 const MAP_TYPE_ARRAY: u32 = 2;
 const MAP_TYPE_PERCPU_ARRAY: u32 = 6;
 const MAP_TYPE_ARRAY_OF_MAPS: u32 = 12;
 const MAP_TYPE_RINGBUF: u32 = 27;
 const PROG_TYPE_SCHED_CLS: u32 = 3;
-const ATTACH_TYPE_TCX_INGRESS: u32 = 46;
+const MAP_FLAG_NO_PREALLOC: u32 = 1;
+const MAP_FLAG_MMAPABLE: u32 = 1 << 10;
+const CACHE_LINE_SIZE: usize = 64;
 /// The largest `NR_CPUS` of any kernel configuration.
 const MAX_CPU_COUNT: usize = 8192;
 
@@ -36,7 +39,7 @@ impl BpfArray {
     /// `length` zeroed values of `value_length` bytes.
     pub(crate) fn new(length: u32, value_length: u32) -> io::Result<Self> {
         Ok(Self {
-            descriptor: create_map([MAP_TYPE_ARRAY, 4, value_length, length, 0])?,
+            descriptor: create_map([MAP_TYPE_ARRAY, 4, value_length, length, 0, 0])?,
             value_length: value_length as usize,
         })
     }
@@ -46,7 +49,7 @@ impl BpfArray {
         let get_number = |ring: &BpfRing| ring.as_fd().as_raw_fd() as u32;
         let (length, template) = (rings.len() as u32, get_number(&rings[0]));
         let array = Self {
-            descriptor: create_map([MAP_TYPE_ARRAY_OF_MAPS, 4, 4, length, template])?,
+            descriptor: create_map([MAP_TYPE_ARRAY_OF_MAPS, 4, 4, length, 0, template])?,
             value_length: 4,
         };
         for (index, ring) in (0..).zip(rings) {
@@ -60,11 +63,62 @@ impl BpfArray {
         assert_eq!(value.len(), self.value_length);
         let value = value.as_ptr().cast_mut();
         // SAFETY: the call only reads `value`, which has the map's value length.
-        unsafe { access_element(MAP_UPDATE_ELEM, &self.descriptor, index, value) }
+        unsafe { access_element(MAP_UPDATE_ELEM, &self.descriptor, &index, value) }
     }
 }
 
 impl AsFd for BpfArray {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.descriptor.as_fd()
+    }
+}
+
+/// A map from 64-bit keys to 32-bit values.
+pub(crate) struct BpfHashMap(OwnedFd);
+
+impl BpfHashMap {
+    pub(crate) fn new(max_length: u32) -> io::Result<Self> {
+        create_map([MAP_TYPE_HASH, 8, 4, max_length, MAP_FLAG_NO_PREALLOC, 0]).map(Self)
+    }
+
+    pub(crate) fn insert(&self, key: u64, mut value: u32) -> io::Result<()> {
+        // SAFETY: the key and the value have the map's lengths.
+        unsafe { access_element(MAP_UPDATE_ELEM, &self.0, &key, (&raw mut value).cast()) }
+    }
+}
+
+impl AsFd for BpfHashMap {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// An array of 64-bit values in this process's memory, each at the start of its own cache line.
+pub(crate) struct BpfCells {
+    descriptor: OwnedFd,
+    memory: MmapRaw,
+}
+
+impl BpfCells {
+    pub(crate) fn new(length: u32) -> io::Result<Self> {
+        let size = CACHE_LINE_SIZE as u32;
+        let descriptor = create_map([MAP_TYPE_ARRAY, 4, size, length, MAP_FLAG_MMAPABLE, 0])?;
+        let memory = (MmapOptions::new().len(length as usize * CACHE_LINE_SIZE))
+            .map_raw(descriptor.as_raw_fd())?;
+        Ok(Self { descriptor, memory })
+    }
+
+    #[inline]
+    pub(crate) fn store(&self, index: u32, value: u64) {
+        let offset = index as usize * CACHE_LINE_SIZE;
+        assert!(offset < self.memory.len());
+        // SAFETY: the cell is aligned and within the mapping, and programs only read it.
+        unsafe { AtomicU64::from_ptr(self.memory.as_mut_ptr().add(offset).cast()) }
+            .store(value, Ordering::Release);
+    }
+}
+
+impl AsFd for BpfCells {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.descriptor.as_fd()
     }
@@ -76,14 +130,14 @@ pub(crate) struct BpfCounters(OwnedFd);
 impl BpfCounters {
     /// `length` counters at zero.
     pub(crate) fn new(length: u32) -> io::Result<Self> {
-        create_map([MAP_TYPE_PERCPU_ARRAY, 4, 8, length, 0]).map(Self)
+        create_map([MAP_TYPE_PERCPU_ARRAY, 4, 8, length, 0, 0]).map(Self)
     }
 
     /// The sum of counter `index` over all CPUs.
     pub(crate) fn read_total(&self, index: u32) -> io::Result<u64> {
         let mut values = vec![0u64; MAX_CPU_COUNT];
         // SAFETY: the call writes 8 bytes for each possible CPU.
-        unsafe { access_element(MAP_LOOKUP_ELEM, &self.0, index, values.as_mut_ptr().cast()) }?;
+        unsafe { access_element(MAP_LOOKUP_ELEM, &self.0, &index, values.as_mut_ptr().cast()) }?;
         Ok(values.iter().sum())
     }
 }
@@ -109,7 +163,7 @@ pub(crate) struct BpfRing {
 impl BpfRing {
     /// A ring of `capacity` bytes, which must be a power of two of at least a page.
     pub(crate) fn new(capacity: usize) -> io::Result<Self> {
-        let descriptor = create_map([MAP_TYPE_RINGBUF, 0, 0, capacity as u32, 0])?;
+        let descriptor = create_map([MAP_TYPE_RINGBUF, 0, 0, capacity as u32, 0, 0])?;
         // SAFETY: the call has no precondition.
         let page_size = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
         let number = descriptor.as_raw_fd();
@@ -189,13 +243,15 @@ impl AsFd for BpfRing {
     }
 }
 
-/// Runs `instructions` on each packet that the interface receives, after the interface's earlier
-/// programs, until the returned descriptor is closed. It needs Linux 6.6.
-pub(crate) fn attach_ingress_program(
-    instructions: &[[u8; 8]],
-    interface_index: u32,
-) -> io::Result<OwnedFd> {
-    let load_program = |log: &mut [u8]| {
+/// Where a program runs, by its value in `enum bpf_attach_type`.
+#[derive(Clone, Copy)]
+pub(crate) enum Hook {
+    Ingress = 46,
+    Egress = 47,
+}
+
+pub(crate) fn load_program(instructions: &[[u8; 8]]) -> io::Result<OwnedFd> {
+    let load_with_log = |log: &mut [u8]| {
         let name = b"quic_handoff\0\0\0\0".as_chunks().0;
         let fields = [
             join_words(PROG_TYPE_SCHED_CLS, instructions.len() as u32),
@@ -214,46 +270,64 @@ pub(crate) fn attach_ingress_program(
         // SAFETY: the pointers are valid for the given lengths, and the call returns a new descriptor.
         unsafe { call_bpf(PROG_LOAD, &fields).map(|descriptor| OwnedFd::from_raw_fd(descriptor)) }
     };
-    let program = load_program(&mut []).inspect_err(|_| {
+    load_with_log(&mut []).inspect_err(|error| {
+        if error.raw_os_error() == Some(libc::EPERM) {
+            return;
+        }
         let mut log = [0; 1024];
-        drop(load_program(&mut log));
+        drop(load_with_log(&mut log));
         let log = String::from_utf8_lossy(&log);
         tracing::warn!(
             log = log.trim_end_matches('\0'),
             "the kernel refused a BPF program"
         );
-    })?;
+    })
+}
+
+/// Runs `program` on each packet of the interface, after the earlier programs of `hook`, until the
+/// returned descriptor is closed. It needs Linux 6.6.
+pub(crate) fn attach_program(
+    program: &OwnedFd,
+    interface_index: u32,
+    hook: Hook,
+) -> io::Result<OwnedFd> {
     let fields = [
         join_words(program.as_raw_fd() as u32, interface_index),
-        join_words(ATTACH_TYPE_TCX_INGRESS, 0),
+        join_words(hook as u32, 0),
     ];
     // SAFETY: the fields hold no pointer, and the call returns a new descriptor.
     unsafe { call_bpf(LINK_CREATE, &fields).map(|descriptor| OwnedFd::from_raw_fd(descriptor)) }
 }
 
 fn create_map(
-    [kind, key_length, value_length, length, inner_map]: [u32; 5],
+    [kind, key_length, value_length, length, flags, inner_map]: [u32; 6],
 ) -> io::Result<OwnedFd> {
     let fields = [
         join_words(kind, key_length),
         join_words(value_length, length),
-        join_words(0, inner_map),
+        join_words(flags, inner_map),
     ];
     // SAFETY: the fields hold no pointer, and the call returns a new descriptor.
     unsafe { call_bpf(MAP_CREATE, &fields).map(|descriptor| OwnedFd::from_raw_fd(descriptor)) }
 }
 
 /// # Safety
-/// `value` must be valid for what `command` reads or writes.
-unsafe fn access_element(
+/// `Key` must have the map's key length, and `value` must be valid for what `command` reads or writes.
+unsafe fn access_element<Key>(
     command: u32,
     map: &OwnedFd,
-    index: u32,
+    key: &Key,
     value: *mut u8,
 ) -> io::Result<()> {
     let map = join_words(map.as_raw_fd() as u32, 0);
-    // SAFETY: the key is a `u32`, and the caller vouches for `value`.
-    unsafe { call_bpf(command, &[map, &raw const index as u64, value as u64]) }.map(drop)
+    // SAFETY: the caller vouches for `key` and `value`.
+    unsafe {
+        call_bpf(
+            command,
+            &[map, std::ptr::from_ref(key) as u64, value as u64],
+        )
+    }
+    .map(drop)
 }
 
 /// # Safety

@@ -7,6 +7,7 @@
 mod aes;
 mod assembler;
 mod bpf;
+mod egress_deadline;
 mod forwarding;
 mod netlink;
 mod next_hop;
@@ -26,13 +27,14 @@ use quic_handoff_io::XdpSender;
 use quic_handoff_routing::IdKeyring;
 use zeroize::Zeroizing;
 
+pub use egress_deadline::EgressDeadline;
 pub use forwarding::{ForwardingTable, RecentForwarders};
 pub use program::Steering;
 pub use receiver::FastReceiver;
 pub use reply_interface::ReplyRoute;
 pub use sender::FastSender;
 
-use bpf::{BpfArray, BpfCounters, BpfRing, attach_ingress_program};
+use bpf::{BpfArray, BpfCounters, BpfRing, Hook, attach_program, load_program};
 use netlink::{Interface, MacAddress, Netlink};
 use next_hop::{NextHops, Resolver};
 use program::{ACTIVE_WORKERS_OFFSET, KEY_LENGTH, KEYS_OFFSET, Maps};
@@ -60,6 +62,8 @@ pub struct FastPathOptions<'a> {
     pub steering: Steering,
     /// The number of workers, at least 1.
     pub worker_count: u8,
+    /// Whether replies may leave through `AF_XDP`, which bypasses an [`EgressDeadline`].
+    pub allows_xdp: bool,
 }
 
 /// One worker's part of the fast path.
@@ -165,7 +169,7 @@ impl FastPath {
         let mut senders = open_senders(&interface, options, &resolver, &sender_count)?.into_iter();
         let program = program::generate_program(options.steering, options.service_addresses, &maps);
         let fast_path = Self {
-            _link: attach_ingress_program(&program, interface.index)?,
+            _link: attach_program(&load_program(&program)?, interface.index, Hook::Ingress)?,
             interface_name: interface.name,
             mac,
             worker_count: options.worker_count,
@@ -242,7 +246,10 @@ fn open_senders(
     resolver: &Resolver,
     open_count: &Arc<AtomicUsize>,
 ) -> io::Result<Vec<FastSender>> {
-    if interface.is_loopback || options.steering == (Steering::Router { is_direct: true }) {
+    if interface.is_loopback
+        || !options.allows_xdp
+        || options.steering == (Steering::Router { is_direct: true })
+    {
         return Ok(Vec::new());
     }
     let (mut waiting, receivers): (Vec<_>, Vec<_>) = (0..u32::from(options.worker_count))

@@ -142,6 +142,11 @@ impl SendQueue {
         is_complete
     }
 
+    /// Drops every queued datagram, and counts it in [`SendCounters::error_drops`].
+    pub fn discard_all(&mut self) {
+        self.counters.error_drops += self.remove_messages(self.messages.len());
+    }
+
     /// The number of queued messages. A GSO batch is one message.
     #[inline]
     pub fn count_sendable_messages(&self) -> usize {

@@ -223,6 +223,15 @@ impl UdpSocket {
         Ok(total)
     }
 
+    /// The values of `SO_COOKIE` by which a BPF program recognizes its datagrams. They change with
+    /// [`Self::stop_receiving`].
+    pub fn list_cookies(&self) -> io::Result<Vec<u64>> {
+        let sockets = std::iter::once(&self.socket).chain(self.sender.get());
+        sockets
+            .map(|it| socket2::SockRef::from(it).cookie())
+            .collect()
+    }
+
     /// How many messages the kernel has dropped because the receive buffer was full.
     pub fn count_receive_drops(&self) -> io::Result<u64> {
         count_receive_drops(self)

@@ -63,6 +63,10 @@ impl Machine {
         time
     }
 
+    pub(super) fn is_unresolved(&self, time: Instant, next_hop: IpAddr) -> bool {
+        (self.unresolved_neighbors.iter()).any(|it| it.address == next_hop && time < it.return_time)
+    }
+
     /// If `next_hop` is unresolved at `time`: until when a packet waits for it, and whether it is
     /// then sent.
     pub(super) fn wait_for_neighbor(

@@ -10,6 +10,8 @@ use super::Machine;
 /// Every destination is on the link, and so its own next hop.
 #[derive(Default)]
 pub(super) struct Sockets {
+    /// In the node's time.
+    pub egress_deadline: Option<Instant>,
     pub pool: SocketPool,
     pub kernel: Kernel,
 }
@@ -23,6 +25,10 @@ pub(super) struct Kernel {
 }
 
 impl Sockets {
+    pub fn is_past_deadline(&self, local_time: Instant) -> bool {
+        self.egress_deadline.is_some_and(|it| it <= local_time)
+    }
+
     pub fn advance_time(&mut self, time: Instant, local_time: Instant) {
         self.kernel.time = time;
         self.kernel.unsent.retain(|&(.., end_time)| end_time > time);

@@ -111,6 +111,10 @@ impl WorkerThread {
         }
     }
 
+    pub(crate) fn is_past_deadline(&self, local_time: Instant) -> bool {
+        self.sockets.is_past_deadline(local_time)
+    }
+
     pub(crate) fn is_killed(&self) -> bool {
         self.is_killed.load(Ordering::Relaxed)
     }
@@ -138,6 +142,7 @@ impl WorkerThread {
             simulation,
             machine,
             server_id,
+            index: self.index,
             sockets: &mut self.sockets,
             is_killed: &self.is_killed,
             unflushed: Vec::new(),
@@ -287,6 +292,7 @@ struct ThreadOutput<'a, 'w> {
     simulation: &'a mut SimulationState<'w>,
     machine: &'a mut Machine,
     server_id: u16,
+    index: u8,
     sockets: &'a mut Sockets,
     is_killed: &'a AtomicBool,
     /// Datagrams that are still in user space.
@@ -354,6 +360,8 @@ impl ThreadOutput<'_, '_> {
         {
             let departure_time = if is_handoff {
                 Some(time)
+            } else if key.is_some() && self.sockets.is_past_deadline(local_time) {
+                None
             } else {
                 (self.sockets).send_datagram(self.machine, key, destination.ip(), bytes.len())
             };
@@ -365,7 +373,12 @@ impl ThreadOutput<'_, '_> {
                 destination,
                 bytes,
             };
-            let event = Event::Depart(datagram);
+            let waits_for_neighbor =
+                key.is_some() && self.machine.is_unresolved(time, destination.ip());
+            let event = match waits_for_neighbor {
+                true => Event::ResolveNeighbor(self.index, datagram),
+                false => Event::Depart(datagram),
+            };
             self.simulation.queue.schedule(departure_time, event);
         }
     }
@@ -403,6 +416,18 @@ impl Output for ThreadOutput<'_, '_> {
         self.queue_datagram(false, Some(key), destination, datagram);
     }
 
+    fn has_egress_deadline(&self) -> bool {
+        self.simulation.scenario.has_egress_deadline
+    }
+
+    fn set_egress_deadline(&mut self, deadline: Instant) {
+        self.sockets.egress_deadline = Some(deadline);
+    }
+
+    fn discard_client_datagrams(&mut self) {
+        self.unflushed.retain(|datagram| datagram.key.is_none());
+    }
+
     fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]) {
         self.queue_datagram(channel == Channel::Handoff, None, destination, datagram);
     }
@@ -415,7 +440,7 @@ impl Output for ThreadOutput<'_, '_> {
     fn count_unsent_bytes(&mut self) -> usize {
         let now = self.get_local_time();
         self.sockets.advance_time(self.time, now);
-        let Sockets { pool, kernel } = self.sockets;
+        let Sockets { pool, kernel, .. } = self.sockets;
         pool.measure_unsent_bytes(now, kernel)
     }
 
@@ -426,13 +451,13 @@ impl Output for ThreadOutput<'_, '_> {
 
     fn poll_output(&mut self, key: ConnectionKey, mark: u64) -> bool {
         self.flush(|is_handoff| !is_handoff);
-        let Sockets { pool, kernel } = self.sockets;
+        let Sockets { pool, kernel, .. } = self.sockets;
         pool.poll_output(key, mark, kernel)
     }
 
     fn is_output_blocked(&mut self, now: Instant, key: ConnectionKey) -> bool {
         self.sockets.advance_time(self.time, now);
-        let Sockets { pool, kernel } = self.sockets;
+        let Sockets { pool, kernel, .. } = self.sockets;
         pool.is_output_blocked(now, key, kernel)
     }
 

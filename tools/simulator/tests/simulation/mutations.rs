@@ -255,6 +255,9 @@ fn commit_that_the_standby_does_not_know_makes_two_senders() {
 #[test]
 fn reply_before_its_commit_loses_bytes_in_a_takeover() {
     let mut scenario = create_replicated_site();
+    // A router would replay the lost input, from which the probe computes the same replies.
+    (scenario.ingress, scenario.router_count) = (quic_handoff_simulator::Ingress::Ecmp, 0);
+    scenario.has_egress_deadline = true;
     for standby in [2, 3] {
         let cut = Action::ImpairLink {
             members: [Member::Node(1), Member::Node(standby)],

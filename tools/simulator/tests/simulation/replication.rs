@@ -4,7 +4,7 @@ use quic_handoff_handoff::Step;
 use quic_handoff_load::Workload;
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Outcome, Scenario, Trigger,
-    generate_scenario, run_scenario,
+    create_rooms_workload, generate_scenario, run_scenario,
 };
 use quic_handoff_types::Purpose;
 
@@ -166,26 +166,83 @@ fn protection_returns_within_a_second_of_any_loss() {
     }
 }
 
+/// Kills each node of `base` in turn, when `node` reaches `step`.
+fn check_kills_at_step(base: &Scenario, node: u16, step: Step) {
+    let trigger = Trigger::Step {
+        node,
+        step,
+        skip_count: 0,
+    };
+    for victim in 1..=base.node_count {
+        let mut scenario = base.clone();
+        scenario.add_action(trigger, Action::kill(victim));
+        // Joins of new rooms wait for the proof.
+        scenario.add_action(trigger, Action::DeclareDead(victim).delay_by(millis(1_200)));
+        scenario.enable_replication();
+        let outcome = run_passing(&scenario);
+        assert!(
+            (outcome.fired_actions.iter()).any(|it| matches!(it.0, Trigger::Step { .. }))
+                && outcome.count_lost_connections() == 0
+                && outcome.drains.iter().all(|it| !it.progress.has_losses()),
+            "{}",
+            describe_run(&scenario, &outcome)
+        );
+    }
+}
+
+fn check_kills_in_drain(edit_scenario: fn(&mut Scenario), steps: impl Iterator<Item = Step>) {
+    let mut scenario = create_drain(1, create_echo_workload(), 4);
+    scenario.node_count = 3;
+    scenario.actions[0].1 = Action::Drain {
+        node: 1,
+        targets: vec![2],
+    };
+    edit_scenario(&mut scenario);
+    for step in steps {
+        check_kills_at_step(&scenario, if step.is_on_source() { 1 } else { 2 }, step);
+    }
+}
+
 #[test]
 fn no_kill_at_any_step_of_a_drain_loses_a_connection() {
+    check_kills_in_drain(|_| {}, list_successful_steps());
+}
+
+#[test]
+fn no_kill_at_any_step_of_a_drain_loses_a_gateway_session() {
+    check_kills_in_drain(Scenario::enable_gateway, list_successful_steps());
+}
+
+#[test]
+fn no_kill_at_any_step_of_a_drain_loses_a_room_with_a_large_state() {
+    let edit_scenario = |scenario: &mut Scenario| {
+        scenario.client_count = 0;
+        scenario.enable_rooms();
+        (
+            scenario.matches.padding_length,
+            scenario.matches.has_estimate,
+        ) = (40 << 10, true);
+    };
+    check_kills_in_drain(
+        edit_scenario,
+        Step::PRECOPY.into_iter().chain(list_successful_steps()),
+    );
+}
+
+#[test]
+fn no_kill_at_any_step_of_a_join_loses_a_connection() {
+    let mut scenario = Scenario::new(1, create_rooms_workload(), 8);
+    (scenario.node_count, scenario.is_concentrated) = (3, false);
+    for index in 0..8 {
+        scenario.add_action(at_time(150 * index), Action::Connect(1));
+    }
+    scenario.enable_replication();
+    let log = run_lossless(&scenario).log;
     for step in list_successful_steps() {
-        for node in 1..=3 {
-            let mut scenario = create_drain(1, create_echo_workload(), 4);
-            scenario.node_count = 3;
-            scenario.actions[0].1 = Action::Drain {
-                node: 1,
-                targets: vec![2],
-            };
-            scenario.add_action(at_step(step), Action::kill(node));
-            scenario.enable_replication();
-            let outcome = run_passing(&scenario);
-            assert!(
-                outcome.count_lost_connections() == 0
-                    && outcome.drains.iter().all(|it| it.progress.lost == 0),
-                "{}",
-                describe_run(&scenario, &outcome)
-            );
-        }
+        let suffix = format!(" reaches {}", step.name());
+        let line = log.lines().rev().find_map(|it| it.strip_suffix(&suffix));
+        let node = line.unwrap().rsplit(' ').next().unwrap();
+        check_kills_at_step(&scenario, node.parse().unwrap(), step);
     }
 }
 
@@ -210,6 +267,7 @@ fn without_a_fence_only_a_proof_of_death_causes_a_takeover() {
     for (ingress, router_count) in [(Ingress::Direct, 1), (Ingress::Ecmp, 0)] {
         let mut scenario = create_site(3);
         (scenario.ingress, scenario.router_count) = (ingress, router_count);
+        scenario.has_egress_deadline = false;
         let mut paused = scenario.clone();
         paused.add_action(START, pause(Member::Node(1), 1_500));
         assert_eq!(run_lossless(&paused).totals.takeover_count, 0);
@@ -368,4 +426,75 @@ fn input_that_crashes_its_owner_crashes_only_one_successor() {
             describe_run(&scenario, &outcome)
         );
     }
+}
+
+#[test]
+fn with_an_egress_deadline_direct_clients_survive_each_kind_of_loss_within_250_ms() {
+    for fault in [
+        Action::kill(1),
+        pause(Member::Node(1), 150),
+        pause(Member::Node(1), 3_000),
+        isolate(1, Direction::Both, 3_000),
+        isolate(1, Direction::Outbound, 3_000),
+        isolate(1, Direction::Inbound, 3_000),
+    ] {
+        let mut scenario = create_site(3);
+        scenario.ingress = Ingress::Direct;
+        scenario.add_action(at_time(100), fault);
+        let outcome = run_with_max_stall(&scenario, 250);
+        assert_eq!(outcome.totals.takeover_count, CLIENT_COUNT as u64);
+    }
+}
+
+#[test]
+fn proof_of_death_after_the_idle_timeout_revives_no_connection() {
+    let mut scenario = create_site(3);
+    (scenario.ingress, scenario.has_egress_deadline) = (Ingress::Direct, false);
+    scenario.workload.connection.idle_timeout = millis(5_000);
+    scenario.add_action(START, restart(Member::Node(1), 7_000));
+    let outcome = run_passing(&scenario);
+    assert_eq!(outcome.totals.takeover_count, 0);
+    assert_eq!(outcome.count_lost_connections(), CLIENT_COUNT);
+}
+
+#[test]
+fn drain_reports_no_loss_if_standbys_have_replaced_its_dead_target() {
+    for (worker_count, fault) in [
+        (1, Action::kill(2)),
+        (3, Action::kill(2)),
+        (3, restart(Member::Node(2), 20)),
+    ] {
+        let mut scenario = create_drain(1, create_echo_workload(), 8);
+        (scenario.node_count, scenario.worker_count) = (4, worker_count);
+        scenario.add_action(Trigger::Emptied(1), fault.delay_by(millis(100)));
+        scenario.enable_replication();
+        let outcome = run_lossless(&scenario);
+        let progress = &outcome.drains[0].progress;
+        assert!(
+            outcome.totals.takeover_count > 0 && !progress.has_losses(),
+            "{progress:?}"
+        );
+    }
+}
+
+#[test]
+fn drain_reports_the_connections_of_a_target_that_dies_with_its_standbys() {
+    let mut scenario = create_drain(1, create_echo_workload(), 8);
+    scenario.node_count = 3;
+    for node in [2, 3] {
+        scenario.add_action(
+            Trigger::Emptied(1),
+            Action::kill(node).delay_by(millis(100)),
+        );
+    }
+    scenario.enable_replication();
+    let outcome = run_passing(&scenario);
+    let progress = &outcome.drains[0].progress;
+    assert_eq!(
+        [
+            progress.unrecovered,
+            outcome.count_lost_connections() as u64
+        ],
+        [8; 2]
+    );
 }

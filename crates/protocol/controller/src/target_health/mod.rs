@@ -113,6 +113,7 @@ impl TargetHealth {
             record.read_evidence(incarnation, may_relieve, site, workers);
             self.holders.set_arrivals(incarnation, record.arrivals);
         }
+        self.holders.read_replacements(workers);
         (self.holders).update(now, site.server_id, &table, self.source_outage.is_isolated);
         self.evaluate_nodes(now, site);
         let has_trusted_target = (self.records.values())

@@ -92,6 +92,11 @@ pub trait SourceHost: HandoffHost + CopyHost {
     /// neighbor.
     fn is_output_blocked(&mut self, key: ConnectionKey) -> bool;
 
+    /// Whether a standby has taken over the frozen or committed unit `key`, which is then not lost with its batch.
+    fn is_replaced(&self, _key: ConnectionKey) -> bool {
+        false
+    }
+
     /// Drops the frozen state, and forwards the held packets and later ones to `target`, keeping
     /// copies until `finish`. COMMIT has just been passed to `send_message`. Returns the
     /// connection's idle timeout, within which a RELEASE can still save it.

@@ -232,10 +232,11 @@ impl Batch {
                 frozen_for,
             };
             (entry.list_connections()).for_each(|(key, _)| context.owners.remove_redirect(key));
+            let is_replaced = context.host.is_replaced(entry.key);
             context.host.finish(entry.key, outcome);
             if context.host.get_epoch(entry.key).is_none() {
                 // The application has refused the state that it had saved.
-                record_loss(context, queue, entry);
+                record_loss(context, queue, entry, is_replaced);
                 continue;
             }
             // The check of an earlier arrival has ended with the COMMIT.
@@ -313,8 +314,9 @@ impl Batch {
     /// the target may own them.
     pub fn finish_lost<H: SourceHost>(&self, context: &mut Context<'_, H>, queue: &mut MoveQueue) {
         for entry in &self.entries {
+            let is_replaced = context.host.is_replaced(entry.key);
             context.host.finish(entry.key, Outcome::Lost);
-            record_loss(context, queue, entry);
+            record_loss(context, queue, entry, is_replaced);
         }
     }
 
@@ -338,9 +340,17 @@ impl Batch {
     }
 }
 
-fn record_loss<H>(context: &mut Context<'_, H>, queue: &mut MoveQueue, entry: &OfferEntry) {
+fn record_loss<H>(
+    context: &mut Context<'_, H>,
+    queue: &mut MoveQueue,
+    entry: &OfferEntry,
+    is_replaced: bool,
+) {
+    queue.remove(entry.key);
+    if is_replaced {
+        return;
+    }
     context.shared.statistics.lost_count += entry.count_connections();
     context.shared.statistics.lost_group_count += u64::from(entry.members.is_some());
-    queue.remove(entry.key);
     queue.status.lost_count += entry.count_connections();
 }

@@ -8,20 +8,13 @@ use std::collections::BTreeSet;
 
 use quic_handoff_replication::machine::{
     Ballot, Configuration, Contender, OwnerMachine, ReplicaId, ReplicaState, StandbyMachine,
-    WitnessMachine, WorkerProcess,
+    WitnessMachine,
 };
 use quic_handoff_routing::{Endpoint, Incarnation};
 use quic_handoff_types::mutation::{Mutation, set_active_mutation};
-use quic_handoff_types::{ServerId, WorkerId};
 use stateright::{Checker, Model, Property};
 
-const OWNER: WorkerProcess = WorkerProcess {
-    id: WorkerId {
-        server_id: ServerId(1),
-        index: 0,
-    },
-    incarnation: Incarnation(1),
-};
+use crate::shortcuts::OWNER;
 
 /// An entry reserves packet numbers and holds acknowledged bytes. So a successor that lacks a committed
 /// one repeats packet numbers or loses bytes, and so do two successors.

@@ -68,7 +68,8 @@ impl Connection {
         self.is_established()
             && self.recovery.is_quiescent()
             && !self.is_established_event_pending
-            && !self.has_takeover
+            && !(self.has_takeover
+                && self.may_repeat_datagrams(self.get_packet_numbers().received_end))
             && self.qlog.is_none()
             && !self.idle.is_ping_due()
             && self.keys.as_ref().is_none_or(OneRttKeys::is_quiescent)

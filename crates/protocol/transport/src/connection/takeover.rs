@@ -58,6 +58,22 @@ impl Connection {
         (self.control.takeover.as_ref()).is_some_and(|takeover| number < takeover.datagram_floor)
     }
 
+    /// Ignores DATAGRAM frames until the client acknowledges a packet from now on, because a worker that has
+    /// been replaced may have run this connection from the same state.
+    pub fn ignore_earlier_datagrams(&mut self) {
+        (self.has_takeover, self.control.takeover) = (true, Takeover::restore(u64::MAX));
+    }
+
+    /// Ends the connection without a packet if its replaced owner's `silence` has outlasted the idle timeout.
+    /// Returns whether it did.
+    pub fn end_after_silence(&mut self, now: Instant, silence: Duration) -> bool {
+        let has_timed_out = silence >= self.idle.timeout() && !self.is_closed();
+        if has_timed_out {
+            self.close_after_idle_timeout(now);
+        }
+        has_timed_out
+    }
+
     /// When the client has retransmitted the stream input that it sent before the latest takeover. It is
     /// `None` while the client has acknowledged no packet of the successor.
     pub fn estimate_retransmission_end(&self) -> Option<Instant> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_snapshot as snapshot;
+use quic_handoff_types::mutation::Mutation;
 
 use super::Recovery;
 
@@ -24,10 +25,22 @@ pub struct PacketNumbers {
 }
 
 impl PacketNumbers {
+    /// The server's packet numbers that one delta reserves.
+    pub const RESERVED_SENT_COUNT: u64 = RESERVED_SENT_COUNT;
+
+    /// The first packet number of a successor whose latest delta has these numbers.
+    pub fn compute_successor_start(self) -> Option<u64> {
+        match Mutation::ContinueAtLoggedNumber.is_active() {
+            true => Some(self.sent_end),
+            false => self.sent_end.checked_add(RESERVED_SENT_COUNT),
+        }
+    }
+
     /// Whether a delta that was written at `logged` has reserved these numbers.
     #[inline]
     pub fn is_reserved_by(self, logged: Self) -> bool {
-        self.sent_end <= logged.sent_end + RESERVED_SENT_COUNT
+        (self.sent_end <= logged.sent_end + RESERVED_SENT_COUNT
+            || Mutation::ExceedReservation.is_active())
             && self.received_end <= logged.received_end + RESERVED_RECEIVED_COUNT
     }
 
@@ -78,7 +91,11 @@ pub(crate) fn complete_snapshot(
     elapsed: Duration,
 ) -> Option<()> {
     let [sent_end, acked_end, start, end, ect0, ect1, ce] = fields;
-    let next_number = sent_end.checked_add(RESERVED_SENT_COUNT)?;
+    let logged = PacketNumbers {
+        sent_end,
+        received_end: end,
+    };
+    let next_number = logged.compute_successor_start()?;
     let sent = saved.sent.as_mut()?;
     *sent = snapshot::SentPackets {
         next_number,

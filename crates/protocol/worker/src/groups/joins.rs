@@ -218,6 +218,7 @@ impl<A: Application> Groups<A> {
         let local = self.keys_by_name.get(&join.hash).copied();
         if let Some(group_key) = local.filter(|key| self.entries[key].group.is_some())
             && self.can_admit_member(core, now, group_key, key)
+            && self.align_protections(core, group_key, key)
         {
             return self.admit_member(core, now, group_key, key);
         }
@@ -255,7 +256,7 @@ impl<A: Application> Groups<A> {
         let Some(first) = keys.first().filter(|_| !self.lease.has_ended(now)) else {
             return self.directory.end_group(id);
         };
-        let name = self.joins.entries[first].name.clone();
+        let (founder, name) = (*first, self.joins.entries[first].name.clone());
         let created = catch_unwind(AssertUnwindSafe(|| core.application.create_group(&name)))
             .unwrap_or_else(|_| Err("the application panicked".into()));
         match created {
@@ -263,7 +264,7 @@ impl<A: Application> Groups<A> {
                 let mut entry = GroupEntry::new(id, name, 0, now, Duration::ZERO);
                 tracing::debug!(group = ?entry.name, key = %entry.metadata.key, "group created");
                 entry.group = Some(group);
-                (core.log).add_unit(entry.metadata.key, &mut entry.metadata.protection);
+                core.protect_like_founder(&mut entry.metadata, founder);
                 self.insert(entry);
                 self.wake_joins(id.name);
                 for key in keys.into_iter().take(MAX_FOUNDER_COUNT) {

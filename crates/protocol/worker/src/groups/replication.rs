@@ -6,6 +6,7 @@ use quic_handoff_types::{ConnectionKey, Instant};
 
 use super::Groups;
 use crate::connections::{Core, Metadata};
+use crate::replication::Effect;
 
 /// A group that is neither in a handoff nor in a callback.
 pub(crate) struct RunningGroup<'a, State> {
@@ -41,6 +42,32 @@ impl<A: Application> Groups<A> {
         Some(group)
     }
 
+    /// Whether a takeover would take both the connection `key` and the group `group_key`, or neither. Only then
+    /// may it join: otherwise one would be lost with the other, or reveal its uncommitted state. If not, this
+    /// enrolls both, and wakes the join after the commit.
+    pub(super) fn align_protections(
+        &mut self,
+        core: &mut Core<A>,
+        group_key: ConnectionKey,
+        key: ConnectionKey,
+    ) -> bool {
+        let (log, group) = (&mut core.log, self.entries.get_mut(&group_key));
+        let (true, Some(group), Some(member)) = (log.is_open(), group, core.table.get_by_key(key))
+        else {
+            return true;
+        };
+        let units = [&mut group.metadata, &mut member.metadata];
+        let [first, second] =
+            (units.each_ref()).map(|it| log.find_pending_enrollment(it.protection.as_deref()));
+        if first != second && !log.enrollment.is_paused {
+            for unit in units.into_iter().filter(|it| it.protection.is_none()) {
+                log.protect(unit.key, &mut unit.protection);
+            }
+            log.hold_effect(Effect::Join(key));
+        }
+        first == second
+    }
+
     /// The unfinished join of the connection `key`, for its snapshot.
     pub(crate) fn save_join(&self, now: Instant, key: ConnectionKey) -> Option<Content> {
         let (name, deadline) = self.get_join(key)?;
@@ -56,5 +83,21 @@ impl<A: Application> Groups<A> {
         self.call_group(core, now, key, |group, members| {
             group.handle_commit(members)
         });
+    }
+}
+
+impl<A: Application> Core<A> {
+    /// Gives a new group the protection of the connection `founder`, so that this can join at once.
+    pub(super) fn protect_like_founder(&mut self, group: &mut Metadata, founder: ConnectionKey) {
+        let protection =
+            (self.table.get_by_key(founder)).and_then(|it| it.metadata.protection.as_ref());
+        match protection.map(|it| it.first_entry) {
+            Some(first_entry) => {
+                self.log.protect(group.key, &mut group.protection);
+                (group.protection.iter_mut()).for_each(|it| it.first_entry = first_entry);
+            }
+            None if self.log.is_open() => self.log.enrollment.push_unit(group.key),
+            None => {}
+        }
     }
 }

@@ -11,6 +11,8 @@ use super::probation::Probations;
 pub(crate) struct Enrollment {
     /// Whether new units are queued too, because the log commits nothing.
     pub(crate) is_paused: bool,
+    /// Whether the queued units are protected already, and are written again only for another standby.
+    pub(super) is_recopying: bool,
     queue: VecDeque<ConnectionKey>,
     /// The units that cannot be written again before their handoff ends.
     blocked_keys: FxHashSet<ConnectionKey>,
@@ -58,6 +60,10 @@ impl Enrollment {
     /// Whether every queued unit that is not on probation has been written.
     pub(crate) fn is_complete(&self) -> bool {
         self.queue.is_empty() && self.blocked_keys.is_empty()
+    }
+
+    pub(crate) fn protects_all_units(&self) -> bool {
+        self.deferred.is_empty() && (self.is_complete() || self.is_recopying && !self.is_paused)
     }
 
     pub(super) fn block_unit(&mut self, key: ConnectionKey) {

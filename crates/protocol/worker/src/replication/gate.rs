@@ -26,6 +26,8 @@ pub(crate) struct HeldDatagram {
 pub(crate) enum Effect {
     /// `Notice::Committed` for this connection, or `Group::handle_commit` for this group.
     Notice(ConnectionKey),
+    /// The next step of this connection's join.
+    Join(ConnectionKey),
     /// A message of the application's message queue, or an answer to one.
     Message(WorkerId, Vec<u8>),
 }
@@ -137,7 +139,7 @@ impl OutputGate {
     /// Drops the datagrams and messages whose entry is not released. A unit that stays gets its notices.
     pub(crate) fn discard_output(&mut self) {
         let effects = self.batches.drain(..).flat_map(|batch| batch.effects);
-        (self.released_effects).extend(effects.filter(|it| matches!(it, Effect::Notice(_))));
+        (self.released_effects).extend(effects.filter(|it| !matches!(it, Effect::Message(..))));
         self.held_bytes = 0;
         self.discard_count += 1;
     }

@@ -7,6 +7,7 @@
 mod backlog;
 mod enrollment;
 mod gate;
+mod lease;
 mod probation;
 mod protection;
 
@@ -19,6 +20,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub(crate) use self::backlog::PromotionBacklog;
 use self::enrollment::Enrollment;
 pub(crate) use self::gate::{Effect, HeldDatagram, OutputGate};
+use self::lease::Lease;
 pub(crate) use self::probation::TakeoverHistory;
 pub(crate) use self::protection::{Protection, Series};
 
@@ -50,6 +52,7 @@ pub(crate) struct Log {
     pub(crate) release_mark: u64,
     pub(crate) enrollment: Enrollment,
     pub(crate) gate: OutputGate,
+    pub(crate) lease: Lease,
     /// The connections and groups that have a [`Protection`].
     protected_count: usize,
 }
@@ -80,6 +83,7 @@ impl Log {
     }
 
     pub(crate) fn open(&mut self) {
+        self.enrollment.is_recopying = self.is_open && self.enrollment.protects_all_units();
         self.is_open = true;
     }
 
@@ -130,6 +134,19 @@ impl Log {
         }
         protection.request_start();
         protection.required_entry = self.list_unit(key, protection);
+    }
+
+    /// The entry that enrolls a unit with `protection`, or 0 once that is committed. It is `None` without one.
+    pub(crate) fn find_pending_enrollment(
+        &self,
+        protection: Option<&Protection>,
+    ) -> Option<EntryNumber> {
+        let entry = protection?.first_entry;
+        Some(if self.gate.is_released(entry) {
+            0
+        } else {
+            entry
+        })
     }
 
     /// Protects a unit that starts to run on this worker: at once, unless it must wait for its enrollment.
@@ -316,6 +333,7 @@ impl Log {
         let numbers = connection.get_packet_numbers();
         if connection.has_durable_change(&protection.transport)
             || !numbers.is_reserved_by(protection.logged_numbers)
+            || self.lease.is_expired()
         {
             protection.required_entry = self.list_unit(key, protection);
         } else if numbers.needs_renewal_of(protection.logged_numbers) {

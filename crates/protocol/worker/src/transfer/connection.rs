@@ -250,7 +250,10 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         metadata.set_application_timer(now, restored.timer_age);
         metadata.cooldown_end = now + compute_cooldown(frozen_for);
         let context = &mut self.core.transport.build_context(now);
-        let connection = restored.transport.activate_lazily(context, frozen_for);
+        let mut connection = restored.transport.activate_lazily(context, frozen_for);
+        if self.transfers.is_target_replaced {
+            connection.ignore_earlier_datagrams();
+        }
         self.run_connection(metadata, connection, restored.state, true);
     }
 

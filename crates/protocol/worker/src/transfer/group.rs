@@ -239,6 +239,9 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
 
     /// Like [`SourceHost::finish`], for a group or for a connection that may be joining one.
     pub(super) fn finish_unit(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
+        if self.core.log.is_replaced(key) {
+            return self.drop_unit(key, Outcome::Done);
+        }
         let Outcome::Released {
             snapshot,
             epoch,
@@ -247,9 +250,6 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         else {
             return self.drop_unit(key, outcome);
         };
-        if self.core.log.is_replaced(key) {
-            return self.drop_unit(key, Outcome::Lost);
-        }
         let restored = match Bundle::decode(snapshot) {
             Ok(None) => return self.finish_connection(key, outcome),
             Ok(Some(bundle)) => self.restore_bundle(key, &bundle, |host, member, bytes| {

@@ -47,6 +47,8 @@ pub(crate) struct Transfers<A: Application> {
     pub(crate) preparations: Preparations,
     pub(crate) owner_history: OwnerHistory,
     pub(crate) handoff_gate: HandoffGate,
+    /// Set while a batch returns whose target may have run it without a commit.
+    pub(crate) is_target_replaced: bool,
     pub(crate) last_commit: Option<Instant>,
     /// The worker's connections at the start of its current drain, or 0.
     pub(crate) drain_size: usize,
@@ -67,6 +69,7 @@ impl<A: Application> Transfers<A> {
             parts: SnapshotParts::default(),
             preparations: Preparations::default(),
             owner_history,
+            is_target_replaced: false,
             handoff_gate: HandoffGate::default(),
             last_commit: None,
             drain_size: 0,

@@ -118,6 +118,10 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
                 .any(|key| self.output.is_output_blocked(self.now, *key))
     }
 
+    fn is_replaced(&self, key: ConnectionKey) -> bool {
+        self.core.log.is_replaced(key)
+    }
+
     fn commit(&mut self, key: ConnectionKey, frozen: Self::Frozen, target: WorkerId) -> Duration {
         self.transfers.preparations.remove(key);
         let frozen = match frozen {

@@ -19,6 +19,9 @@ use super::unit::{FrozenUnit, PreparedUnit, Unit};
 use crate::connections::{ApplicationSession, Entry, Owner, Phase};
 use crate::output::Output;
 
+/// Without a commit, a target may have run the unit one epoch higher, and its source after a RELEASE two.
+const EPOCH_INCREASE: u64 = 3;
+
 /// The replicas of a log whose owner has been replaced, and that do not run yet.
 pub(crate) struct Takeover {
     store: ReplicaStore,
@@ -82,7 +85,7 @@ impl<'a> Successor<'a> {
         application.timer_age_micros = unit.timer_age.map(|age| age.as_micros() as u64);
         Ok(Self {
             key,
-            epoch: epoch.saturating_add(1),
+            epoch: epoch.saturating_add(EPOCH_INCREASE),
             state_version: application.version,
             unit,
         })
@@ -146,10 +149,22 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
             }
             None => self.promote_connection(key, &replica),
         };
-        result.unwrap_or_else(|error| {
+        let mut promoted = result.unwrap_or_else(|error| {
             tracing::warn!(%key, %error, "replica lost in a takeover");
             Vec::new()
-        })
+        });
+        let silence = self.now - takeover.store.silence_start;
+        promoted.retain(|&(key, _)| !self.end_timed_out_connection(key, silence));
+        promoted
+    }
+
+    /// Returns whether the client of `key` has timed out in its owner's `silence`, and then ends the connection.
+    fn end_timed_out_connection(&mut self, key: ConnectionKey, silence: Duration) -> bool {
+        let (now, table) = (self.now, &mut self.core.table);
+        let slot = table.find_by_key(key).filter(|&slot| {
+            (table.get_running(slot)).is_some_and(|it| it.1.end_after_silence(now, silence))
+        });
+        (slot.inspect(|&slot| self.core.serve_connection(now, slot, self.output))).is_some()
     }
 
     fn promote_connection(

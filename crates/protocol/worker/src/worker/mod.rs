@@ -304,6 +304,7 @@ impl<A: Application> Worker<A> {
         for _ in 0..core.log.gate.released_effects.len() {
             match core.log.gate.released_effects.pop_front() {
                 Some(Effect::Notice(key)) => self.groups.report_commit(core, now, key),
+                Some(Effect::Join(key)) => self.groups.wake_join(key),
                 Some(Effect::Message(worker, bytes)) => {
                     core.send_application_message(now, worker, &bytes, &mut self.protocols.channel);
                 }

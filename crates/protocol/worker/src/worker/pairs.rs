@@ -1,7 +1,6 @@
 //! Connects the [`Replicator`], which decides about standbys and takeovers, to the worker's log and replicas.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_handoff::machine::{HandoffId, Nonce, Preparation};
@@ -10,7 +9,7 @@ use quic_handoff_locator::{OwnerCache, Redirect};
 use quic_handoff_peer::{Peer, PeerChannel, PeerOutput, Priority, Route};
 use quic_handoff_replication::machine::WorkerProcess;
 use quic_handoff_replication::{
-    BatchId, ControlOutput, HandoffEvent, HandoffGate, Host, Replicator,
+    BatchId, ControlOutput, HandoffEvent, HandoffGate, Host, Replicator, SUCCESSOR_TIMEOUT,
 };
 use quic_handoff_routing::{DecodedId, Destination, Incarnation, MemberTable, SessionTerm};
 use quic_handoff_snapshot::ReplicaStore;
@@ -39,9 +38,6 @@ const MAX_UNQUEUED_PACKET_COUNT: usize = 32;
 /// kilobyte, so a copy takes 500 entries, or a quarter of a second.
 const ENROLLMENT_BYTES_PER_CONNECTION: usize = 2;
 const MIN_ENROLLMENT_BYTES: usize = 4 << 10;
-
-/// After the proof of a target's death, its standby has this long to report the outcomes of its batches.
-const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One owner's connections on their standby.
 pub(super) enum Replicas {
@@ -216,6 +212,19 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         (self.worker).write_entry(budget.min(enrollment_budget), buffer)
     }
 
+    fn protects_all_units(&self) -> bool {
+        let log = &self.worker.core.log;
+        log.is_open() && log.enrollment.protects_all_units()
+    }
+
+    fn has_egress_deadline(&self) -> bool {
+        self.worker.output.has_egress_deadline()
+    }
+
+    fn set_lease_end(&mut self, end: Instant) {
+        (self.worker.core.log.lease).set_end(self.worker.now, end, self.worker.output);
+    }
+
     fn commit_entries(&mut self, number: u64) {
         self.worker.commit_entries(number);
     }
@@ -231,6 +240,7 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         worker.core.transport.issuer.0.start_generation();
         let next_entry = worker.core.log.get_next_entry();
         let keys = worker.abandon_log(successor.map(|_| first_missed_entry.unwrap_or(next_entry)));
+        worker.core.log.lease.discard_packets(&keys, worker.output);
         for (key, owner) in keys.into_iter().zip(successor.into_iter().cycle()) {
             let redirect = Redirect {
                 owner,
@@ -239,6 +249,10 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
             };
             self.owners.insert_redirect(now, key, redirect);
         }
+    }
+
+    fn can_promote_replicas(&self) -> bool {
+        !self.worker.core.requests.is_enabled || self.worker.groups.can_hold_groups()
     }
 
     fn create_store(&mut self) -> Replicas {
@@ -251,6 +265,12 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         };
         store.prefetch_entry(entry, prefetch_value);
         (store.apply_entry(self.worker.now, entry)).map_err(|error| error.to_string())
+    }
+
+    fn set_silence_start(&mut self, replicas: &mut Replicas, time: Instant) {
+        if let Replicas::Stored(store) = replicas {
+            store.silence_start = time;
+        }
     }
 
     fn split_store(&mut self, replicas: &mut Replicas, keys: &[ConnectionKey]) -> Replicas {
@@ -304,6 +324,7 @@ impl<A: Application> Worker<A> {
     #[inline]
     pub(super) fn acknowledge_logs(&mut self, now: Instant, output: &mut impl Output) {
         if self.pairs.replicator.is_active() {
+            self.core.log.lease.poll(now, output);
             let (replicator, channel, host) = &mut self.borrow_pairs(now, output);
             replicator.send_acks(now, channel, host);
         }
@@ -362,7 +383,9 @@ impl<A: Application> Worker<A> {
             let (protocols, host) = &mut self.borrow_protocols(now, output);
             match event {
                 HandoffEvent::Outcome(batch, is_activated) => {
-                    protocols.handle_outcome(now, (to_preparation(batch), is_activated), host)
+                    host.transfers.is_target_replaced = true;
+                    protocols.handle_outcome(now, (to_preparation(batch), is_activated), host);
+                    host.transfers.is_target_replaced = false;
                 }
                 HandoffEvent::Query(query) => {
                     let outcome = protocols.settle_batch(now, to_preparation(query.batch), host);
@@ -450,6 +473,8 @@ impl<A: Application> Worker<A> {
             protected_count: standby.map_or(0, |_| protected_count),
             replica_count: (replicator.list_replicas().map(|it| it.1.store().len())).sum(),
             is_standby_needed: replicator.awaits_replacement(self.core.egress.members()),
+            replaced_workers: replicator.list_replaced_workers().collect(),
+            is_enabled: replicator.is_enabled(),
             takeover_count: self.pairs.takeover_count,
             statistics: replicator.statistics(),
         }

@@ -15,8 +15,8 @@ use std::thread::{self, JoinHandle};
 
 use quic_handoff_admin::{AddressFilter, ConnectionReport, IdRotationStatus};
 use quic_handoff_application::{Application, Descriptor, WorkerContext};
-use quic_handoff_config::{NodeConfig, RoutingKeyrings};
-use quic_handoff_fast_path::{FastPath, FastPathOptions, Steering, WorkerPath};
+use quic_handoff_config::{NodeConfig, ReplyMode, RoutingKeyrings};
+use quic_handoff_fast_path::{EgressDeadline, FastPath, FastPathOptions, Steering, WorkerPath};
 use quic_handoff_io::{Poller, Waker};
 use quic_handoff_snapshot::Snapshot;
 use quic_handoff_types::{ConnectionKey, WorkerId};
@@ -104,7 +104,8 @@ impl WorkerThreads {
         let packing = machine::Packing::default();
         packing.start(config.workers)?;
         let mut descriptor = None;
-        let mut paths = workers.start_fast_path(config)?.into_iter();
+        let deadlines = attach_egress_deadlines(config);
+        let mut paths = (workers.start_fast_path(config, deadlines.is_empty())?).into_iter();
         let pollers = (0..config.workers).map(|_| Poller::new());
         let pollers = pollers.collect::<Result<Vec<_>, _>>()?;
         let local_tunnel = LocalTunnel::new(config.site.reachable_address(), &pollers);
@@ -114,7 +115,8 @@ impl WorkerThreads {
                 index,
             };
             let path = paths.next().unwrap_or_default();
-            let sockets = Sockets::bind(config, index, path, local_tunnel.clone())?;
+            let deadline = deadlines.get(usize::from(index)).cloned();
+            let sockets = Sockets::bind(config, index, path, deadline, local_tunnel.clone())?;
             let (mailbox, messages) = create_mailbox(&poller);
             let (descriptor_sender, descriptor_receiver) = mpsc::channel();
             let (config_sender, config_receiver) = mpsc::channel();
@@ -176,7 +178,11 @@ impl WorkerThreads {
         ))
     }
 
-    fn start_fast_path(&mut self, config: &NodeConfig) -> Result<Vec<WorkerPath>, Error> {
+    fn start_fast_path(
+        &mut self,
+        config: &NodeConfig,
+        allows_xdp: bool,
+    ) -> Result<Vec<WorkerPath>, Error> {
         if !config.fast_path.enabled {
             return Ok(Vec::new());
         }
@@ -186,6 +192,7 @@ impl WorkerThreads {
             service_addresses: &config.service.addresses,
             steering: Steering::Node(config.server_id),
             worker_count: config.workers as u8,
+            allows_xdp,
         };
         let keyring = RoutingKeyrings::load(&config.keyring)?.connection_ids;
         let (fast_path, paths) = FastPath::start(&options, &keyring)?;
@@ -219,6 +226,21 @@ impl Drop for WorkerThreads {
             let _ = thread.join();
         }
     }
+}
+
+/// Each worker's deadline, if a takeover needs one and the kernel allows it.
+fn attach_egress_deadlines(config: &NodeConfig) -> Vec<EgressDeadline> {
+    if !config.replication.enabled || config.service.mode != ReplyMode::Direct {
+        return Vec::new();
+    }
+    EgressDeadline::attach(config.workers as u8).unwrap_or_else(|error| {
+        tracing::warn!(
+            %error,
+            "standbys take over from this node only on a proof of its death, because the egress deadline \
+             needs Linux 6.6 and the capabilities CAP_BPF and CAP_NET_ADMIN"
+        );
+        Vec::new()
+    })
 }
 
 /// The first use of the TLS library's generator in a process takes over 50 ms, and each thread has

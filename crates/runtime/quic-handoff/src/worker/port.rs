@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use quic_handoff_fast_path::EgressDeadline;
 use quic_handoff_io::{RouteTable, SendCounters, SendQueue, SocketOptions, UdpSocket};
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
 use quic_handoff_worker::{SendSockets, SocketPool};
@@ -29,6 +30,7 @@ pub(super) struct Senders {
     options: SocketOptions,
     /// Whether opening a socket has failed since the routes were last read.
     has_open_failed: bool,
+    deadline: Option<EgressDeadline>,
 }
 
 impl Port {
@@ -45,11 +47,25 @@ impl Port {
                 spare: spare.ok(),
                 options,
                 has_open_failed: false,
+                deadline: None,
             },
             routes: RouteTable::read(address.is_ipv4()),
             routes_expire_at: Instant::default(),
             discarded_count: 0,
         }
+    }
+
+    /// Applies `deadline` to every present and later socket.
+    pub(super) fn apply_deadline(&mut self, deadline: &EgressDeadline) -> io::Result<()> {
+        let senders = &mut self.senders;
+        senders.deadline = Some(deadline.clone());
+        let mut sockets = (senders.sockets.iter().map(|it| &it.0)).chain(&senders.spare);
+        sockets.try_for_each(|socket| deadline.add_socket(socket))
+    }
+
+    /// Drops the datagrams that the kernel has not taken.
+    pub(super) fn discard_datagrams(&mut self) {
+        (self.senders.sockets.iter_mut()).for_each(|(_, queue)| queue.discard_all());
     }
 
     /// The socket that receives.
@@ -67,8 +83,10 @@ impl Port {
         };
         if !is_receiving {
             socket.stop_receiving()?;
+            (self.senders.deadline.iter()).try_for_each(|it| it.add_socket(socket))?;
         } else if self.senders.options.is_send_only {
-            *socket = UdpSocket::bind(socket.local_address(), &options)?;
+            let replacement = UdpSocket::bind(socket.local_address(), &options)?;
+            *socket = register_socket(replacement, self.senders.deadline.as_ref())?;
         }
         self.senders.options = options;
         Ok(())
@@ -119,11 +137,17 @@ impl Port {
     }
 }
 
+fn register_socket(socket: UdpSocket, deadline: Option<&EgressDeadline>) -> io::Result<UdpSocket> {
+    deadline.map_or(Ok(()), |it| it.add_socket(&socket))?;
+    Ok(socket)
+}
+
 impl SendSockets for Senders {
     fn open_socket(&mut self) -> bool {
         let address = self.sockets[0].0.local_address();
         if self.spare.is_none() && !self.has_open_failed {
-            self.spare = UdpSocket::bind_sender(address, &self.options).ok();
+            let socket = UdpSocket::bind_sender(address, &self.options);
+            self.spare = (socket.and_then(|it| register_socket(it, self.deadline.as_ref()))).ok();
         }
         self.has_open_failed = self.spare.is_none();
         if let Some(socket) = self.spare.take() {

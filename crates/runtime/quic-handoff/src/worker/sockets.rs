@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use quic_handoff_config::{NodeConfig, ReplyMode};
-use quic_handoff_fast_path::{FastReceiver, FastSender, WorkerPath};
+use quic_handoff_fast_path::{EgressDeadline, FastReceiver, FastSender, WorkerPath};
 use quic_handoff_io::{SendQueue, SocketOptions, UdpSocket, XdpSender, read_clock};
 use quic_handoff_routing::Channel;
 use quic_handoff_types::{ConnectionKey, Ecn, Instant};
@@ -28,6 +28,8 @@ pub(super) struct Sockets {
     /// It has the first choice of replies, before the ports on the service addresses.
     xdp: Option<FastSender>,
     pub(super) fast_receiver: Option<FastReceiver>,
+    /// It applies to the ports on the service addresses.
+    deadline: Option<EgressDeadline>,
     /// The worker's thread sets it.
     pub(super) run_queue_meter: Option<RunQueueMeter>,
     /// Replies to an address family that has no service address.
@@ -54,6 +56,7 @@ impl Sockets {
         config: &NodeConfig,
         worker_index: u8,
         mut path: WorkerPath,
+        deadline: Option<EgressDeadline>,
         local_tunnel: LocalTunnel,
     ) -> io::Result<Self> {
         let options = SocketOptions::default();
@@ -75,10 +78,12 @@ impl Sockets {
             for &address in &config.service.addresses {
                 let socket = UdpSocket::bind(address, &options)
                     .map_err(|error| explain_bind_error(error, address))?;
-                ports.push(Port::new(socket, options));
+                let mut port = Port::new(socket, options);
+                (deadline.iter()).try_for_each(|it| port.apply_deadline(it))?;
+                ports.push(port);
             }
         }
-        if let Some(xdp) = &config.xdp {
+        if let Some(xdp) = config.xdp.as_ref().filter(|_| deadline.is_none()) {
             let socket = XdpSender::open(&xdp.interface, worker_index.into())?;
             path.sender = Some(FastSender::with_gateway(socket, xdp.gateway_mac));
         }
@@ -91,6 +96,7 @@ impl Sockets {
             unroutable_count: 0,
             xdp: path.sender,
             fast_receiver: path.receiver,
+            deadline,
             #[cfg(feature = "failpoints")]
             failpoints: crate::failpoints::Failpoints::new(config.server_id),
         })
@@ -193,6 +199,18 @@ impl Output for Sockets {
         if !(self.xdp.as_mut()).is_some_and(|xdp| xdp.push(source, destination, ecn, datagram)) {
             port.push(Some(key), destination, ecn, datagram);
         }
+    }
+
+    fn has_egress_deadline(&self) -> bool {
+        self.deadline.is_some()
+    }
+
+    fn set_egress_deadline(&mut self, deadline: Instant) {
+        (self.deadline.iter()).for_each(|it| it.set_deadline(deadline));
+    }
+
+    fn discard_client_datagrams(&mut self) {
+        self.ports[1..].iter_mut().for_each(Port::discard_datagrams);
     }
 
     fn can_send_to_client(&self, destination: SocketAddr) -> bool {

@@ -67,6 +67,7 @@ fn run_instance(config: &RouterConfig, lifecycle: Arc<Lifecycle>) -> anyhow::Res
                 is_direct: config.service.mode == ReplyMode::Direct,
             },
             worker_count: endpoint.worker_count,
+            allows_xdp: true,
         };
         FastPath::start(&options, &keyrings.connection_ids)
     };
