@@ -11,7 +11,7 @@ use quic_handoff_types::Instant;
 use crate::site_view::SiteView;
 
 /// The first request follows the rate of this time, because a fast transfer is shorter than the lag.
-const MIN_RATE_WINDOW: Duration = Duration::from_millis(40);
+const MIN_RATE_WINDOW: Duration = Duration::from_millis(20);
 /// The request is withdrawn if the rest of the transfer would take this many lags.
 const WITHDRAWAL_LAG_COUNT: u32 = 3;
 
@@ -119,7 +119,7 @@ mod tests {
         assert!(
             matches!(
                 changes[..],
-                [(40, true), (1_041, false), (3_000..3_400, true)]
+                [(20, true), (1_021, false), (3_000..3_400, true)]
             ),
             "{changes:?}"
         );

@@ -61,8 +61,11 @@ const MAX_TARGET_INTERVAL: Duration = Duration::from_micros(250);
 /// How far ahead of its pace a target grants credit: by this time, or by this many connections.
 /// It covers a source's round trip and pause after a refusal.
 const MAX_GRANT_BURST: (Duration, u32) = (Duration::from_millis(5), 48);
-/// The assumed time for one side of a handoff, and how many handoffs that assumption counts as.
-const INITIAL_HANDOFF_TIME: (f64, f64) = (35e-6, 16.0);
+/// The assumed time for one side of a handoff, in seconds.
+const INITIAL_HANDOFF_TIME: f64 = 35e-6;
+/// An earlier estimate of that time counts as this many handoffs. The first few of a drain are far
+/// slower than the rest: they travel alone, and meet cold caches.
+const HANDOFF_TIME_WEIGHT: f64 = 256.0;
 /// The work that follows a handoff, in forwarded packets and new connection IDs, as a multiple of
 /// the time of the handoff itself.
 const FOLLOW_UP_FACTOR: f64 = 1.5;
@@ -144,8 +147,10 @@ pub struct Capacity {
     smoothed_cpu: Option<f64>,
     /// The factors by which the CPU time and the bandwidth of a bulk transfer count.
     bulk_factors: (f64, f64),
-    /// A decaying sum of the seconds spent on handoffs, and of their number.
-    handoff_totals: (f64, f64),
+    /// The seconds for one side of a handoff.
+    handoff_time: f64,
+    /// The time for listing a drain's connections since the latest sample, which no handoff repeats.
+    pub(crate) listing_time: Duration,
     pub(crate) max_source_interval: Duration,
     /// The connections of the latest drain.
     pub(crate) drain_size: usize,
@@ -187,7 +192,8 @@ impl Capacity {
             excess_cpu: 0,
             smoothed_cpu: None,
             bulk_factors: (1.0, 1.0),
-            handoff_totals: (0.0, 0.0),
+            handoff_time: INITIAL_HANDOFF_TIME,
+            listing_time: Duration::ZERO,
             max_source_interval: MAX_SOURCE_INTERVALS.0,
             drain_size: 0,
             deferred_fraction: 0.0,
@@ -256,12 +262,14 @@ impl Capacity {
         {
             window -= oldest.sample.duration;
         }
+        let listing_time = std::mem::take(&mut self.listing_time);
         if sample.handoff_count > 0 {
-            let (seconds, count) = self.handoff_totals;
-            self.handoff_totals = (
-                seconds / 2.0 + sample.handoff_time.as_secs_f64(),
-                count / 2.0 + f64::from(sample.handoff_count),
-            );
+            let seconds = sample
+                .handoff_time
+                .saturating_sub(listing_time)
+                .as_secs_f64();
+            self.handoff_time = (self.handoff_time * HANDOFF_TIME_WEIGHT + seconds)
+                / (HANDOFF_TIME_WEIGHT + f64::from(sample.handoff_count));
         }
         self.update_measured_load(window.as_secs_f64().max(1e-6), sample.withheld_fraction);
         self.update_smoothed_cpu(arrived.cpu, sample.duration);
@@ -512,12 +520,9 @@ impl Capacity {
         if self.is_behind(now) {
             return max_interval;
         }
-        let ((seconds, count), (initial_time, initial_count)) =
-            (self.handoff_totals, INITIAL_HANDOFF_TIME);
-        let handoff_time = (seconds + initial_time * initial_count) / (count + initial_count);
         let idle_fraction = self.compute_idle_fraction().max(0.01);
         let factor = FOLLOW_UP_FACTOR - (FOLLOW_UP_FACTOR - 1.0) * self.deferred_fraction;
-        let interval = handoff_time * factor / idle_fraction;
+        let interval = self.handoff_time * factor / idle_fraction;
         Duration::from_secs_f64(interval).min(max_interval)
     }
 

@@ -17,8 +17,10 @@ const LISTING_INTERVAL: Duration = Duration::from_millis(20);
 /// For how long after its first listing a limited drain admits further connections. The first listing
 /// lacks those that are between two workers.
 const LIMITED_ADMISSION_PERIOD: Duration = Duration::from_secs(1);
-/// A listing is admitted in slices of this many units and at this interval, about 0.3 ms each.
-const ADMISSION_SLICE: (usize, Duration) = (512, Duration::from_millis(1));
+/// A listing is admitted in slices of this many units, about 0.3 ms each.
+const ADMISSION_SLICE_COUNT: usize = 256;
+/// The slices fill the worker's idle time, and at least this part of all its time.
+const MIN_ADMISSION_FRACTION: f64 = 0.2;
 /// A worker with fewer units keeps the pace of this many, so a small drain finishes early.
 const MIN_PACED_COUNT: usize = 2_400;
 /// A worker with more units keeps the pace of this many, so a large drain takes longer instead of
@@ -121,17 +123,22 @@ impl DrainRound {
         if context.now < self.next_timeout(queue) {
             return;
         }
+        let start_time = context.refresh_clock();
         if self.is_admitted() {
             self.list_units(context, queue);
         }
-        let (count, interval) = ADMISSION_SLICE;
-        for key in (self.listed).split_off(self.listed.len().saturating_sub(count)) {
+        let keys = (self.listed).split_off(self.listed.len().saturating_sub(ADMISSION_SLICE_COUNT));
+        for key in keys {
             let rank = self.rank_unit(context, queue, key);
             queue.admit(key, rank);
         }
+        let listing_time = context.refresh_clock() - start_time;
+        let capacity = &mut context.shared.capacity;
+        capacity.listing_time += listing_time;
+        let fraction = capacity.compute_idle_fraction().max(MIN_ADMISSION_FRACTION);
         self.due_at = match self.is_admitted() {
             true => context.now + LISTING_INTERVAL,
-            false => context.now + interval,
+            false => start_time + listing_time.div_f64(fraction),
         };
     }
 

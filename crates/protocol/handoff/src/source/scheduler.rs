@@ -25,7 +25,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// How far a drain that fell behind its pace can catch up in one burst.
 const MAX_PACING_DEBT: Duration = Duration::from_millis(20);
 const MAX_PACING_INTERVAL: Duration = Duration::from_secs(1);
-/// The pause while client packets wait for the link.
+/// The pace is an estimate, so it yields to client packets that have waited this long.
+const MAX_ADDED_DELAY: Duration = Duration::from_millis(2);
+/// The pause while client packets wait for the worker or for the link.
 const CONGESTION_PAUSE: Duration = Duration::from_millis(1);
 /// The pause after a target refuses credit.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(10);
@@ -357,7 +359,8 @@ impl Scheduler {
         self.pacing_interval = (interval.unwrap_or_default().min(MAX_PACING_INTERVAL))
             .max(shared.capacity.compute_handoff_interval(now));
         self.next_batch_at = self.next_batch_at.max(now - MAX_PACING_DEBT);
-        if context.host.is_link_congested() {
+        let is_delaying_clients = shared.capacity.get_input_delay(now) > MAX_ADDED_DELAY;
+        if is_delaying_clients || context.host.is_link_congested() {
             let retry_at = self.latest_batch_at.min(now + CONGESTION_PAUSE);
             self.next_batch_at = self.next_batch_at.max(retry_at);
         }
