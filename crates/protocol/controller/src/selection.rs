@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quic_handoff_admin_messages::{DrainOptions, DrainPlan, RejectedTarget, TimeoutAction};
-use quic_handoff_handoff::compute_spare_with_reserve;
+use quic_handoff_handoff::{MIN_BUSY_UTILIZATION, compute_spare_with_reserve};
 use quic_handoff_health::TargetState;
 use quic_handoff_membership::MemberInfo;
 use quic_handoff_routing::MemberState;
@@ -13,6 +13,9 @@ use crate::links::DialState;
 use crate::plan::{Candidate, check_largest_group, choose_targets, find_max_free_count};
 use crate::site_view::SiteView;
 use crate::target_health::TargetHealth;
+
+/// A node with less load counts as empty. A few clients and its idle work use that much.
+const MAX_EMPTY_UTILIZATION: f64 = 0.1;
 
 /// A plan, and how far its links are.
 pub(crate) struct Selection {
@@ -50,6 +53,7 @@ pub(crate) fn select_targets(
     health: &mut TargetHealth,
 ) -> Selection {
     health.evaluate_nodes(now, site);
+    (health.reserve_lenders).get_or_insert_with(|| find_reserve_lenders(site));
     let counts = (connection_count, max_group_size);
     let plan = plan_targets(site, now, counts, options, current_targets, health);
     // A load report is older than the target's own credit, so one without room stops no transfer.
@@ -98,7 +102,8 @@ pub(crate) fn plan_targets(
     current_targets: &[ServerId],
     health: &TargetHealth,
 ) -> DrainPlan {
-    let add_reserve = |load: NodeLoad| match health.uses_reserve {
+    let lenders = (health.reserve_lenders.clone()).unwrap_or_else(|| find_reserve_lenders(site));
+    let add_reserve = |id, load: NodeLoad| match health.uses_reserve || lenders.contains(&id) {
         true => NodeLoad {
             spare: compute_spare_with_reserve(load),
             ..load
@@ -111,7 +116,7 @@ pub(crate) fn plan_targets(
             free_count: site.count_free_slots(server_id, node).into(),
             load: (node.measured_load)
                 .filter(|_| !site.is_replacement(server_id))
-                .map(add_reserve),
+                .map(|load| add_reserve(server_id, load)),
             rejection_reason: (site.membership.table().get_node(server_id))
                 .and_then(|entry| health.get_exclusion_reason(now, entry))
                 .or_else(|| find_rejection_reason(site, now, server_id, node, allows_partial)),
@@ -139,6 +144,16 @@ pub(crate) fn plan_targets(
         };
     }
     plan
+}
+
+/// The empty nodes, if this one is so busy that an identical node would fit its connections only by chance.
+/// They have no clients of their own, and this node's have little slack here too.
+fn find_reserve_lenders(site: &SiteView) -> BTreeSet<ServerId> {
+    let get_utilization = |node: &MemberInfo| node.measured_load.map(|it| it.compute_utilization());
+    let is_busy = get_utilization(site.membership.local()) >= Some(MIN_BUSY_UTILIZATION);
+    let lenders = (site.iter_peers())
+        .filter(|(_, node)| is_busy && get_utilization(node).is_some_and(|it| it < MAX_EMPTY_UTILIZATION));
+    lenders.map(|(server_id, _)| server_id).collect()
 }
 
 fn find_rejection_reason(

@@ -39,6 +39,8 @@ pub struct TargetSummary {
     pub round_trip: Duration,
     /// Whether it has just answered all of them. Otherwise a returned connection gets new IDs at once.
     pub is_reachable: bool,
+    /// Whether the drain may fill the capacity that it keeps in reserve.
+    pub lends_reserve: bool,
 }
 
 /// Where a connection is that neither runs nor is frozen or prepared on the worker.

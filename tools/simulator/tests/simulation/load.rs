@@ -41,6 +41,17 @@ fn same_drain_succeeds_with_a_second_peer() {
     assert!(compute_max_stall(&outcome) < millis(20));
 }
 
+/// The clients keep 79% and 89% of a core busy.
+#[test]
+fn busy_node_drains_to_an_identical_empty_one() {
+    for client_count in [61, 68] {
+        let outcome = run_lossless(&create_costly_site(2, client_count));
+        let (progress, stall) = (&outcome.drains[0].progress, compute_max_stall(&outcome));
+        println!("{client_count} {stall:?} {progress:?}");
+        assert!(progress.returned == 0 && stall < millis(50), "{stall:?}");
+    }
+}
+
 /// Node 2 becomes `factor` times slower, `delay_ms` after the drain's start.
 fn create_slowing_target(seed: u64, factor: u32, delay_ms: u64) -> Scenario {
     let mut scenario = create_costly_site(3, CLIENT_COUNT);

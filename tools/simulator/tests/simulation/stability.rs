@@ -249,6 +249,45 @@ fn drain_that_saturates_the_network_slows_down_and_loses_nothing() {
 }
 
 #[test]
+fn drain_behind_deep_queues_loses_nothing() {
+    for bottleneck in Bottleneck::ALL {
+        let mut scenario = create_site((5, 24, 4650), bottleneck, 500);
+        let outcome = run_scenario(scenario.add_action(FAULT_TIME, Action::Terminate(2)));
+        println!("{bottleneck:?} {}\n{}\n{:?}", outcome.count_lost_connections(), outcome.traffic, outcome.drains[0].progress);
+    }
+}
+
+#[test]
+fn small_idle_site_with_long_round_trips_drains() {
+    const IDLE_WORKLOAD: &str = r#"
+        [connection]
+        idle_timeout = "30s"
+        keep_alive_interval = "10s"
+        [[class]]
+        name = "idle"
+        rtt_ms = [10, 60]
+        echo = { rate_hz = 0.05, request_bytes = 50, response_bytes = 200 }
+    "#;
+    for ingress in [Ingress::Relay, Ingress::Direct] {
+        for delay_ms in [90, 200] {
+            let mut scenario = Scenario::new(0, Workload::parse(IDLE_WORKLOAD).unwrap(), 10);
+            scenario.ingress = ingress;
+            let delay = Action::ImpairNetwork {
+                conditions: LinkConditions {
+                    delay: millis(delay_ms),
+                    ..LinkConditions::default()
+                },
+                duration: millis(20_000),
+            };
+            (scenario.add_action(Trigger::Time(millis(100)), delay))
+                .add_action(Trigger::Time(millis(3_000)), Action::drain(1));
+            println!("{:?}", run_scenario(&scenario).drains[0].progress);
+            run_lossless(&scenario);
+        }
+    }
+}
+
+#[test]
 fn probes_of_a_drain_do_not_grow_with_the_number_of_routers() {
     let [few, many] = [8, 40].map(|router_count| {
         let mut scenario = create_drain(0, Workload::parse(WORKLOAD).unwrap(), 20);

@@ -3,7 +3,7 @@
 mod record;
 mod source_outage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quic_handoff_admin_messages::RejectedTarget;
@@ -28,6 +28,8 @@ pub(crate) struct TargetHealth {
     /// Whether the drain is about to close connections, so that the targets' reserve counts as spare
     /// capacity and no overload counts.
     pub(crate) uses_reserve: bool,
+    /// The nodes whose reserve counts as spare capacity anyway, from the first selection of targets on.
+    pub(crate) reserve_lenders: Option<BTreeSet<ServerId>>,
     /// The part that applies to every target.
     pub(crate) baseline: Baseline<'static>,
     pub(crate) source_outage: SourceOutage,
@@ -126,7 +128,8 @@ impl TargetHealth {
             if let Some((node, state)) = self.states.get(&record.server_id) {
                 record.apply_state(now, node, *state, workers);
             }
-            record.send_summary(now, site, workers);
+            let lends_reserve = self.reserve_lenders.iter().flatten().any(|id| *id == record.server_id);
+            record.send_summary(now, lends_reserve, site, workers);
             if self.baseline.is_final && has_trusted_target {
                 record.recall_unless_confirmed(workers);
             }

@@ -142,7 +142,7 @@ impl Record {
         }
     }
 
-    pub fn send_summary(&mut self, now: Instant, site: &SiteView, workers: &mut Workers) {
+    pub fn send_summary(&mut self, now: Instant, lends_reserve: bool, site: &SiteView, workers: &mut Workers) {
         let probes = site.probes.get_stats(self.server_id);
         let round_trip = find_round_trip(probes.unwrap_or_default());
         let min_time = Some(now - POLICY.compute_answer_timeout(round_trip));
@@ -153,6 +153,7 @@ impl Record {
             reached_families: self.arrivals.trials.reached_counts.map(|count| count > 0),
             shares_reply_path: site.reply_mode == ReplyMode::Relay
                 && site.links.get_reply_mode(self.server_id) == Some(ReplyMode::Relay),
+            lends_reserve,
             round_trip: Duration::from_millis(round_trip_ms),
             is_reachable: probes.is_some_and(|it| it.iter().all(|it| it.verified_at >= min_time)),
         };

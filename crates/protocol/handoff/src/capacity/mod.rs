@@ -14,6 +14,8 @@ use crate::message::Request;
 
 /// The part of each resource that placement may fill. Above it, a worker's p99.9 delay exceeds 10 ms.
 const MAX_UTILIZATION: f64 = 0.85;
+/// From this load on, the noise of a measurement decides whether it fits an identical empty node.
+pub const MIN_BUSY_UTILIZATION: f64 = MAX_UTILIZATION * (1.0 - LOAD_NOISE);
 /// The part that connections may fill whose source is about to close them.
 const MAX_RESERVE_UTILIZATION: f64 = SATURATED_UTILIZATION;
 /// The part of a core between the two. One connection that needs more than this may use it too.

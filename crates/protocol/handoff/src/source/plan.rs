@@ -102,7 +102,9 @@ impl Plan {
             cost: self.cost,
             is_directed: self.reason.is_directed(),
             has_group: (self.keys.iter()).any(|key| context.host.list_members(*key).is_some()),
-            needs_reserve: context.shared.capacity.needs_reserve && !self.reason.is_directed(),
+            needs_reserve: !self.reason.is_directed()
+                && (context.shared.capacity.needs_reserve
+                    || context.health.lends_reserve(self.target.worker.server_id)),
             handoff_id: self.handoff_id,
             sent_at: context.now.as_micros(),
             connection_count: self.keys.len() as u16,

@@ -197,6 +197,11 @@ impl HealthMonitor {
         record.get_allowance(now, self.load, worker_count)
     }
 
+    /// Whether the drain may fill the capacity that `target` keeps in reserve.
+    pub fn lends_reserve(&self, target: ServerId) -> bool {
+        (self.ledger.targets.get(&target)).is_some_and(|it| it.summary.lends_reserve)
+    }
+
     /// Whether `target` should get the clients that answer fastest.
     pub fn is_unproven(&self, target: ServerId) -> bool {
         (self.ledger.targets.get(&target)).is_none_or(|it| it.window_growth == 0)

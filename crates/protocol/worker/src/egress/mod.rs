@@ -161,6 +161,12 @@ impl Egress {
         (self.sender).push_from_channel(Channel::Handoff, destination, header, padding);
     }
 
+    /// Measures the round trip through a router with the next flush.
+    pub(crate) fn request_echo(&mut self) {
+        let router = (self.members()).select_router(self.id.server_id.0.into(), Channel::Tunnel);
+        self.router_delays.sampled_routers.extend(router);
+    }
+
     /// Handles one of this worker's own records, which a router has returned. Returns its round trip,
     /// and for how long queues have delayed it.
     pub(crate) fn handle_echo(

@@ -28,7 +28,7 @@ const MIN_RTT_PERIOD: Duration = Duration::from_secs(5);
 pub(crate) struct RouterDelays {
     threads: FxHashMap<(Incarnation, u8), RouterThread>,
     reply_count: u32,
-    sampled_routers: Vec<Destination>,
+    pub(super) sampled_routers: Vec<Destination>,
     /// The latest `expires_at` of `threads`.
     expires_at: Instant,
 }

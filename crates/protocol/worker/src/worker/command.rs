@@ -184,6 +184,8 @@ impl<A: Application> Worker<A> {
                 }
                 self.transfers.drain_size = self.transfers.drain_size.max(self.core.table.len());
                 self.claim_drain_limits();
+                // The drain's timeouts follow the clients' delay, of which few replies give no sample.
+                self.core.egress.request_echo();
                 self.protocols.start_drain(now, &targets, limit)
             }
             DrainCommand::SetTargets(targets) => self.protocols.handoff.set_targets(&targets),
