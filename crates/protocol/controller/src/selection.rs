@@ -151,8 +151,9 @@ pub(crate) fn plan_targets(
 fn find_reserve_lenders(site: &SiteView) -> BTreeSet<ServerId> {
     let get_utilization = |node: &MemberInfo| node.measured_load.map(|it| it.compute_utilization());
     let is_busy = get_utilization(site.membership.local()) >= Some(MIN_BUSY_UTILIZATION);
-    let lenders = (site.iter_peers())
-        .filter(|(_, node)| is_busy && get_utilization(node).is_some_and(|it| it < MAX_EMPTY_UTILIZATION));
+    let lenders = (site.iter_peers()).filter(|(_, node)| {
+        is_busy && get_utilization(node).is_some_and(|it| it < MAX_EMPTY_UTILIZATION)
+    });
     lenders.map(|(server_id, _)| server_id).collect()
 }
 

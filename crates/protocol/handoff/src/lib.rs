@@ -37,8 +37,8 @@ mod timeouts;
 mod transfer;
 
 pub use capacity::{
-    Capacity, LoadBoard, LoadSample, MAX_CONNECTION_UTILIZATION, MIN_BUSY_UTILIZATION, Machine, RESERVE_CORES,
-    SAMPLE_INTERVAL, Usage, compute_placement_weight, compute_spare_with_reserve,
+    Capacity, LoadBoard, LoadSample, MAX_CONNECTION_UTILIZATION, MIN_BUSY_UTILIZATION, Machine,
+    RESERVE_CORES, SAMPLE_INTERVAL, Usage, compute_placement_weight, compute_spare_with_reserve,
 };
 pub use config::{Config, GroupPriority, compute_cooldown};
 pub use deferral::MIN_IDLE_TIME;

@@ -47,7 +47,6 @@ fn busy_node_drains_to_an_identical_empty_one() {
     for client_count in [61, 68] {
         let outcome = run_lossless(&create_costly_site(2, client_count));
         let (progress, stall) = (&outcome.drains[0].progress, compute_max_stall(&outcome));
-        println!("{client_count} {stall:?} {progress:?}");
         assert!(progress.returned == 0 && stall < millis(50), "{stall:?}");
     }
 }

@@ -249,15 +249,6 @@ fn drain_that_saturates_the_network_slows_down_and_loses_nothing() {
 }
 
 #[test]
-fn drain_behind_deep_queues_loses_nothing() {
-    for bottleneck in Bottleneck::ALL {
-        let mut scenario = create_site((5, 24, 4650), bottleneck, 500);
-        let outcome = run_scenario(scenario.add_action(FAULT_TIME, Action::Terminate(2)));
-        println!("{bottleneck:?} {}\n{}\n{:?}", outcome.count_lost_connections(), outcome.traffic, outcome.drains[0].progress);
-    }
-}
-
-#[test]
 fn small_idle_site_with_long_round_trips_drains() {
     const IDLE_WORKLOAD: &str = r#"
         [connection]
@@ -281,7 +272,6 @@ fn small_idle_site_with_long_round_trips_drains() {
             };
             (scenario.add_action(Trigger::Time(millis(100)), delay))
                 .add_action(Trigger::Time(millis(3_000)), Action::drain(1));
-            println!("{:?}", run_scenario(&scenario).drains[0].progress);
             run_lossless(&scenario);
         }
     }

@@ -128,7 +128,11 @@ impl TargetHealth {
             if let Some((node, state)) = self.states.get(&record.server_id) {
                 record.apply_state(now, node, *state, workers);
             }
-            let lends_reserve = self.reserve_lenders.iter().flatten().any(|id| *id == record.server_id);
+            let lends_reserve = self
+                .reserve_lenders
+                .iter()
+                .flatten()
+                .any(|id| *id == record.server_id);
             record.send_summary(now, lends_reserve, site, workers);
             if self.baseline.is_final && has_trusted_target {
                 record.recall_unless_confirmed(workers);

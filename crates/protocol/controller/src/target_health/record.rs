@@ -142,7 +142,13 @@ impl Record {
         }
     }
 
-    pub fn send_summary(&mut self, now: Instant, lends_reserve: bool, site: &SiteView, workers: &mut Workers) {
+    pub fn send_summary(
+        &mut self,
+        now: Instant,
+        lends_reserve: bool,
+        site: &SiteView,
+        workers: &mut Workers,
+    ) {
         let probes = site.probes.get_stats(self.server_id);
         let round_trip = find_round_trip(probes.unwrap_or_default());
         let min_time = Some(now - POLICY.compute_answer_timeout(round_trip));

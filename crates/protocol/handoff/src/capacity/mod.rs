@@ -153,7 +153,6 @@ pub struct Capacity {
     handoff_time: f64,
     /// The time for listing a drain's connections since the latest sample, which no handoff repeats.
     pub(crate) listing_time: Duration,
-    pub(crate) max_source_interval: Duration,
     /// The connections of the latest drain.
     pub(crate) drain_size: usize,
     /// The part of the recent handoffs whose arrival was deferred, and which so had no further work.
@@ -196,7 +195,6 @@ impl Capacity {
             bulk_factors: (1.0, 1.0),
             handoff_time: INITIAL_HANDOFF_TIME,
             listing_time: Duration::ZERO,
-            max_source_interval: MAX_SOURCE_INTERVALS.0,
             drain_size: 0,
             deferred_fraction: 0.0,
             needs_reserve: false,
@@ -497,12 +495,16 @@ impl Capacity {
         board.workers.iter().map(to_byte).collect()
     }
 
-    /// Sets the number of connections with which the worker's drain begins.
-    pub(crate) fn set_drain_size(&mut self, connection_count: usize) {
-        self.drain_size = connection_count;
+    /// The longest time between two handoffs of the worker's drain. Unless the site `has_room` for more
+    /// packets, even a small drain takes all of [`MAX_PACED_DURATION`].
+    pub(crate) fn compute_slowest_interval(&self, has_room: bool) -> Duration {
         let (shortest, longest) = MAX_SOURCE_INTERVALS;
-        let interval = MAX_PACED_DURATION / connection_count.max(1) as u32;
-        self.max_source_interval = interval.clamp(shortest, longest);
+        let interval = (MAX_PACED_DURATION / self.drain_size.max(1) as u32).max(shortest);
+        if has_room {
+            interval.min(longest)
+        } else {
+            interval
+        }
     }
 
     /// Notes that `deferred_count` of a batch's `connection_count` arrivals are deferred.
@@ -513,7 +515,7 @@ impl Capacity {
 
     /// The time between two handoffs of the worker's drain.
     pub(crate) fn compute_handoff_interval(&self, now: Instant) -> Duration {
-        self.compute_interval(now, self.max_source_interval)
+        self.compute_interval(now, self.compute_slowest_interval(true))
     }
 
     /// The time between two connections' handoffs, in either direction, at which they and the work

@@ -154,7 +154,7 @@ impl DrainRound {
         } else {
             self.first_listing = Some((context.now, count_paced(queue, &keys)));
             let capacity = &mut context.shared.capacity;
-            capacity.set_drain_size(keys.len());
+            capacity.drain_size = keys.len();
             // Silent clients need the evidence of the others, and a busy worker needs relief.
             let count = keys.len().saturating_sub(NEAR_BATCH_COUNT) / 3;
             self.prompt_quota = (count, capacity.compute_idle_fraction() / 2.0);

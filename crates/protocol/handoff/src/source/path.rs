@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quic_handoff_peer::{PeerChannel, PeerPath};
+use quic_handoff_peer::{MIN_RETRY_TIMEOUT, PeerChannel, PeerPath};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 
 use super::queueing::QueueingPace;
@@ -144,8 +144,8 @@ impl Path {
 
     /// This worker's share of the connections that can be in doubt with the target.
     pub fn compute_max_in_doubt_count(&self, peer: &PeerPath, config: &Config) -> usize {
-        // Two round trips for each limit are at least 10,000 connections a second.
-        let delay = peer.get_rtt().div_duration_f64(3 * NEAR_TARGET_RTT);
+        // Two round trips for each limit are at least 16,000 connections a second.
+        let delay = peer.get_rtt().div_duration_f64(2 * NEAR_TARGET_RTT);
         let scale = (self.compute_distance(peer)).max(delay.min(MAX_IN_DOUBT_SCALE));
         let count = config.max_in_doubt_count as f64 * scale;
         (count as usize / usize::from(config.get_limit_divisor())).max(1)
@@ -163,7 +163,9 @@ impl Path {
         let min_interval =
             2 * peer.get_rtt() / self.compute_max_in_doubt_count(peer, config) as u32;
         let divisor = config.get_limit_divisor();
-        (self.pace).record_batch(now, connection_count, divisor, min_interval);
+        // A busy host delays its polls as it delays its messages.
+        let max_debt = (peer.get_rtt().saturating_sub(peer.get_min_rtt())).max(MIN_RETRY_TIMEOUT);
+        (self.pace).record_batch(now, connection_count, divisor, (min_interval, max_debt));
     }
 
     /// The bytes of small snapshots that can be requested or offered, for a configured `share`.

@@ -17,8 +17,6 @@ const RECOVERY_FACTOR: f64 = 31.0 / 32.0;
 /// 15,000 in 4 s.
 const MIN_NODE_INTERVAL: Duration = Duration::from_micros(40);
 const MAX_NODE_INTERVAL: Duration = Duration::from_micros(266);
-/// How far the pace can catch up. It covers a late poll.
-const MAX_DEBT: Duration = Duration::from_millis(2);
 
 /// The pace of one source worker towards one target.
 #[derive(Default)]
@@ -50,16 +48,16 @@ impl QueueingPace {
         self.period = None;
     }
 
-    /// Counts a batch of one of the node's `worker_count` workers.
+    /// Counts a batch of one of the node's `worker_count` workers. The pace catches up by at most `max_debt`.
     pub fn record_batch(
         &mut self,
         now: Instant,
         connection_count: usize,
         worker_count: u8,
-        min_interval: Duration,
+        (min_interval, max_debt): (Duration, Duration),
     ) {
         let interval = min_interval.max(self.node_interval * u32::from(worker_count));
         let duration = interval * connection_count as u32;
-        self.next_batch_at = self.next_batch_at.max(now - MAX_DEBT) + duration;
+        self.next_batch_at = self.next_batch_at.max(now - max_debt) + duration;
     }
 }

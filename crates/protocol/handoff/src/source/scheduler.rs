@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quic_handoff_locator::{get_first_position, select_worker};
 use quic_handoff_peer::Peer;
-use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, ServerId, WorkerId, timing};
 use rand::RngExt;
 
 use super::drain::DrainRound;
@@ -55,8 +55,10 @@ pub(super) struct Scheduler {
     pacing_interval: Duration,
     /// Until then only prepared units are planned, so that few are paused at once.
     next_preparation_at: Instant,
-    /// When the slowest pace requires the next batch, even on a congested link.
+    /// When the slowest pace requires the next batch, however congested the worker, its link or the site is.
     latest_batch_at: Instant,
+    /// The previous call of [`Self::plan_drain_batches`].
+    planned_at: Instant,
     /// The last time that the drain got credit, or needed none.
     progress_at: Instant,
     check_at: Instant,
@@ -71,6 +73,8 @@ impl Scheduler {
             plans: std::mem::take(&mut self.plans),
             round: Some(round),
             next_batch_at: now,
+            latest_batch_at: now,
+            planned_at: now,
             progress_at: now,
             ..Self::default()
         };
@@ -356,19 +360,27 @@ impl Scheduler {
         let (now, shared) = (context.now, &context.shared);
         let round = self.round.as_ref();
         let interval = round.map(|it| it.compute_pacing_interval(now, shared, &self.queue));
-        self.pacing_interval = (interval.unwrap_or_default().min(MAX_PACING_INTERVAL))
-            .max(shared.capacity.compute_handoff_interval(now));
+        let configured_interval = interval.unwrap_or_default().min(MAX_PACING_INTERVAL);
+        self.pacing_interval =
+            configured_interval.max(shared.capacity.compute_handoff_interval(now));
         self.next_batch_at = self.next_batch_at.max(now - MAX_PACING_DEBT);
+        // A starved worker runs rarely, and must make up for that time to keep the slowest pace.
+        let gap = now - std::mem::replace(&mut self.planned_at, now);
+        let max_debt = gap.clamp(MAX_PACING_DEBT, timing::MAX_STALL);
+        self.latest_batch_at = self.latest_batch_at.max(now - max_debt);
         let is_delaying_clients = shared.capacity.get_input_delay(now) > MAX_ADDED_DELAY;
         if is_delaying_clients || context.host.is_link_congested() {
-            let retry_at = self.latest_batch_at.min(now + CONGESTION_PAUSE);
-            self.next_batch_at = self.next_batch_at.max(retry_at);
+            self.next_batch_at = self.next_batch_at.max(now + CONGESTION_PAUSE);
         }
         while self.plan_small_batch(context, loads).is_some() {}
         while self.plan_large_batch(context, loads).is_some() {}
         self.check_at = (self.targets.paths.values())
             .map(|path| path.pace.next_batch_at)
-            .chain([self.next_batch_at, self.next_preparation_at])
+            .chain([
+                self.next_batch_at,
+                self.latest_batch_at,
+                self.next_preparation_at,
+            ])
             .filter(|&time| time > now)
             .fold(now + CHECK_INTERVAL, Instant::min);
     }
@@ -382,8 +394,13 @@ impl Scheduler {
         let now = context.now;
         let ((class, _), first_key) = self.queue.list_ready(SMALL_RANKS).next()?;
         let is_prepared = self.queue.is_preparing(first_key);
-        let is_due = is_prepared || self.next_batch_at.max(self.next_preparation_at) <= now;
-        if !is_due || !context.host.take_congestion_tokens(0) {
+        let is_overdue = self.latest_batch_at <= now;
+        let is_due = (is_overdue || self.next_batch_at <= now) && self.next_preparation_at <= now;
+        if !is_due && !is_prepared {
+            return None;
+        }
+        let has_tokens = context.host.take_congestion_tokens(0);
+        if !has_tokens && !is_overdue {
             return None;
         }
         let travels_alone = matches!(class, Class::Awaited | Class::Hot);
@@ -395,6 +412,7 @@ impl Scheduler {
         let Some(mut choice) = self.targets.choose_target(context, loads, demand, None) else {
             // Only a late worker catches up. The wait for a target would end in a burst.
             self.next_batch_at = self.next_batch_at.max(now);
+            self.latest_batch_at = self.latest_batch_at.max(now);
             return None;
         };
         let (config, capacity) = (&context.shared.config, &context.shared.capacity);
@@ -405,6 +423,9 @@ impl Scheduler {
             Class::Awaited => capacity.compute_handoff_interval(now),
             _ => self.pacing_interval,
         };
+        let max_interval = capacity
+            .compute_slowest_interval(has_tokens)
+            .max(self.pacing_interval);
         let is_behind = capacity.is_behind(now);
         let needs_canary = context.health.is_unproven(choice.server_id)
             && self.queue.count_batched() > limits.0
@@ -455,9 +476,10 @@ impl Scheduler {
         }
         if let (Some(&key), count) = (batch.keys.first(), batch.keys.len() as u32) {
             if !is_prepared {
-                self.next_batch_at += pacing_interval * count;
+                // An overdue batch has not had its turn of the pace, and so uses no later one.
+                self.next_batch_at = self.next_batch_at.min(now) + pacing_interval * count;
             }
-            self.latest_batch_at = now + context.shared.capacity.max_source_interval * count;
+            self.latest_batch_at = self.latest_batch_at.min(now) + max_interval * count;
             let kind = (MoveReason::Drain, Purpose::Small);
             self.add_plan(context, loads, choice.get_worker(key), kind, batch);
         }
@@ -474,6 +496,7 @@ impl Scheduler {
             let weight =
                 count_connections(context.host, key).max(snapshot_size / PREPARATION_BYTES);
             self.next_batch_at += self.pacing_interval;
+            self.latest_batch_at = self.latest_batch_at.max(self.next_batch_at);
             self.next_preparation_at = self.next_preparation_at.max(context.now - MAX_PACING_DEBT)
                 + MIN_PREPARATION_INTERVAL * weight.max(1) as u32;
         }

@@ -95,3 +95,20 @@ fn drain_between_busy_hosts_is_limited_by_the_time_of_its_handoffs() {
         );
     }
 }
+
+/// The source runs for 5 ms of every 50, is behind its client packets, and has no recovery budget.
+#[test]
+fn starved_source_keeps_the_slowest_pace() {
+    let mut network = build_site(15_000, 1, 6);
+    network.get_process(0, 0).worker.lacks_tokens = true;
+    network.start_drain(0, &[1]);
+    for _ in 0..110 {
+        let now = network.now;
+        (network.get_process(0, 0).stack.handoff).set_input_watermark(now - milliseconds(45));
+        network.run_for(milliseconds(5));
+        network.apply_fault(Fault::Pause(0, milliseconds(45)));
+        network.run_for(milliseconds(45));
+    }
+    assert_eq!(network.count_running(0), 0);
+    assert_eq!(network.finish_drain(0).0.moved_count, 15_000);
+}

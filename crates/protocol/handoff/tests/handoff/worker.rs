@@ -42,6 +42,8 @@ pub struct Worker {
     pub entries: BTreeMap<ConnectionKey, Entry>,
     pub capacity: usize,
     pub is_link_congested: bool,
+    /// Whether the site is congested, and the recovery budget is empty.
+    pub lacks_tokens: bool,
     /// How long clients are expected to take to confirm a target, if not zero.
     pub client_delays: BTreeMap<ConnectionKey, Duration>,
     /// Replaces the confirmation that every client gives at once.
@@ -235,6 +237,10 @@ impl SourceHost for Worker {
             cores: self.connection_cores.get(&key).copied().unwrap_or(0.0),
             ..Usage::default()
         }
+    }
+
+    fn take_congestion_tokens(&mut self, _: u32) -> bool {
+        !self.lacks_tokens
     }
 
     fn is_link_congested(&self) -> bool {
