@@ -150,3 +150,73 @@ A gateway node at 71 to 80% load drained to an identical empty node in all three
 `drain --node` of 12 of 16 one-worker nodes on 9 cores moved 179,974 connections once each, evenly, and lost none. It took **9.2 s against a target of 5 s**, in one run with no steal. The players' largest delay
 was 38 ms, against 13 before it. The four targets each took 4,900 a second and were 41% busy, so they waited. The cause is not established. The guess is their own pace, which divides the wall time of all
 handoff work, refused requests included, by the handoffs, and counts the wait for a shared core as used. A pace from thread CPU time, or credit that waits instead of being refused, is the thing to try.
+
+## The wait for a core counted twice
+
+The fleet's third run moved 5,200 connections a second in each drain. Its samples refute the conclusion above that CPU time remained the limit:
+
+| Eighth of the drains, by rate | Moves a second | Source, cores | Target, cores | The source's reported share of a core | Its machine idle |
+|---|---|---|---|---|---|
+| Slowest | 2,850 | 0.36 | 0.27 | 0.33 | 21% |
+| Fifth | 5,430 | 0.42 | 0.44 | 0.52 | 35% |
+| Fastest | 8,500 | 0.49 | 0.53 | 0.76 | 40% |
+
+The rate follows the reported share. The pace divided a handoff's wall-clock time, which includes the waits for a core, by an idle time from which those were subtracted again.
+These changes went in together, and none was measured alone on real machines:
+
+- The idle time is a part of the worker's own wall-clock time.
+- Batches and the limit in doubt follow the mean round trip before the first confirmation, and not the shortest.
+- A batch that took over 300 µs to freeze was cut short, while its target had charged all of it to its own pace. The rest is now refunded, and a batch may take a round trip.
+- A target's burst allowance covers the variation of the round trip.
+- The request for a bypass was withdrawn for good two lags after a burst had triggered it early, or by one late probe. Either cost a whole routing lag, which we had blamed on slow routers' clients.
+- The nodes that old IDs hash to are probed during the moves, and the targets' last probes do not wait for the other nodes' acknowledgments.
+
+| One run each | Before | After |
+|---|---|---|
+| 16,500 idle connections, one worker to one, each beside a busy loop (steal 4.1 and 4.7): safe to stop, s | 3.90 | 1.41 |
+| Its median freeze, and the players' largest delay (before the drain), ms | 2.7; 45 (36) | 5.3; 28 (30) |
+| 12 of 16 nodes, s | 9.2 | 5.1 |
+| The fleet's median drain: moves, and from then to safe to stop, s | 3.17, 0.87 | 2.17, 0.31 |
+
+In that fleet run the mean freeze rose to 25 ms, and source and target used 0.52 and 0.58 cores. Whether that queue is in the machines' tunnels or in their run queues is not known.
+
+| Tried | Result |
+|---|---|
+| Batches of up to 64, at any round trip | With 2% loss and round trips of up to 300 ms, 814 of 15,000 handoffs aborted. With 32, and 16 beyond 25 ms, 400 do |
+| The queueing pace recovers by an eighth in each period | The median freeze behind 6 MB/s rose to 27 ms, from under 8 |
+| The bypass is requested 1.5 lags ahead | Routers switch while connections remain, and each of those needs a lookup |
+| Deferring the new IDs of idle connections in the fleet too | Not tried. It would cost about one registration for each connection there |
+
+## Starved sources
+
+Two machines of that run moved 100 to 900 connections a second, and their drains timed out. One node was denied 33,000 tokens in 5 s: its own delay counted as congestion, and the recovery budget then
+allowed about 1,500 a second for moves and probes together. A worker that runs every 50 ms also got one batch for each run, because its paces forgave 2 and 20 ms.
+
+The slowest pace is now a schedule of its own, which no congestion stops and which makes up for the time between two runs. Without tokens it spreads any drain over 4.5 s, so a small drain
+stays within the budget, and one of 16,500 sends about twice as much. In virtual time, a source that runs for 5 ms of every 50 and has no token moves 15,000 in 4.85 s.
+
+## The first 150 ms
+
+A trace of half the reference run showed the source at its slowest pace for 130 ms. Its estimate of a handoff's time started at 158 µs and fell to 35 only after 350 ms, because the first sample held the
+listing, the first clients' lone batches and cold caches, and a slow pace spreads the cost of polls over fewer handoffs. The listing is now left out, and the earlier estimate weighs as much as 256 handoffs.
+The listing itself takes 2 µs for each connection. It took half of the worker's time whatever its load, and now takes its idle time.
+
+The pace also yields while the waiting client packets are over 1 ms of work. A first version yielded to any delay of 2 ms. Beside a busy loop, where each time slice causes one, it took the idle drain above from 1.41 to 1.79 s.
+
+## Slow sites
+
+An idle site with 180 ms between its members could not drain. The stall budget grows with the delay that clients have anyway, but only every 61st reply measured that, and none in `direct` mode.
+Each round of a drain now measures it.
+
+**A site behind queues of 500 ms, with 30% of spare capacity, still suffers.** These are simulated SIGTERMs of one of five nodes with 903 connections, and a timeout of 12 s:
+
+| The limit is in | Safe to stop, s | Closed | Largest delay, s |
+|---|---|---|---|
+| A policer | 0.19 | 0 | 0.003 |
+| Each member's interface | 11.7 | 0 | 6.6 |
+| The workers' CPU time | 12.3 | 406 | 7.7 |
+| The routers' CPU time | not recorded | 0 | 10.0 |
+
+A slowest pace of 5 ms instead of 1, with a queueing pace that jumps to an eighth of it, changed none of these: the interfaces' row was identical, and 404 were closed. Without a limit, all 903 move in 73 ms,
+before any feedback. The first second also has 1,277 probes, in a site whose nodes each have about 300 datagrams a second to spare. What is left to try is a start at the node's usual
+packet rate, for moves and probes together, which doubles with each round of prompt confirmations.

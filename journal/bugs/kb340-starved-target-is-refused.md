@@ -14,4 +14,4 @@ target, which handles more packets in each system call. That was not measured.
 A node with a quarter of a core served each of those loads with stalls of at most 52 ms.
 
 **Tests.** That test is unchanged, and fails. `known_issues::known_issue_drain_that_fits_a_starved_target_is_refused` sets the lower cost on the target itself, so it shows the effect of that cause, and does not prove it.
-Its idle target also [overstates its share](kb140-idle-target-overstates-its-share.md), so its source uses 0.95 cores.
+Its target has clients, and so knows its share. An idle one [overstates it](kb140-idle-target-overstates-its-share.md), and is no longer refused, because a busy source may fill an empty node to 95%.

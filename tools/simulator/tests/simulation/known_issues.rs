@@ -191,11 +191,21 @@ fn known_issue_replies_that_the_target_overtakes_are_discarded() {
     );
 }
 
-/// The source's clients need 90% of a core there. They cost a seventh of that on the target, which
-/// stands for its larger batches.
+#[test]
+fn busy_node_drains_to_an_empty_starved_target_that_fits_its_clients() {
+    assert_starved_target_takes_all(true);
+}
+
+/// The target has half of the clients, and so knows its share of a core.
 #[test]
 #[should_panic(expected = "a drain that fits its starved target was refused")]
 fn known_issue_drain_that_fits_a_starved_target_is_refused() {
+    assert_starved_target_takes_all(false);
+}
+
+/// All clients need 90% of a core on the source. They cost a seventh of that on the target, which
+/// stands for its larger batches. With `is_concentrated`, the source has them all.
+fn assert_starved_target_takes_all(is_concentrated: bool) {
     let create_starved_site = |seed, node| {
         let mut scenario = create_site(seed, 2, 70);
         scenario
@@ -209,6 +219,7 @@ fn known_issue_drain_that_fits_a_starved_target_is_refused() {
         assert_stall_is_bounded(&control, &run_lossless(&control));
 
         let mut scenario = create_starved_site(seed, 2);
+        scenario.is_concentrated = is_concentrated;
         let outcome = run_scenario(scenario.add_action(DRAIN_TIME, Action::drain(1)));
         assert_eq!(outcome.count_lost_connections(), 0);
         let progress = &outcome.drains[0].progress;

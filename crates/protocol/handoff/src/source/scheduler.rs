@@ -25,9 +25,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// How far a drain that fell behind its pace can catch up in one burst.
 const MAX_PACING_DEBT: Duration = Duration::from_millis(20);
 const MAX_PACING_INTERVAL: Duration = Duration::from_secs(1);
-/// The pace is an estimate, so it yields to client packets that have waited this long.
-const MAX_ADDED_DELAY: Duration = Duration::from_millis(2);
-/// The pause while client packets wait for the worker or for the link.
+/// The pause while client packets wait for the link, or are more work for the worker than that.
 const CONGESTION_PAUSE: Duration = Duration::from_millis(1);
 /// The pause after a target refuses credit.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(10);
@@ -368,8 +366,9 @@ impl Scheduler {
         let gap = now - std::mem::replace(&mut self.planned_at, now);
         let max_debt = gap.clamp(MAX_PACING_DEBT, timing::MAX_STALL);
         self.latest_batch_at = self.latest_batch_at.max(now - max_debt);
-        let is_delaying_clients = shared.capacity.get_input_delay(now) > MAX_ADDED_DELAY;
-        if is_delaying_clients || context.host.is_link_congested() {
+        let busy_fraction = 1.0 - shared.capacity.compute_idle_fraction();
+        let backlog = shared.capacity.get_input_delay(now).mul_f64(busy_fraction);
+        if backlog > CONGESTION_PAUSE || context.host.is_link_congested() {
             self.next_batch_at = self.next_batch_at.max(now + CONGESTION_PAUSE);
         }
         while self.plan_small_batch(context, loads).is_some() {}
