@@ -39,3 +39,11 @@ The test in which the leader fails during 200 simultaneous joins lost one use of
 Each change now has its own entry.
 
 A list of revoked IDs fails open: if every member loses its registry file, removed certificates work again. A list of valid ones would lock out the site instead.
+
+## Finding a client
+
+`connection inspect` and `list` walked a worker's whole table in one turn. An index by address would cost memory and a write for each connection and migration, for a
+rare command. A search now takes pages of 1,024 slots, between which the worker reads its packets, and `inspect` looks its key up.
+
+With 100,000 idle connections on one worker of a debug build, and no stolen time, two whole searches took 70 and 87 ms of that worker's CPU time in two runs. About 45 ms of each
+was its idle work, so a page takes 0.1 to 0.2 ms. While the worker was saturated, the same command took 0.8 to 1.1 s. A million connections were not run.
