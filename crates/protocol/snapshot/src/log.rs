@@ -89,7 +89,7 @@ pub struct Replica {
     pub base: SecretBytes,
     /// The concatenated bodies of the deltas.
     pub deltas: Vec<u8>,
-    /// When the latest delta arrived.
+    /// When the latest record arrived.
     pub updated_at: Instant,
 }
 
@@ -187,11 +187,9 @@ impl ReplicaStore {
             }
             replica.deltas.clear();
         }
+        replica.updated_at = now;
         match kind {
-            RecordKind::Delta | RecordKind::Restart => {
-                replica.deltas.extend_from_slice(body);
-                replica.updated_at = now;
-            }
+            RecordKind::Delta | RecordKind::Restart => replica.deltas.extend_from_slice(body),
             _ => replica.base = body.to_vec().into(),
         }
         self.size += replica.count_bytes();

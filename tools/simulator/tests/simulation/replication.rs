@@ -1,7 +1,7 @@
 //! Connections with standbys survive the loss of any one member.
 
 use quic_handoff_handoff::Step;
-use quic_handoff_load::Workload;
+use quic_handoff_load::{ClientSummary, Outcome as ClientOutcome, Workload};
 use quic_handoff_simulator::{
     Action, Direction, Ingress, LinkConditions, Member, Outcome, Scenario, Trigger,
     create_rooms_workload, generate_scenario, run_scenario,
@@ -94,6 +94,40 @@ fn owner_that_stops_receiving_before_it_dies_does_not_waste_the_vote() {
         .add_action(at_time(100), isolate(1, Direction::Inbound, 100))
         .add_action(at_time(150), Action::kill(1));
     run_with_max_stall(&scenario, 250);
+}
+
+#[test]
+fn stall_of_a_takeover_does_not_grow_with_the_clients_round_trip() {
+    let text = r#"
+        [[class]]
+        name = "distant"
+        rtt_ms = 200
+        echo = { rate_hz = 15, request_bytes = 60, response_bytes = 200 }
+    "#;
+    let mut scenario = create_site(3);
+    (scenario.workload, scenario.router_count) = (Workload::parse(text).unwrap(), 2);
+    scenario.add_action(at_time(1_000), Action::kill(1));
+    run_with_max_stall(&scenario, 100);
+}
+
+#[test]
+fn open_handshake_survives_the_loss_of_its_owner() {
+    for fault in [Action::kill(1), pause(Member::Node(1), 3_000)] {
+        for delay_ms in (0..160).step_by(16) {
+            let mut scenario = create_site(2);
+            scenario
+                .add_action(at_time(100), Action::Connect(16))
+                .add_action(at_time(100 + delay_ms), fault.clone());
+            let outcome = run_lossless(&scenario);
+            let has_completed = |it: &ClientSummary| it.outcome == ClientOutcome::Completed;
+            assert!(
+                outcome.clients.len() == CLIENT_COUNT + 16
+                    && outcome.clients.iter().all(has_completed),
+                "{}",
+                describe_run(&scenario, &outcome)
+            );
+        }
+    }
 }
 
 #[test]

@@ -307,6 +307,9 @@ impl Admission {
                 };
                 let mut metadata = Metadata::new(key, 0, now, Duration::ZERO);
                 metadata.reply_route = ReplyRoute::new(packet.arrival.ingress);
+                if connection.is_handshaking() {
+                    core.log.add_local_unit(key, &mut metadata.protection);
+                }
                 let slot = core.table.insert(Entry {
                     metadata,
                     phase: Phase::Running(connection.into(), session),

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
-use quic_handoff_types::ConnectionKey;
+use quic_handoff_types::{ConnectionKey, Instant};
 use rustc_hash::FxHashMap;
 
 use crate::packet::{HeldPacket, HeldPackets, HoldBudget};
@@ -40,6 +40,12 @@ impl PromotionBacklog {
     /// The connection that has waited longest.
     pub(crate) fn pop_key(&mut self) -> Option<ConnectionKey> {
         std::iter::from_fn(|| self.queue.pop_front()).find(|key| self.packets.contains_key(key))
+    }
+
+    /// When the first packet of the next key reached the site.
+    pub(crate) fn find_oldest_arrival(&self) -> Option<Instant> {
+        let held = self.queue.iter().find_map(|key| self.packets.get(key))?;
+        held.packets.first().map(HeldPacket::compute_arrival_time)
     }
 
     /// Keeps the packets of the popped `key` until [`Self::unblock_keys`].

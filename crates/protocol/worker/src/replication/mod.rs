@@ -44,8 +44,6 @@ pub(crate) struct Log {
     pub(crate) frozen_records: SecretBytes,
     /// The entry that the last output of each ended or frozen unit waits for.
     removals: FxHashMap<ConnectionKey, EntryNumber>,
-    /// Those of them that are handshakes, whose entry tells the standby of their arrival.
-    arrived_handshakes: FxHashMap<ConnectionKey, EntryNumber>,
     /// The frozen units that the standby may have taken over. They may neither move nor resume.
     replaced_keys: FxHashSet<ConnectionKey>,
     /// An output mark that covers the released packets of all frozen connections.
@@ -100,7 +98,6 @@ impl Log {
         self.changed_keys.clear();
         self.removed_keys.clear();
         self.removals.clear();
-        self.arrived_handshakes.clear();
         self.frozen_keys.clear();
         self.frozen_records = SecretBytes::default();
         self.enrollment.clear();
@@ -118,7 +115,6 @@ impl Log {
         let count = self.removals.len();
         if count > 0 {
             (self.removals).retain(|_, entry| !self.gate.is_released(*entry));
-            (self.arrived_handshakes).retain(|_, entry| !self.gate.is_released(*entry));
         }
         self.removals.len() < count
     }
@@ -162,8 +158,8 @@ impl Log {
         }
     }
 
-    /// Like [`Self::add_unit`], for a connection that has not just arrived: a new one, or one whose handoff
-    /// was aborted.
+    /// Like [`Self::add_unit`], for a connection that has not just arrived: a new one, one whose handshake
+    /// has completed, or one whose handoff was aborted.
     #[inline]
     pub(crate) fn add_local_unit(
         &mut self,
@@ -173,27 +169,14 @@ impl Log {
         if !self.is_open {
             return;
         }
-        let may_have_replica =
-            self.is_removal_pending(key) && !self.arrived_handshakes.contains_key(&key);
-        if self.frozen_keys.contains(&key) || may_have_replica {
+        if protection.is_some() {
+            self.protect(key, protection);
+        } else if self.frozen_keys.contains(&key) || self.is_removal_pending(key) {
             self.add_unit(key, protection);
         } else if self.enrollment.is_paused {
             self.enrollment.push_unit(key);
         } else if !self.enrollment.defer_unit(key) {
             self.protect(key, protection);
-        }
-    }
-
-    /// Holds the output of a handshake that has arrived until the next entry, which tells the standby of
-    /// its activation. Until then the standby could return it to its source.
-    #[inline]
-    pub(crate) fn add_handshake(&mut self, key: ConnectionKey) {
-        if self.is_open {
-            let entry = self.get_next_entry();
-            if self.removals.insert(key, entry).is_none() {
-                self.arrived_handshakes.insert(key, entry);
-            }
-            self.is_entry_awaited = true;
         }
     }
 
@@ -265,18 +248,8 @@ impl Log {
     }
 
     /// The units that have no protection, and that the standby may still have.
-    /// It has returned a handshake to its source only if it has missed the entry of its arrival.
-    pub(crate) fn list_absent_units(
-        &self,
-        first_missed_entry: EntryNumber,
-    ) -> impl Iterator<Item = ConnectionKey> {
-        let removals = self.removals.iter().filter(move |(key, entry)| {
-            **entry >= first_missed_entry || self.arrived_handshakes.get(key) != Some(entry)
-        });
-        removals
-            .map(|(key, _)| key)
-            .chain(&self.frozen_keys)
-            .copied()
+    pub(crate) fn list_absent_units(&self) -> impl Iterator<Item = ConnectionKey> {
+        self.removals.keys().chain(&self.frozen_keys).copied()
     }
 
     pub(crate) fn mark_replaced(&mut self, key: ConnectionKey) {
@@ -332,6 +305,7 @@ impl Log {
         };
         let numbers = connection.get_packet_numbers();
         if connection.has_durable_change(&protection.transport)
+            || protection.is_handshake
             || !numbers.is_reserved_by(protection.logged_numbers)
             || self.lease.is_expired()
         {

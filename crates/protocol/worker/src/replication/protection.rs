@@ -55,6 +55,9 @@ pub(crate) struct Protection {
     pub(crate) is_state_changed: bool,
     /// Whether the members of the group, or the join of the connection, have changed.
     pub(crate) is_membership_changed: bool,
+    /// Whether the replica is that of an open handshake. It reserves no packet numbers, so each packet
+    /// waits for another one.
+    pub(super) is_handshake: bool,
     /// The further series that may share the latest base.
     restart_count: u8,
     /// The bytes of deltas until the series starts again, or `None` if the next entry starts it.
@@ -109,7 +112,13 @@ impl Protection {
             }
         };
         (self.logged_entry, self.logged_numbers) = (entry, numbers);
-        self.is_listed = false;
+        (self.is_listed, self.is_handshake) = (false, false);
         (self.is_state_changed, self.is_membership_changed) = (false, false);
+    }
+
+    /// Notes that the next entry has the whole state of a handshake.
+    pub(crate) fn finish_handshake_records(&mut self) {
+        (self.is_listed, self.is_handshake) = (false, true);
+        self.request_start();
     }
 }

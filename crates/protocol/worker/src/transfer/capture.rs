@@ -1,5 +1,6 @@
 //! Writes the entries of the replication log: a consistent cut of the units that have changed.
 
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use quic_handoff_application::{Application, Group};
@@ -135,13 +136,13 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         self.core.mark_released_output(self.now, self.output);
     }
 
-    /// The metadata of the running group or established connection `key`.
+    /// The metadata of the running group or open connection `key`.
     pub(super) fn find_running_unit(&mut self, key: ConnectionKey) -> Option<&mut Metadata> {
         let Some(slot) = self.core.table.find_by_key(key) else {
             return Some(self.groups.get_running_group(key)?.metadata);
         };
         let (metadata, _, session) = self.core.table.get_running(slot)?;
-        matches!(session, ApplicationSession::Established(_)).then_some(metadata)
+        (!matches!(session, ApplicationSession::Closed)).then_some(metadata)
     }
 
     /// Makes this entry start the replica of `key`, if that unit runs.
@@ -257,6 +258,7 @@ impl<A: Application> Transfers<A> {
         let Some((metadata, connection, ApplicationSession::Established(state))) =
             core.table.get_running(slot)
         else {
+            self.write_handshake(core, now, slot, entry);
             return false;
         };
         let Some(mut protection) = metadata.protection.take_if(|it| it.is_listed) else {
@@ -270,11 +272,7 @@ impl<A: Application> Transfers<A> {
             || connection.needs_base(&protection.transport);
         if needs_base {
             let transport = connection.capture_base(now, &mut protection.transport);
-            let mut base = build_snapshot(now, &self.descriptor, metadata, transport);
-            let ingress = (metadata.reply_route).get_ingress(connection.client_address());
-            base.ingress = ingress.map_or(0, IngressId::to_bits);
-            base.owners = self.owner_history.list_owners(key);
-            let mut base = base.encode();
+            let mut base = self.encode_base(now, metadata, connection.client_address(), transport);
             if let Some(join) = groups.save_join(now, key) {
                 base = Bundle::encode(join, &[(key.to_bits(), &base)]);
             }
@@ -301,6 +299,51 @@ impl<A: Application> Transfers<A> {
             protection.finish_records(core.log.get_next_entry(), output.len() - start, numbers);
         });
         needs_base
+    }
+
+    /// Writes a handshake whole, so its replica has the number of every packet that waits for this entry.
+    #[cold]
+    fn write_handshake(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        slot: Slot,
+        entry: &mut Vec<u8>,
+    ) {
+        let Some((metadata, connection, _)) = core.table.get_running(slot) else {
+            return;
+        };
+        let Some(protection) = metadata.protection.as_mut().filter(|it| it.is_listed) else {
+            return;
+        };
+        protection.finish_handshake_records();
+        if !connection.is_handshaking() {
+            // It has completed or failed, and the worker has yet to learn that.
+            append_record(entry, RecordKind::Remove, metadata.key, |_| {});
+            return;
+        }
+        let base = self.encode_base(
+            now,
+            metadata,
+            connection.client_address(),
+            connection.inspect(now),
+        );
+        append_base(entry, Series::Start, metadata.key, &base);
+        core.transport.issuer.0.start_generation();
+    }
+
+    fn encode_base(
+        &self,
+        now: Instant,
+        metadata: &Metadata,
+        client_address: SocketAddr,
+        transport: snapshot::Transport,
+    ) -> SecretBytes {
+        let mut base = build_snapshot(now, &self.descriptor, metadata, transport);
+        let ingress = metadata.reply_route.get_ingress(client_address);
+        base.ingress = ingress.map_or(0, IngressId::to_bits);
+        base.owners = self.owner_history.list_owners(metadata.key);
+        base.encode()
     }
 
     fn write_group(

@@ -172,6 +172,15 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let restored = self
             .transfers
             .restore_snapshot(self.core, self.now, key, snapshot)?;
+        self.prepare_restored(key, restored)
+    }
+
+    /// The second half of [`Self::prepare_connection`]. The table must have no entry for `key`.
+    pub(super) fn prepare_restored(
+        &mut self,
+        key: ConnectionKey,
+        restored: Restored<A::State>,
+    ) -> Result<Restored<A::State>, Refusal> {
         if let Err(refusal) = self.check_dependencies(&restored) {
             tracing::debug!(connection = %key, %refusal, "snapshot refused");
             self.core.drop_restored(key, restored);
@@ -272,15 +281,9 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
             (None, None) => ApplicationSession::Closed,
         };
         let (log, key) = (&mut self.core.log, metadata.key);
-        match (&session, is_restored) {
-            (ApplicationSession::Established(_), true) => {
-                log.add_unit(key, &mut metadata.protection)
-            }
-            (ApplicationSession::Established(_), false) => {
-                log.add_local_unit(key, &mut metadata.protection)
-            }
-            (_, true) => log.add_handshake(key),
-            (_, false) => {}
+        match is_restored {
+            true => log.add_unit(key, &mut metadata.protection),
+            false => log.add_local_unit(key, &mut metadata.protection),
         }
         if !self.admission.is_accepting && connection.is_handshaking() {
             connection

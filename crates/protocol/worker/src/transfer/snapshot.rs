@@ -132,16 +132,24 @@ impl<A: Application> Transfers<A> {
         key: ConnectionKey,
         bytes: &[u8],
     ) -> Result<Restored<A::State>, Refusal> {
-        let refuse = |refusal: Refusal, error: &dyn std::fmt::Display| {
-            tracing::warn!(connection = %key, %refusal, %error, "snapshot refused");
-            refusal
-        };
-        let mut snapshot = Snapshot::decode(bytes).map_err(|error| match error {
+        let snapshot = Snapshot::decode(bytes).map_err(|error| match error {
             DecodeError::UnsupportedVersion(_) | DecodeError::UnsupportedFeatures(_) => {
-                refuse(Refusal::Incompatible, &error)
+                log_refusal(key, Refusal::Incompatible, &error)
             }
-            _ => refuse(Refusal::InvalidSnapshot, &error),
+            _ => log_refusal(key, Refusal::InvalidSnapshot, &error),
         })?;
+        self.restore_decoded(core, now, key, snapshot)
+    }
+
+    /// The second half of [`Self::decode_snapshot`].
+    pub(super) fn restore_decoded(
+        &mut self,
+        core: &mut Core<A>,
+        now: Instant,
+        key: ConnectionKey,
+        mut snapshot: Snapshot,
+    ) -> Result<Restored<A::State>, Refusal> {
+        let refuse = |refusal, error: &dyn std::fmt::Display| log_refusal(key, refusal, error);
         let (application, pool) = (snapshot.application.as_mut(), &mut core.transport.buffers);
         let mut copy = (self.copies)
             .take_copy((snapshot.copy_id, key), application, pool)
@@ -238,6 +246,11 @@ impl<A: Application> Core<A> {
         restored.transport.release(&mut self.transport.buffers);
         self.count_panic(key, |_| drop(restored.state));
     }
+}
+
+fn log_refusal(key: ConnectionKey, refusal: Refusal, error: &dyn std::fmt::Display) -> Refusal {
+    tracing::warn!(connection = %key, %refusal, %error, "snapshot refused");
+    refusal
 }
 
 /// A connection's snapshot with its `transport` state, and without the application's.

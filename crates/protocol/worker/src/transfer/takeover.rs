@@ -5,17 +5,17 @@
 use std::time::Duration;
 
 use quic_handoff_application::{Application, Removal, RestoreError, Shutdown};
-use quic_handoff_handoff::TargetHost;
+use quic_handoff_handoff::{Refusal, TargetHost};
 use quic_handoff_snapshot::{
     self as snapshot, Bundle, Replica, ReplicaStore, Snapshot, bundle_header::Content,
 };
-use quic_handoff_transport::{Connection, ReplayedTransport};
-use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
+use quic_handoff_transport::ReplayedTransport;
+use quic_handoff_types::{ConnectionKey, Instant};
 use rustc_hash::FxHashMap;
 
 use super::WorkerHost;
 use super::delta::ReplayedUnit;
-use super::unit::{FrozenUnit, PreparedUnit, Unit};
+use super::unit::{FrozenUnit, PreparedUnit, Restored, Unit};
 use crate::connections::{ApplicationSession, Entry, Owner, Phase};
 use crate::output::Output;
 
@@ -97,7 +97,7 @@ fn build_connection<'a>(
     now: Instant,
     key: ConnectionKey,
     replica: &'a Replica,
-) -> Result<(Successor<'a>, SecretBytes, Option<Content>), RestoreError> {
+) -> Result<(Successor<'a>, Snapshot, Option<Content>), RestoreError> {
     let (bytes, join) = match Bundle::decode(&replica.base)? {
         Some(Bundle { content, parts }) => {
             (parts.first().map_or(&[][..], |it| it.1), Some(content))
@@ -107,10 +107,10 @@ fn build_connection<'a>(
     let (mut base, mut transport) = (Snapshot::decode(bytes)?, ReplayedTransport::default());
     let header = (base.epoch, base.application.as_mut());
     let successor = Successor::replay(now, (key, replica), header, Some(&mut transport))?;
-    if let Some(saved) = &mut base.transport {
+    if let Some(saved) = base.transport.as_mut().filter(|it| it.handshake.is_none()) {
         transport.complete_snapshot(saved, now - replica.updated_at)?;
     }
-    Ok((successor, base.encode(), join))
+    Ok((successor, base, join))
 }
 
 impl<A: Application, O: Output> WorkerHost<'_, A, O> {
@@ -172,11 +172,32 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         key: ConnectionKey,
         replica: &Replica,
     ) -> Result<Vec<(ConnectionKey, u64)>, RestoreError> {
-        let (successor, mut bytes, join) = build_connection(self.now, key, replica)?;
-        if let Some(join) = join {
-            bytes = Bundle::encode(join, &[(key.to_bits(), &bytes)]);
+        let (successor, snapshot, join) = build_connection(self.now, key, replica)?;
+        // The timers of a handshake are those of its base, and the others start again.
+        let is_handshake = (snapshot.transport.iter()).any(|it| it.handshake.is_some());
+        let frozen_for = (self.now - replica.updated_at) * u32::from(is_handshake);
+        let unit = match join {
+            Some(join) => {
+                let parts = [(key.to_bits(), &snapshot.encode()[..])];
+                self.prepare_unit(key, &Bundle::encode(join, &parts))
+            }
+            None => self.prepare_decoded(key, snapshot).map(Unit::Connection),
+        };
+        self.run_successors(vec![successor], unit, frozen_for)
+    }
+
+    /// Like [`Self::prepare_connection`]. Encoding and decoding would be a fifth of a promotion's time.
+    fn prepare_decoded(
+        &mut self,
+        key: ConnectionKey,
+        snapshot: Snapshot,
+    ) -> Result<Restored<A::State>, Refusal> {
+        if self.core.table.find_by_key(key).is_some() {
+            return Err(Refusal::Duplicate);
         }
-        self.run_successors(vec![successor], &bytes)
+        let restored = (self.transfers).restore_decoded(self.core, self.now, key, snapshot)?;
+        (self.transfers.owner_history).record_arrival(key, &restored.owners);
+        self.prepare_restored(key, restored)
     }
 
     fn promote_group(
@@ -190,22 +211,24 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         let mut successors = vec![Successor::replay(self.now, (key, replica), header, None)?];
         let mut snapshots = Vec::with_capacity(members.len());
         for (member, replica) in members {
-            let (successor, bytes, _) = build_connection(self.now, *member, replica)?;
+            let (successor, snapshot, _) = build_connection(self.now, *member, replica)?;
             successors.push(successor);
-            snapshots.push((member.to_bits(), bytes));
+            snapshots.push((member.to_bits(), snapshot.encode()));
         }
         let parts = Vec::from_iter(snapshots.iter().map(|(key, bytes)| (*key, &bytes[..])));
-        self.run_successors(successors, &Bundle::encode(Content::Group(group), &parts))
+        let unit = self.prepare_unit(key, &Bundle::encode(Content::Group(group), &parts));
+        self.run_successors(successors, unit, Duration::ZERO)
     }
 
-    /// Activates the snapshot `bytes` of `successors`: a connection, or a group and then its members.
+    /// Activates the `unit` of `successors`: a connection, or a group and then its members.
     fn run_successors(
         &mut self,
         successors: Vec<Successor<'_>>,
-        bytes: &[u8],
+        unit: Result<PreparedUnit<A::State>, Refusal>,
+        frozen_for: Duration,
     ) -> Result<Vec<(ConnectionKey, u64)>, RestoreError> {
         let (now, key, epoch) = (self.now, successors[0].key, successors[0].epoch);
-        let mut unit = (self.prepare_unit(key, bytes)).map_err(|refusal| refusal.to_string())?;
+        let mut unit = unit.map_err(|refusal| refusal.to_string())?;
         let application = &self.core.application;
         let apply = || apply_changes(application, &mut unit, &successors);
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(apply));
@@ -221,11 +244,15 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
                 unit.takeovers,
             );
         }
-        self.activate(key, unit, epoch, Duration::ZERO);
+        self.activate(key, unit, epoch, frozen_for);
         let promoted = successors.iter().map(|it| (it.key, it.epoch)).collect();
         for Successor { key, unit, .. } in successors {
             // The client's present IDs route to the replaced owner.
-            self.update_transport(key, Connection::force_id_rotation);
+            self.update_transport(key, |connection| {
+                if !connection.is_handshaking() {
+                    connection.force_id_rotation();
+                }
+            });
             if let Some(metadata) = self.find_running_unit(key) {
                 metadata.is_input_discarded |= unit.is_input_discarded;
                 if let Some(close) = unit.delayed_close {
@@ -245,11 +272,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
     /// the standby may have are dropped, without a packet. It has exactly the entries before
     /// `first_missed_entry`, if that is known. Returns the keys of those units.
     pub(crate) fn abandon_log(&mut self, first_missed_entry: Option<u64>) -> Vec<ConnectionKey> {
-        let mut keys = Vec::from_iter(
-            self.core
-                .log
-                .list_absent_units(first_missed_entry.unwrap_or(0)),
-        );
+        let mut keys = Vec::from_iter(self.core.log.list_absent_units());
         let running_keys = self.core.table.iter().map(|(_, entry)| entry.metadata.key);
         for key in Vec::from_iter(running_keys.chain(self.groups.list_running_groups())) {
             let protection = (self.find_running_unit(key)).and_then(|it| it.protection.as_ref());

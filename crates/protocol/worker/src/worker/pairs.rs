@@ -25,15 +25,15 @@ use crate::transfer::{Takeover, WorkerHost};
 
 /// The most memory for the replicas of one owner worker.
 const MAX_STORE_BYTES: usize = 1 << 30;
-/// The connections with packets that are promoted between two reads of the sockets, in about a millisecond.
-const PROMOTION_BATCH_SIZE: usize = 32;
+/// The connections that are promoted and then answered together, in about half a millisecond.
+const PROMOTION_BATCH_SIZE: usize = 16;
+/// The most batches between two reads of the sockets. Other owners wait for this worker's acknowledgments.
+const MAX_PROMOTION_BATCH_COUNT: usize = 8;
 /// A worker that is behind with its clients' packets promotes and enrolls other connections this many
 /// times more slowly.
 const BACKGROUND_DIVISOR: usize = 4;
-/// The connections without packets that are promoted between two reads.
-const BACKGROUND_BATCH_SIZE: usize = 16;
 /// Further packets of a promoted connection wait for its turns, so that they delay no other promotion.
-const MAX_UNQUEUED_PACKET_COUNT: usize = 32;
+const MAX_UNQUEUED_PACKET_COUNT: usize = 256;
 /// What one entry enrolls for each of the worker's connections, and at least. A connection has about a
 /// kilobyte, so a copy takes 500 entries, or a quarter of a second.
 const ENROLLMENT_BYTES_PER_CONNECTION: usize = 2;
@@ -282,7 +282,7 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
 
     fn promote_replicas(&mut self, replicas: &mut Replicas) -> bool {
         let takeover = replicas.start_promotion();
-        let max_count = self.limit_background_work(BACKGROUND_BATCH_SIZE);
+        let max_count = self.limit_background_work(PROMOTION_BATCH_SIZE);
         let promoted = self.worker.promote_replicas(takeover, max_count);
         self.record_promotions(promoted);
         takeover.is_complete()
@@ -351,9 +351,21 @@ impl<A: Application> Worker<A> {
         }
     }
 
-    /// Promotes a batch of the connections whose packets have waited longest, and answers those.
+    /// Serves the backlog for as long as its packets are older than those of the running connections.
     #[cold]
     fn serve_backlog(&mut self, now: Instant, output: &mut impl Output) {
+        self.core.fair_queue.forget_growth();
+        let watermark = (self.core.fair_queue).compute_watermark(now, &self.core.table);
+        for _ in 0..MAX_PROMOTION_BATCH_COUNT {
+            self.promote_batch(now, output);
+            if (self.pairs.backlog.find_oldest_arrival()).is_none_or(|time| time >= watermark) {
+                return;
+            }
+        }
+    }
+
+    /// Promotes a batch of the connections whose packets have waited longest, and answers those.
+    fn promote_batch(&mut self, now: Instant, output: &mut impl Output) {
         let max_takeover_count = self.pairs.takeover_count + PROMOTION_BATCH_SIZE as u64;
         while self.pairs.takeover_count < max_takeover_count
             && let Some(key) = self.pairs.backlog.pop_key()

@@ -31,6 +31,7 @@ impl<A: Application> Worker<A> {
             && now >= self.next_relief_at
             && self.admission.is_accepting
             && !handoff.is_moving_connections()
+            && !self.pairs.replicator.is_taking_over()
         {
             self.next_relief_at = now + self.start_relief_round(now, output);
         }

@@ -169,6 +169,11 @@ impl FairQueue {
         }
     }
 
+    /// Keeps the backlog so far from counting as an overload, because the work that caused it will end.
+    pub(crate) fn forget_growth(&mut self) {
+        self.priority_detector.reset();
+    }
+
     /// The time before which all packets count as handled, if that of the sockets is `socket_watermark`.
     #[inline]
     pub(crate) fn compute_watermark<State>(
