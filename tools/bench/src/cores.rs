@@ -15,7 +15,6 @@ use crate::threads::{Role, Thread, list_threads};
 
 /// The shares below are fractions of this number.
 const SHARE_COUNT: usize = 32;
-const GENERATOR_SHARE: usize = 13;
 const BACKGROUND_SHARE: usize = 2;
 
 impl Scenario {
@@ -23,16 +22,20 @@ impl Scenario {
     /// thread can get its share.
     pub fn dedicate_cores(&mut self, core_count: usize) {
         let (router_share, source_share, peer_share) = match self.site.mode {
+            // With replication, four workers would be saturated before any fault, and refuse clients.
+            ReplyMode::Relay if self.site.has_replication => (6, 6, 6),
             ReplyMode::Relay => (7, 4, 6),
             ReplyMode::Direct => (2, 6, 9),
         };
+        let generator_share =
+            SHARE_COUNT - router_share - source_share - peer_share - BACKGROUND_SHARE;
         let scale_share = |share: usize| (share * core_count).div_ceil(SHARE_COUNT);
         let mut dedicated = self.clone();
         dedicated.site.router_workers = scale_share(router_share);
         dedicated.site.workers = scale_share(source_share);
         dedicated.site.peer_workers = Some(scale_share(peer_share).div_ceil(self.peer_count));
         dedicated.background_threads = scale_share(BACKGROUND_SHARE);
-        dedicated.generator_threads = scale_share(GENERATOR_SHARE);
+        dedicated.generator_threads = scale_share(generator_share);
         dedicated.pins_threads = true;
         if self.count_threads() > core_count
             && let Some(spare_count) = core_count.checked_sub(dedicated.count_threads())

@@ -14,7 +14,7 @@ use quic_handoff_replication::{
 use quic_handoff_routing::{DecodedId, Destination, Incarnation, MemberTable, SessionTerm};
 use quic_handoff_snapshot::ReplicaStore;
 use quic_handoff_transport::prefetch_value;
-use quic_handoff_types::{ConnectionKey, Instant, ReplyMode, WorkerId};
+use quic_handoff_types::{ConnectionKey, Instant, ReplyMode, WorkerId, timing};
 use quic_handoff_worker_messages::ReplicationStatus;
 
 use super::Worker;
@@ -29,6 +29,9 @@ const MAX_STORE_BYTES: usize = 1 << 30;
 const PROMOTION_BATCH_SIZE: usize = 16;
 /// The most batches between two reads of the sockets. Other owners wait for this worker's acknowledgments.
 const MAX_PROMOTION_BATCH_COUNT: usize = 8;
+/// By this much the backlog's packets must be older than those of the running connections to go first. It is
+/// about the time of a detection, which the worker's own clients should not pay for.
+const BACKLOG_AGE_MARGIN: Duration = timing::MAX_STALL.checked_div(4).unwrap();
 /// A worker that is behind with its clients' packets promotes and enrolls other connections this many
 /// times more slowly.
 const BACKGROUND_DIVISOR: usize = 4;
@@ -358,7 +361,9 @@ impl<A: Application> Worker<A> {
         let watermark = (self.core.fair_queue).compute_watermark(now, &self.core.table);
         for _ in 0..MAX_PROMOTION_BATCH_COUNT {
             self.promote_batch(now, output);
-            if (self.pairs.backlog.find_oldest_arrival()).is_none_or(|time| time >= watermark) {
+            if (self.pairs.backlog.find_oldest_arrival())
+                .is_none_or(|time| time + BACKLOG_AGE_MARGIN >= watermark)
+            {
                 return;
             }
         }
