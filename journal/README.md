@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Pairs, witnesses and fences](replication-pairs.md)
 - [Takeovers in `direct` mode](replication-leases.md)
 - [The model checks and their shortcuts](replication-checks.md)
+- [Where a takeover's time goes](replication-takeover-time.md)
 - [Takeovers on separate machines](replication-on-separate-machines.md)
 
 ## The drain

@@ -43,9 +43,9 @@ runs of a thin-LTO build, on 16 vCPUs of a machine that was compiling. The gener
 | datagrams | off | 9.0, 10.0, 9.5 | 11 | 1.19, 1.16, 1.30 | 9.0, 9.5, 8.4 |
 | | on | 10.9, 11.1, 10.9 | 13 | 1.17, 1.25, 1.18 | 8.7, 9.7, 8.8 |
 
-**Streams miss the targets** of 2.5 µs and 0.7 ms: replication adds 4.7 µs and 1.2 ms. Datagrams add 1.4 µs and no delay.
+**Streams missed the targets** of 2.5 µs and 0.7 ms: replication adds 4.7 µs and 1.2 ms. Datagrams add 1.4 µs and no delay.
 A profile has no large item. About equal parts go to the kernel, to writing deltas, to copies and encryption, to cache misses, and to the restarts of replicas.
-Prefetching a connection's `Protection` and the standby's buffers gained less than these runs can resolve.
+Prefetching a connection's `Protection` and the standby's buffers gained less than these runs can resolve. [Later changes](replication-takeover-time.md#the-cost-in-a-steady-state) lowered the cost.
 
 ## Limits
 

@@ -53,6 +53,6 @@ One more was found by reading: a replica that had been invited during one log su
 
 ## Stalls
 
-[The figures](../docs/performance.md#replication) miss the targets under load. In virtual time, every kind of loss of an owner stalls for at most 250 ms at round trips up to
+The first version missed the targets under load. In virtual time, every kind of loss of an owner stalls for at most 250 ms at round trips up to
 100 ms, and the loss of a standby for at most 40 ms. With 2,500 connections for each worker, the successor is saturated for 80 to 100 ms, and its profile is flat.
-Clients then still have to repeat the packets that went to the dead owner. Routers could keep those for the length of a detection and send them again; that is not built.
+Clients then still have to repeat the packets that went to the dead owner. [Routers now repeat those](replication-takeover-time.md), which with other changes meets the target.

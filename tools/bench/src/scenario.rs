@@ -506,12 +506,7 @@ impl ScenarioReport {
 
     /// Fails if a connection was lost or a byte was wrong.
     pub fn check_delivery(&self) -> Result<()> {
-        let mut clients = self.merge_clients();
-        // An open handshake has no standby.
-        if self.failover.is_some() {
-            clients.connect_failure_count = 0;
-        }
-        clients.check_connections()
+        self.merge_clients().check_connections()
     }
 
     /// Fails if the stall passed 300 ms or the drain 10 s. A busy machine can cause either.
@@ -564,15 +559,7 @@ impl fmt::Display for ScenarioReport {
                 .map_or("no".to_owned(), |time| format!("after {time:.0} ms"));
             write_row("protected again", &protection)?;
         }
-        let mut lost_count = all.lost_count;
-        match self.failover {
-            Some(_) if all.connect_failure_count == 0 => write_row("handshakes lost", &0)?,
-            Some(_) => {
-                let (count, reasons) = (all.connect_failure_count, all.describe_failures());
-                write_row("handshakes lost", &format_args!("{count}; {reasons}"))?
-            }
-            None => lost_count += all.connect_failure_count,
-        }
+        let lost_count = all.lost_count + all.connect_failure_count;
         write_row("connections lost", &lost_count)?;
         let megabytes = all.counters.bytes_verified as f64 / 1e6;
         let bytes = match all.violation_count {

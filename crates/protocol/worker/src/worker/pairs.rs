@@ -1,6 +1,7 @@
 //! Connects the [`Replicator`], which decides about standbys and takeovers, to the worker's log and replicas.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use quic_handoff_application::Application;
 use quic_handoff_handoff::machine::{HandoffId, Nonce, Preparation};

@@ -1,0 +1,70 @@
+# Where a takeover's time goes
+
+**Problem.** With 15,000 reference connections, a takeover stalled clients for 714 to 893 ms, against a target of 250 ms ([KB663](bugs/kb663-slow-takeover.md)).
+A standby's loss stalled them for 87 to 387 ms, against 40 ms.
+
+Unless a row says otherwise, figures are from `demo --crash` on an otherwise idle machine with 32 vCPUs of an AMD EPYC without AVX-512. Its host took at most 0.2 cores.
+Each figure is one run.
+
+## The phases
+
+Six workers with 2,500 connections each were killed. Each successor also had 7,500 lobby connections. A temporary log
+line gave one successor's state every 25 ms. Times are from the owner's last item.
+
+| phase | ends at, ms | what the successor does | the limit, ms |
+|---|---|---|---|
+| Detection | 60 | waits | 60, by design |
+| The witness's probes and vote | 80.3 to 82.8, for the six workers | waits | 80, by design |
+| Fence, redirect and replay | about 81 | one round trip to the router | |
+| Promotion of the connections with packets | half at 135, the last at about 200 | computes: 50 µs for each, with its packets and its reply | 107: 2,000 at 7 µs for a restore, and 13 ms for their packets |
+| The backlog of the promoted connections | about 340; its delay peaks at 58 ms | computes | |
+| Promotion of idle connections | 295 to 325, for four of the six | a few in each iteration | nobody waits |
+| Probation, and the copy to a new standby | 1,030 to 1,110 | computes, when it has time | 580 and the copy |
+
+The median stall was 95 ms, and the largest 179 to 215 ms, which is about twice the limit. The last clients were last because their packets were behind the others' in
+one worker's queue. That worker was busy throughout, and no client waited for a probe timeout.
+
+## What each change gains
+
+| change | measured by | without | with |
+|---|---|---|---|
+| Routers replay the owner's last packets | a switch, on unpinned threads | median 149 ms, largest 351 | median 94 and 114 ms, largest 255 and 312 |
+| A connection is promoted with all of its packets, and answered at once | not measured alone | | |
+| The backlog goes before younger packets, is no overload, and starts no move between workers. No second encoding | consecutive commits | largest 247 ms | 179 and 215 ms |
+| The benchmark's source has six workers, not four | a switch, before the previous row | largest 328 ms; in three runs of an earlier build, the source refused clients before the kill | 247 ms |
+| Deltas start again without a base | a switch, twice | 17.7 and 16.6 µs a message | 15.9 and 15.2 µs |
+| An entry's connections are prefetched together | the profile of `write_unit`, `write_delta` and the prefetch | 0.78 µs a message | 0.50 µs |
+
+**The benchmark's layout changed.** It had 7 router workers, 4 for the source and 15 generator threads, which suits a drain. With replication it has 6, 6 and 14, and the peers keep 2 each.
+Six replicated workers report a load of 53%, so four have 80% before the handshakes of the set-up, and a successor then gets about a whole core's work. Replication needs that room on a real site too.
+
+**Replay.** Each router worker appends every client packet to a buffer, if a node announces replication. The fence says how long the owner has been silent, and the router sends the
+packets of that time again. Packet numbers make duplicates harmless, except for DATAGRAM frames: the first run delivered them twice on 475 of 7,500 connections, so replay needs
+the fix of KB581. Without replay, the clients that send every millisecond were the first to recover (110 ms, against 250 ms with the first version of it), because the
+fair queue took their backlog for an overload, and served them last.
+
+**Order.** The first version promoted 32 connections between two slices of the fair queue, so promotions got under half of the CPU time while the oldest packets waited.
+Strict order of arrival then made the successor's own clients wait as long as the inherited ones. Now the inherited packets must be 75 ms older to go first.
+
+## The cost in a steady state
+
+Two nodes of three workers served 15,000 reference connections under `perf`. Each row is one run, and the generator's lag was about 1 ms at p99.9.
+
+| | CPU of both nodes, µs a message | delay p50, ms | p99.9, ms |
+|---|---|---|---|
+| Off | 12.9, 13.3 | 1.06, 1.06 | 2.0, 2.3 |
+| On, before the prefetch | 16.0 | 1.78 | 3.6 |
+| The same with an entry every 0.25 ms; every 0.1 ms | 17.2; 18.1 | 1.64; 1.56 | 182; 3.9 |
+| The same, and a peer's message ends a worker's sleep; with 0.25 ms | 17.6; 18.0 | 1.73; 1.51 | 4.4; 4.2 |
+| **On** | **15.2** | **1.64** | **4.7** |
+
+Shorter intervals and earlier wake-ups buy 0.1 to 0.3 ms for 1.2 to 2 µs, so neither was kept. The 182 ms were not investigated. Of the 1.9 µs that remain, 0.55 are
+encryption and authentication, 0.35 copies, 0.6 the deltas and 0.26 the standby's store. The kernel's time falls by 0.5 µs, because busier workers have larger batches.
+So the difference is larger on workers with less load.
+
+## Not built
+
+- **Several standbys for one worker,** or promotion by the standby's other workers. It would divide the promotion's 120 ms, but only where a node has more workers than it
+  inherits, and a router can fence only a whole worker.
+- **Restoring during the detection.** It would hide about a third of the promotion, and waste that work in each pause of an owner.
+- **Shorter timeouts.** They would turn the first pause of 60 to 80 ms into a takeover.
