@@ -38,17 +38,24 @@ pub(crate) fn starve_node(node: u16, percent: u32) -> Action {
     }
 }
 
-/// The clients take about 85% of the peer's core, which is where placement stops.
+/// The clients' 2,500 datagrams a second take about 90% of the peer's core. Placement stops at 85%.
 #[test]
 fn sigterm_uses_the_reserve_of_its_peer_before_it_closes_connections() {
-    for seed in 0..4 {
+    let needs_reserve = |&seed: &u64| {
         let mut scenario = create_site(seed, 2, 50);
         scenario
-            .add_action(Trigger::Time(millis(1)), slow_down_node(2, 385))
+            .add_action(Trigger::Time(millis(1)), slow_down_node(2, 360))
             .add_action(DRAIN_TIME, Action::Terminate(1));
         let outcome = run_passing(&scenario);
         assert_eq!(outcome.count_lost_connections(), 0, "seed {seed}");
-    }
+        // The reserve opens 5 s before the timeout of 12 s.
+        outcome.drains[0].progress.ownership_ms >= 7_000.0
+    };
+    let seeds = Vec::from_iter((0..12).filter(needs_reserve));
+    assert!(
+        seeds.len() >= 3,
+        "only the seeds {seeds:?} needed the reserve"
+    );
 }
 
 /// The peer's share of a core just fits the clients, and the first arrivals overload it.
