@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use quic_handoff_admin::{DrainOptions, MemberStatus, NodeState};
-use quic_handoff_types::{NodeLoad, ServerId};
+use quic_handoff_types::{Cost, NodeLoad, ServerId};
 use serde::Serialize;
 use serde_json::json;
 
@@ -165,8 +165,13 @@ fn list_balances(nodes: &[Node]) -> Vec<Balance> {
             weight: load.total.to_array()[index],
         })
     };
-    let compute_max_utilization = |index| {
-        let fractions = list_resource(index).map(|it| it.amount as f64 / it.weight.max(1) as f64);
+    // Only a node with work notices that its core is shared. So a light load on it would seem heavy,
+    // and its total far smaller than those of its idle peers.
+    let max_cpu = loads.iter().map(|load| load.total.cpu).max().unwrap_or(0);
+    let min_weights = [max_cpu.clamp(1, Cost::CORE), 1, 1];
+    let compute_max_utilization = |index: usize| {
+        let fractions = list_resource(index)
+            .map(|it| it.amount as f64 / it.weight.max(min_weights[index]) as f64);
         fractions.fold(0.0, f64::max)
     };
     let utilizations = (0..3).map(|index| (compute_max_utilization(index), index));
@@ -228,8 +233,6 @@ fn plan_transfers(nodes: &[Node], tolerance_percent: u8) -> Vec<Transfer> {
 
 #[cfg(test)]
 mod tests {
-    use quic_handoff_types::Cost;
-
     use super::*;
 
     /// Takes (connections, capacity) for each node, and returns the connections afterwards.
@@ -281,6 +284,25 @@ mod tests {
             |first, second| plan_transfers(&[create_node(1, first), create_node(2, second)], 5);
         assert_eq!(plan(800_000, 200_000), [expected]);
         assert_eq!(plan(80_000, 20_000), []);
+    }
+
+    #[test]
+    fn light_load_on_a_shared_core_is_balanced_by_counts() {
+        let create_node = |id, connections, [used, total]: [f64; 2]| Node {
+            server_id: ServerId(id),
+            connections,
+            capacity: 1_000,
+            load: Some(NodeLoad {
+                used: Cost::from_array([Cost::CORE, 0, 0]).scale(used),
+                total: Cost::from_array([Cost::CORE; 3]).scale(total),
+                ..NodeLoad::default()
+            }),
+        };
+        let nodes = [
+            create_node(1, 40, [0.1, 0.25]),
+            create_node(2, 0, [0.0, 1.0]),
+        ];
+        assert_eq!(plan_transfers(&nodes, 5)[0].connections, 20);
     }
 
     #[test]
