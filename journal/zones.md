@@ -31,3 +31,16 @@ So the router notes whether something requests `/ready` regularly. If so the com
 
 **What we got wrong.** After each patch, a rollout waits until the balancer uses the router again, if that had clients. It first checked this just before each drain.
 The distant router then had the near one's clients, never got any again, and the guide's rollout took 128 s. It now checks before the first drain.
+
+## Measurements
+
+Each row is an evacuation to a zone with a round trip of 30 ms. The kernel had no `netem`, so the real processes used the benchmark's TUN delay line.
+
+| Run | Safe to stop | Largest stall | Lost |
+|---|---|---|---|
+| Simulator, 15,000 connections at a fifth of the reference rates, from 3 nodes to 2 | 0.93 s | 62 ms | 0 |
+| Simulator, 239 seeds of 30 clients with the power-off and the return: both modes, rooms, replication | | Under 100 ms in 226, and [over 300 ms](bugs/kb756-rooms-stall-in-an-evacuation.md) in 5 | 0 |
+| 240 such seeds before [KB755](bugs/kb755-router-is-ready-before-it-knows-the-site.md) was fixed, a third of them at 60 ms | | Over 300 ms in 115 | 0 |
+| Real processes in `relay` mode, 30 clients, one run on two shared cores, with a generator lag of up to 17 ms and no figure for stolen time | 0.46 s | 78 ms | 0 |
+
+The first simulator tests passed by the choice of their three seeds. Only the sweep showed KB755. No evacuation has run at full size on real machines.

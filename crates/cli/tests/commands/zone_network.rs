@@ -44,7 +44,7 @@ impl ZoneNetwork {
             .unwrap();
         }
         let network = Self {
-            _delay_line: DelayLine::start([|now, _| Some(now + ROUND_TRIP / 2)]).unwrap(),
+            _delay_line: std::thread::spawn(start_delay_line).join().unwrap(),
             machines: (ips.into_iter().map(|ip| (ip, create_machine(ip)))).collect(),
         };
         route_service_addresses(ROUTER_IPS[0]);
@@ -56,6 +56,13 @@ impl ZoneNetwork {
         let state = if is_on { "up" } else { "down" };
         run_script(&format!("ip link set to{ip} {state}")).unwrap();
     }
+}
+
+/// The line's thread inherits the caller's priority. With an ordinary one, a busy machine delays packets by seconds.
+fn start_delay_line() -> DelayLine {
+    // A container may lack CAP_SYS_NICE.
+    let _ = rustix::process::setpriority_process(None, -20);
+    DelayLine::start([|now, _| Some(now + ROUND_TRIP / 2)]).unwrap()
 }
 
 fn create_machine(ip: Ipv4Addr) -> Namespace {
