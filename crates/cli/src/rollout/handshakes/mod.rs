@@ -88,10 +88,16 @@ pub fn check_client(executor: &Executor, session: &mut Session, status: &NodeSta
             &baseline.get_server_name(),
             &baseline.trials,
         )?
+        && !is_full(&session.get_status()?)
     {
         return withdraw_node(executor, session, status, &regression);
     }
     Ok(())
+}
+
+/// Whether the node may refuse clients for its connection limit, which its workers reach at different times.
+fn is_full(status: &NodeStatus) -> bool {
+    10 * (status.connections + status.handshakes) >= 9 * status.capacity
 }
 
 fn get_baseline(executor: &Executor, status: &NodeStatus) -> Option<Profile> {
@@ -206,7 +212,11 @@ impl HandshakeCounts {
         Self {
             completed: get_count("accepted_connections"),
             failed: get_count("closed_connections.handshake_failure")
-                + get_count("refused_connections"),
+                + if is_full(status) {
+                    0
+                } else {
+                    get_count("refused_connections")
+                },
         }
     }
 
