@@ -218,8 +218,9 @@ impl NodePatch<'_> {
             ),
             (Some(_), Some(drain)) if drain.phase.is_finished() => {
                 let mut drain = drain.clone();
-self.judge_failed_targets(&mut drain);
-self.record_drain(&drain);
+                self.judge_failed_targets(&mut drain);
+                self.record_drain(&drain);
+                (self.executor.machine_failures).forget_drains(self.node.server_id);
             }
             _ => return Ok(()),
         }

@@ -68,6 +68,11 @@ impl MachineFailures {
         });
     }
 
+    /// Keeps the losses of the drains of `source`. If one ended at an unknown time, no uptime shows that its targets survived it.
+    pub fn forget_drains(&self, source: ServerId) {
+        lock_mutex(&self.unresolved_drains).retain(|it| it.source != source);
+    }
+
     /// Takes connections out of the report's losses if the processes that hold them answer again.
     pub fn resolve_drains(&self, executor: &Executor) {
         for UnresolvedDrain {

@@ -47,6 +47,8 @@ fn check_interruption(is_killed_in_drain: bool) {
     rollout.wait().unwrap();
     let lost_count = get_drain(&site).unrecovered;
     assert!(lost_count > 0);
+    // The target's new process is then older than the drain was long.
+    std::thread::sleep(Duration::from_secs(1));
 
     let outcome = (site.run_rollout("true", "--resume")).expect_failure(1, &["lost in the drain"]);
     assert_eq!(outcome.parse_json()["unrecovered"], lost_count);
