@@ -1,18 +1,20 @@
 #!/bin/sh
-# Builds the release archive, and a Debian package if dpkg-deb is installed, in target/dist.
+# Builds the release archives, and the Debian packages if dpkg-deb is installed, in target/dist.
+# `libquic-handoff` has the C interface and its examples.
 # Its arguments go to cargo: --no-default-features packages a server without the tools.
 set -eu
 umask 022
 cd "$(dirname "$0")/.."
 
-cargo build --release --locked --package quic-handoff-cli "$@"
+cargo build --release --locked --package quic-handoff-cli --package quic-handoff-c "$@"
 target_directory=${CARGO_TARGET_DIR:-target}
 binary=$target_directory/release/quic-handoff
 output_directory=$target_directory/dist
 version=$("$binary" --version | cut -d ' ' -f 2)
-root=$(mktemp -d)
-trap 'rm -rf "$root"' EXIT
-chmod 755 "$root"
+roots=$(mktemp -d)
+trap 'rm -rf "$roots"' EXIT
+root=$roots/quic-handoff
+library_root=$roots/libquic-handoff
 mkdir -p "$output_directory"
 
 install -D -s "$binary" "$root/usr/bin/quic-handoff"
@@ -31,23 +33,40 @@ for entry in bash:bash-completion/completions/quic-handoff \
     "$binary" completions "${entry%%:*}" | install -D -m 644 /dev/stdin "$root/usr/share/${entry#*:}"
 done
 
-archive=$output_directory/quic-handoff-$version-linux-$(uname -m).tar.gz
-tar -czf "$archive" -C "$root" --owner=0 --group=0 --sort=name etc usr
-echo "$archive"
+DESTDIR=$library_root crates/c/install /usr "$target_directory/release"
+strip --strip-debug "$library_root"/usr/lib/libquic_handoff_c.a "$library_root"/usr/lib/libquic_handoff_c.so.0
+install -D -m 644 -t "$library_root/usr/share/doc/libquic-handoff" LICENSE-* docs/c.md
+cp -R examples/c "$library_root/usr/share/doc/libquic-handoff/examples"
+
+for name in quic-handoff libquic-handoff; do
+    archive=$output_directory/$name-$version-linux-$(uname -m).tar.gz
+    (cd "$roots/$name" && tar -cz --owner=0 --group=0 --sort=name -- *) >"$archive"
+    echo "$archive"
+done
 
 command -v dpkg-deb >/dev/null || exit 0
 architecture=$(dpkg --print-architecture)
-mkdir "$root/DEBIAN"
-cat >"$root/DEBIAN/control" <<CONTROL
-Package: quic-handoff
+
+# Usage: build_package NAME SECTION DESCRIPTION
+build_package() {
+    cat >"$roots/$1/DEBIAN/control" <<CONTROL
+Package: $1
 Version: $version
 Architecture: $architecture
 Maintainer: The quic-handoff developers
 Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)), libgcc-s1
-Section: net
+Section: $2
 Priority: optional
-Description: QUIC server that moves live connections between machines
+Description: $3
 CONTROL
+    package=$output_directory/$1_${version}_$architecture.deb
+    dpkg-deb --root-owner-group --build "$roots/$1" "$package" >/dev/null
+    echo "$package"
+}
+
+mkdir "$root/DEBIAN" "$library_root/DEBIAN"
+echo 'activate-noawait ldconfig' >"$library_root/DEBIAN/triggers"
+build_package libquic-handoff libs "C interface of a QUIC server that moves live connections between machines"
 (cd "$root" && find etc -type f -printf '/%p\n' | sort) >"$root/DEBIAN/conffiles"
 # The package neither starts nor restarts a service: that is the job of a rollout.
 cat >"$root/DEBIAN/postinst" <<'SCRIPT'
@@ -67,6 +86,4 @@ if [ "$1" = configure ] && [ -d /run/systemd/system ]; then
 fi
 SCRIPT
 chmod 755 "$root/DEBIAN/postinst"
-package=$output_directory/quic-handoff_${version}_$architecture.deb
-dpkg-deb --root-owner-group --build "$root" "$package" >/dev/null
-echo "$package"
+build_package quic-handoff net "QUIC server that moves live connections between machines"

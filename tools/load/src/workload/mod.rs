@@ -29,7 +29,7 @@ const HEADLINE_RATE_HZ: f64 = 15.0;
 
 macro_rules! embed_workloads {
     ($($name:literal),*) => {
-        [$(($name, include_str!(concat!("../../../../workloads/", $name, ".toml")))),*]
+        [$(($name, include_str!(concat!("../../workloads/", $name, ".toml")))),*]
     };
 }
 

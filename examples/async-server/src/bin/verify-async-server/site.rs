@@ -51,7 +51,7 @@ impl Site {
     pub fn start(database_address: String, is_replicated: bool) -> Result<(Self, Description)> {
         let directory = tempfile::tempdir()?;
         let description_path = directory.path().join("cluster.json");
-        let supervisor = Command::new(find_program("quic-handoff")?)
+        let supervisor = Command::new("quic-handoff")
             .args([
                 "cluster",
                 "up",
