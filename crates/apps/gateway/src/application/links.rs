@@ -61,6 +61,11 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
+    /// Whether the link to any of its workers is up.
+    pub fn has_link(&self) -> bool {
+        self.links.iter().any(|link| link.is_up)
+    }
+
     /// Whether the links to all of its workers are up and answer pings.
     pub fn is_reachable(&self) -> bool {
         (self.links.iter()).all(|link| link.is_up && link.ping_count <= MAX_REACHABLE_PING_COUNT)
@@ -270,19 +275,22 @@ impl Links {
         links.map(|(address, _)| address).collect()
     }
 
-    /// Passes every output that has frames to `transmit`, and clears it. Reliable frames wait for the standby.
+    /// Passes every output that has urgent frames to `transmit`, and clears it. Reliable frames wait for the standby.
     pub fn flush(
         &mut self,
         progress: CommitProgress,
         mut transmit: impl FnMut(LinkAddress, &Output),
     ) {
         for (address, link) in self.iter_links() {
+            if !link.output.has_urgent_frames() && link.held.count_bytes() == 0 {
+                continue;
+            }
             link.held
                 .exchange_frames(&mut link.output.reliable, progress);
             if !link.output.is_empty() {
                 transmit(address, &link.output);
-                link.output.clear();
             }
+            link.output.clear();
         }
     }
 

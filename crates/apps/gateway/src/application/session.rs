@@ -398,12 +398,21 @@ impl GatewaySession {
         {
             return self.abort_channel(connection, index, code, sink);
         }
+        if channel.pipe.is_finish_confirmed() && channel.pipe.is_end_delivered() {
+            // The connector only frees the channel, which is not worth a wake-up.
+            let (key, mut channel) = (connection.key(), self.channels.remove(index));
+            if let Some(output) = sink {
+                output.push_delayable(|output| {
+                    output.push_channel(key, channel.number, &mut channel.pipe);
+                    output.push(key, Frame::RemoveChannel(channel.number));
+                });
+            }
+            return;
+        }
         if let Some(output) = &mut sink {
             output.push_channel(connection.key(), channel.number, &mut channel.pipe);
         }
-        if channel.pipe.is_finish_confirmed()
-            && (channel.pipe.is_end_delivered() || channel.is_stopped)
-        {
+        if channel.pipe.is_finish_confirmed() && channel.is_stopped {
             self.remove_channel(connection, index, sink);
         }
     }

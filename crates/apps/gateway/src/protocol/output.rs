@@ -22,6 +22,8 @@ pub struct Output {
     pub unreliable_ends: Vec<usize>,
     /// The bytes of earlier reliable frames that the link's socket has not taken.
     pub backlog_size: usize,
+    /// The bytes of `reliable` that need no write of their own.
+    delayable_size: usize,
     /// The channels whose data waits for capacity. They send one frame each, in turn.
     deferred_channels: VecDeque<(ConnectionKey, u64)>,
     /// The channel that has just left that queue.
@@ -62,6 +64,19 @@ impl Output {
         }
     }
 
+    /// Lets the reliable frames that `push_frames` appends wait for a later frame, such as a ping.
+    pub(crate) fn push_delayable(&mut self, push_frames: impl FnOnce(&mut Self)) {
+        let start = self.reliable.len();
+        push_frames(self);
+        self.delayable_size += self.reliable.len() - start;
+    }
+
+    /// Whether any frame is not [delayable](Self::push_delayable).
+    #[inline]
+    pub(crate) fn has_urgent_frames(&self) -> bool {
+        self.reliable.len() > self.delayable_size || !self.unreliable.is_empty()
+    }
+
     fn has_capacity(&self) -> bool {
         self.backlog_size + self.reliable.len() < MAX_BACKLOG_SIZE
     }
@@ -89,6 +104,7 @@ impl Output {
     pub fn clear(&mut self) {
         /// The capacity kept after a burst.
         const IDLE_CAPACITY: usize = 2 * MAX_BACKLOG_SIZE;
+        self.delayable_size = 0;
         self.reliable.clear();
         self.reliable.shrink_to(IDLE_CAPACITY);
         self.unreliable.clear();

@@ -69,7 +69,7 @@ impl Connection {
             || self.has_control_work
                 && (self.control.has_pending_frames() || self.paths.active.has_pending_frames());
         let has_data =
-            has_control || self.streams.has_pending_frames() || self.datagrams.has_pending_frames();
+            has_control || self.has_due_stream_frames(now) || self.datagrams.has_pending_frames();
         let size = match has_data && self.recovery.check_send(Space::Application, now) {
             true => mtu.min(self.recovery.get_window_space()),
             false => 0,
@@ -84,6 +84,16 @@ impl Connection {
         } else {
             (Permission::AckOnly, mtu)
         }
+    }
+
+    /// A request often acknowledges the previous response, which returns that stream's credit. While
+    /// the request's ACK is delayed, MAX_STREAMS waits for it or for the response (`journal/http3.md`).
+    #[inline]
+    fn has_due_stream_frames(&self, now: Instant) -> bool {
+        self.streams.has_pending_frames()
+            && !(self.streams.can_delay_frames()
+                && self.recovery.has_unreported_packets()
+                && !self.recovery.is_ack_due(Space::Application, now))
     }
 
     /// The limit for the frames that precede data and ignore the pacer, if any are pending. The

@@ -62,6 +62,13 @@ impl StreamCounts {
         self.is_update_pending || self.blocked.is_pending()
     }
 
+    /// Whether no frame is pending that the client is known to need soon.
+    pub fn can_delay_frames(&self) -> bool {
+        let has_credit =
+            2 * (self.remote_limit - self.remote_opened) > self.remote_concurrency.into();
+        !self.blocked.is_pending() && (has_credit || !self.is_update_pending)
+    }
+
     pub fn write_frames(&mut self, bidirectional: bool, packet: &mut PacketOutput) {
         let limit = self.get_next_limit();
         if self.is_update_pending

@@ -20,6 +20,15 @@ impl Streams {
         !self.send_queue.is_empty() || self.has_connection_frames()
     }
 
+    /// Whether at most MAX_STREAMS is pending, for a client with over half of its credit left.
+    #[inline]
+    pub fn can_delay_frames(&self) -> bool {
+        self.send_queue.is_empty()
+            && !self.receive_flow.window.is_update_pending
+            && !self.send_flow.blocked.is_pending()
+            && self.counts.iter().all(StreamCounts::can_delay_frames)
+    }
+
     /// Whether a stream has bytes that were never sent.
     pub fn has_new_data(&self) -> bool {
         (self.send_queue.iter())

@@ -197,6 +197,30 @@ fn closed_stream_returns_its_credit_and_is_not_reopened_by_a_retransmission() {
 }
 
 #[test]
+fn stream_credit_waits_for_a_delayed_ack_only_while_the_client_has_half_left() {
+    let find_limit = |packets: &[Packet]| {
+        iter_frames(packets).find_map(|frame| match frame {
+            Frame::MaxStreams { limit, .. } => Some(limit),
+            _ => None,
+        })
+    };
+    let concurrency = u64::from(create_server_config().streams.max_unidirectional_streams);
+    for (index, is_delayed) in [(0, true), (concurrency / 2, false)] {
+        let mut client = crate::scripted::connect_quietly();
+        client.server.handler = Box::new(|connection, _, event| {
+            if let Event::Readable(id) = event {
+                connection.peek(*id);
+            }
+        });
+        let packets = client.send(&[create_data_frame(4 * index + 2, 0, b"", true)]);
+        let later_packets = client.wait(Duration::from_millis(25));
+        assert_eq!(packets.is_empty(), is_delayed);
+        let packets = if is_delayed { later_packets } else { packets };
+        assert_eq!(find_limit(&packets), Some(concurrency + 1));
+    }
+}
+
+#[test]
 fn reset_returns_connection_credit_and_a_lost_update_is_repeated() {
     let mut client = connect_with_small_limits();
     let has_update = |packets: &[Packet]| {
