@@ -36,10 +36,8 @@ async fn start_second_connector(site: &mut GatewaySite) -> (Member, SocketAddr, 
     (member, address, Backend::bind(backend_address).await)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn callback_names_a_connector_that_no_node_lists() {
-    let callback = Callback::start();
-    let mut site = GatewaySite::start_with(|_, settings| {
+fn start_dynamic_site(callback: &Callback) -> GatewaySite {
+    GatewaySite::start_with(|_, settings| {
         (settings.route, settings.connectors) = (None, Vec::new());
         settings.dynamic_connectors = Some(DynamicConnectors {
             networks: vec!["127.0.0.0/30".parse().unwrap()],
@@ -51,7 +49,13 @@ async fn callback_names_a_connector_that_no_node_lists() {
             timeout: Duration::from_secs(60),
             max_first_message_size: 0,
         });
-    });
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn callback_names_a_connector_that_no_node_lists() {
+    let callback = Callback::start();
+    let mut site = start_dynamic_site(&callback);
     let (_member, address, backend) = start_second_connector(&mut site).await;
     let backend_address = backend.listener.local_addr().unwrap().to_string();
     for (connector, backend) in [
@@ -268,4 +272,40 @@ async fn only_its_own_certificate_and_the_administrators_cordon_a_connector() {
     assert_eq!(status.state, ConnectorState::Cordoned);
     let status = call_connector(&own_config, ConnectorRequest::Uncordon).unwrap();
     assert_eq!(status.state, ConnectorState::Serving);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn dead_connector_does_not_keep_the_other_sessions_from_moving() {
+    let callback = Callback::start();
+    let mut site = start_dynamic_site(&callback);
+    let (mut member, address, backend) = start_second_connector(&mut site).await;
+    let routes = [
+        (address, backend),
+        (
+            site.load_connector_config().address,
+            site.start_backend().await,
+        ),
+    ];
+    let mut sessions = Vec::new();
+    for (connector, backend) in &routes {
+        let (client, address) = (site.connect_client().await, backend.listener.local_addr());
+        callback.answer_request(
+            200,
+            &json!({"connector": connector, "backend": address.unwrap()}),
+        );
+        sessions.push((backend.open_stream(&client).await, client));
+    }
+    member.kill().unwrap();
+    crate::failures::wait_for_log(&site, 0, "no link to the connector").await;
+    site.cluster.undrain(1).unwrap();
+    let config_path = site.cluster.nodes[0].config_path().to_owned();
+    wait_until(|| run_command("drain --dry-run", &config_path).is_ok()).await;
+    let drain = std::thread::spawn(move || run_command("drain --timeout 60s", &config_path));
+    wait_until(|| site.cluster.get_status(1).unwrap().connections == 1).await;
+    let ((send, _, socket), _) = &mut sessions[1];
+    transfer_bytes(send, socket).await;
+    // A new process has none of the sessions, which ends them before `resume_timeout`.
+    member.start().unwrap();
+    drain.join().unwrap().unwrap();
+    transfer_bytes(send, socket).await;
 }

@@ -233,9 +233,11 @@ impl<N: Network> Application for Gateway<N> {
         Ok(state.session.apply_changes(bytes)?)
     }
 
+    /// A connector that this node has lost too must not make every target unfit for the other sessions.
+    /// Its own sessions move only to a node that reaches it, or else end here.
     fn list_dependencies(&self) -> Vec<String> {
         (self.relay.borrow().links.iter())
-            .filter(|(_, endpoint)| endpoint.session_count > 0 && endpoint.id.is_some())
+            .filter(|(_, it)| it.session_count > 0 && it.id.is_some() && it.has_link())
             .filter_map(|(_, endpoint)| serde_json::to_string(&Dependency::new(endpoint)).ok())
             .collect()
     }
