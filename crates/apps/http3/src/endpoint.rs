@@ -65,6 +65,8 @@ pub(crate) enum Arrival {
     Settings,
     /// The payload of a request's HEADERS frame.
     Request(Vec<u8>),
+    /// A request's HEADERS frame is longer than [`MAX_FIELD_SECTION_SIZE`].
+    OversizedRequest,
     Session(SessionMessage),
 }
 
@@ -189,7 +191,7 @@ impl Endpoint {
         connection.shut_down(shutdown, violation.0.value(), &violation.1);
     }
 
-    /// Sends a response without a body, and discards the rest of the request.
+    /// Sends a response without a body.
     pub(crate) fn send_status(
         &mut self,
         connection: &mut dyn Connection,
@@ -200,7 +202,6 @@ impl Endpoint {
         encode_headers(Some(status), [], &mut frame);
         self.output.write(connection, stream, &frame);
         self.output.finish(connection, stream);
-        connection.stop(stream, Code::H3_NO_ERROR.value());
     }
 
     /// Ends both directions of `stream` with a stream error.
@@ -311,9 +312,7 @@ impl Endpoint {
                     return Ok((false, Some(Arrival::Request(payload))));
                 }
                 Some(Message::OversizedHeaders) => {
-                    let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
-                    self.send_status(connection, stream, status);
-                    return Ok((false, None));
+                    return Ok((false, Some(Arrival::OversizedRequest)));
                 }
                 Some(Message::Session(message)) => {
                     return Ok((true, Some(Arrival::Session(message))));

@@ -57,6 +57,17 @@ impl Requests<'_> {
         self.peek(stream) != Body::Aborted
     }
 
+    /// Discards the rest of a request that has its response, and that the service has not seen.
+    pub(crate) fn discard_request(&mut self, stream: StreamId) {
+        let request = RequestStream {
+            body: None,
+            is_discarding: true,
+            is_response_open: false,
+        };
+        self.streams.0.insert(stream.0, request);
+        self.skip_discarded_input(stream);
+    }
+
     /// The connection, for its identity and its addresses.
     pub fn connection(&self) -> &dyn Connection {
         self.connection

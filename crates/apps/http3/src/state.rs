@@ -276,6 +276,10 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
                 (Arrival::Request(payload), _) => {
                     return self.start_request(state, connection, stream, &payload);
                 }
+                (Arrival::OversizedRequest, _) => {
+                    self.refuse_oversized_request(state, connection, stream);
+                    break;
+                }
                 (Arrival::Session(message), Some(session)) => {
                     let is_new_stream = matches!(message, SessionMessage::Stream(_));
                     session.handle_message(endpoint, connection, message);
@@ -301,10 +305,9 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
         let Some(http3) = state.http3.as_deref_mut() else {
             return false;
         };
-        let endpoint = &mut http3.endpoint;
         let status = match decode_fields(payload).map(parse_request) {
             Ok(Some(head)) if head.method != Method::CONNECT => {
-                if http3.requests.is_some() || self.service.is_enabled(&self.application) {
+                if self.enable_requests(http3, connection) {
                     self.serve_request(state, connection, stream, &head);
                     return false;
                 }
@@ -313,7 +316,7 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
             Ok(Some(head))
                 if E::SYNTAX.is_some_and(|it| head.protocol.as_deref() == Some(it.protocol)) =>
             {
-                let request = head.to_request();
+                let (endpoint, request) = (&mut http3.endpoint, head.to_request());
                 if http3.session.is_some() || request.uri().scheme_str() != Some("https") {
                     let code = match http3.session {
                         Some(_) => Code::H3_REQUEST_REJECTED,
@@ -335,19 +338,55 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
                 StatusCode::FORBIDDEN
             }
             Ok(Some(_)) => StatusCode::NOT_IMPLEMENTED,
-            Err(DecodeError::TooLarge) => StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+            Err(DecodeError::TooLarge) => {
+                self.refuse_oversized_request(state, connection, stream);
+                return false;
+            }
             Ok(None) => {
-                endpoint.abort_stream(connection, stream, Code::H3_MESSAGE_ERROR.value());
+                (http3.endpoint).abort_stream(connection, stream, Code::H3_MESSAGE_ERROR.value());
                 return false;
             }
             Err(DecodeError::InvalidEncoding) => {
                 connection.stop(stream, Code::QPACK_DECOMPRESSION_FAILED.value());
-                endpoint.fail(connection, Violation::for_invalid_qpack(stream));
+                (http3.endpoint).fail(connection, Violation::for_invalid_qpack(stream));
                 return false;
             }
         };
-        endpoint.send_status(connection, stream, status);
+        http3.endpoint.send_status(connection, stream, status);
+        connection.stop(stream, Code::H3_NO_ERROR.value());
         false
+    }
+
+    /// A site that serves requests reads the rest, for the reason of [`Requests::discard_body`].
+    fn refuse_oversized_request(
+        &mut self,
+        state: &mut LayerState<A::State, S::State, E>,
+        connection: &mut dyn Connection,
+        stream: StreamId,
+    ) {
+        let Some(http3) = state.http3.as_deref_mut() else {
+            return;
+        };
+        let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
+        http3.endpoint.send_status(connection, stream, status);
+        if self.enable_requests(http3, connection) {
+            let _ = state.access_requests(connection, |_, it| it.discard_request(stream));
+        } else {
+            connection.stop(stream, Code::H3_NO_ERROR.value());
+        }
+    }
+
+    /// Creates the service's state for the first request. Returns `false` if the service takes none.
+    fn enable_requests(
+        &self,
+        http3: &mut Http3State<S::State, E>,
+        connection: &mut dyn Connection,
+    ) -> bool {
+        if http3.requests.is_none() && self.service.is_enabled(&self.application) {
+            http3.requests = Some(Default::default());
+            http3.endpoint.change_deadlines(connection, |_| {});
+        }
+        http3.requests.is_some()
     }
 
     fn serve_request(
@@ -357,10 +396,6 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
         stream: StreamId,
         head: &RequestHead<'_>,
     ) {
-        if let Some(http3) = state.http3.as_mut().filter(|it| it.requests.is_none()) {
-            http3.requests = Some(Default::default());
-            http3.endpoint.change_deadlines(connection, |_| {});
-        }
         let _ = state.access_requests(connection, |state, requests| {
             if requests.add(stream, head.content_length) {
                 let application = &mut self.application;

@@ -132,6 +132,30 @@ fn oversized_or_unsupported_request_gets_a_status() {
     check_connection_serves(&mut client);
 }
 
+/// The client's writes would fail after STOP_SENDING. The requests outnumber the stream limit.
+#[test]
+fn upload_continues_to_its_end_after_status_431() {
+    let (mut client, log) = connect();
+    let heads = [
+        encode_frame(0x01, &[&[0, 0][..], &[0xc0 | 58; 1000]].concat()),
+        encode_request("POST", "/", &[("a", &[b'~'; MAX_FIELD_SECTION_SIZE])]),
+    ];
+    for index in 0..140 {
+        let stream = client.open_stream();
+        client.write(stream, &heads[usize::from(index == 1)]);
+        let response = read_response(&client, stream);
+        assert_eq!(
+            (response.status, response.end),
+            (431, Some(StreamEnd::Finished))
+        );
+        let length = if index < 2 { 1_000_000 } else { 10 };
+        client.write(stream, &encode_data(&vec![7; length]));
+        client.finish(stream);
+    }
+    assert_eq!(log.borrow().requests.len(), 0);
+    check_connection_serves(&mut client);
+}
+
 #[test]
 fn invalid_frame_sequence_closes_the_connection() {
     let trailers = encode_fields(&[("a", b"b")]);
