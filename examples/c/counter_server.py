@@ -24,6 +24,8 @@ class Options(ctypes.Structure):
         ("max_state_version", c_uint32),
         ("uses_groups", c_bool),
         ("takes_over", c_bool),
+        ("uses_webtransport", c_bool),
+        ("allowed_origins", c_char_p),
     )
 
 

@@ -1,9 +1,9 @@
 // A match server with its own 30 Hz loop, whose matches move with their players.
 // Usage: match-server node --config FILE [--take-over]
 //
-// A client sends lines on its first stream. The first names its match, and each later one goes to all
-// players of that match. Each of its datagrams is one step. At each tick it gets a datagram with the
-// tick and its position, as text.
+// A client, native or WebTransport, sends lines on its first stream. The first names its match, and each
+// later one goes to all players of that match. Each of its datagrams is one step. At each tick it gets a
+// datagram with the tick and its position, as text.
 
 #include <quic_handoff.h>
 
@@ -20,7 +20,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr auto tick_interval = std::chrono::microseconds(33'333);
-constexpr qh_stream chat_stream = 0;
+constexpr qh_stream no_stream = UINT64_MAX;
 constexpr size_t max_line_length = 1024;
 constexpr uint64_t refused = 1;
 
@@ -41,15 +41,16 @@ std::string read_string(std::istream &input) {
 struct Player {
     uint64_t position = 0;
     bool has_named_match = false;
+    qh_stream chat_stream = no_stream;
     std::string input; // the stream's bytes that have not been handled
 
     void save(std::ostream &output) const {
-        output << position << ' ' << has_named_match << ' ';
+        output << position << ' ' << has_named_match << ' ' << chat_stream << ' ';
         write_string(output, input);
     }
 
     void restore(std::istream &saved) {
-        saved >> position >> has_named_match;
+        saved >> position >> has_named_match >> chat_stream;
         input = read_string(saved);
     }
 };
@@ -111,8 +112,10 @@ class Server {
             get_player(event).position++;
             break;
         case QH_EVENT_STREAM_DATA:
-            if (event.stream == chat_stream) {
-                get_player(event).input += data;
+            if (Player &player = get_player(event);
+                player.chat_stream == no_stream || player.chat_stream == event.stream) {
+                player.chat_stream = event.stream;
+                player.input += data;
                 handle_lines(event);
             }
             break;
@@ -190,7 +193,8 @@ class Server {
 
     void send_chat(const Match &match, const std::string &line) {
         for (const auto &[connection, player] : match.players) {
-            if (qh_write_stream(node, connection, chat_stream, line.data(), line.size(), false) == QH_ERROR_FULL) {
+            const auto result = qh_write_stream(node, connection, player.chat_stream, line.data(), line.size(), false);
+            if (result == QH_ERROR_FULL) {
                 qh_close_connection(node, connection, refused, "the client does not read the chat");
             }
         }
@@ -211,7 +215,7 @@ int main(int argument_count, char **arguments) {
         return 2;
     }
     std::signal(SIGTERM, [](int) { is_stop_requested = 1; });
-    const qh_options options = {arguments[3], "match-server", "match/1", 1, 1, 1, true, takes_over};
+    const qh_options options = {arguments[3], "match-server", "match/1", 1, 1, 1, true, takes_over, true, nullptr};
     qh_node *node = nullptr;
     if (qh_start_node(&options, &node) != QH_OK) {
         std::cerr << "error: " << qh_get_last_error() << '\n';

@@ -17,6 +17,7 @@ from typing import Any
 
 from aioquic.asyncio.client import connect
 from aioquic.asyncio.protocol import QuicConnectionProtocol
+from aioquic.h3.connection import H3Connection
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.events import DatagramFrameReceived, QuicEvent
 
@@ -31,14 +32,29 @@ class Client(QuicConnectionProtocol):
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
         super().__init__(*arguments, **keywords)
         self.datagrams: list[tuple[float, bytes]] = []
+        self.stream_prefix = self.datagram_prefix = b""
+
+    def open_webtransport_session(self) -> None:
+        """Send the request on stream 0, which later streams and datagrams then name."""
+        fields = {
+            b":method": b"CONNECT",
+            b":protocol": b"webtransport",
+            b":scheme": b"https",
+            b":authority": b"localhost",
+            b":path": b"/",
+        }
+        http = H3Connection(self._quic, enable_webtransport=True)
+        http.send_headers(0, list(fields.items()))
+        self.stream_prefix, self.datagram_prefix = b"\x40\x41\x00", b"\x00"
 
     def quic_event_received(self, event: QuicEvent) -> None:
         super().quic_event_received(event)
         if isinstance(event, DatagramFrameReceived):
-            self.datagrams.append((time.monotonic(), event.data))
+            payload = event.data.removeprefix(self.datagram_prefix)
+            self.datagrams.append((time.monotonic(), payload))
 
     def send_datagram(self, payload: bytes) -> None:
-        self._quic.send_datagram_frame(payload)
+        self._quic.send_datagram_frame(self.datagram_prefix + payload)
         self.transmit()
 
 
@@ -101,8 +117,12 @@ def wait_for_exit(pid: int) -> None:
 async def play_match(
     site: Site, player_index: int, start: asyncio.Barrier, stop: asyncio.Event
 ) -> str:
-    async with site.connect("match/1") as client:
+    uses_webtransport = player_index % 2 == 1
+    async with site.connect("h3" if uses_webtransport else "match/1") as client:
+        if uses_webtransport:
+            client.open_webtransport_session()
         reader, writer = await client.create_stream()
+        writer.write(client.stream_prefix)
         writer.write(b"match-%d\n" % (player_index // MEMBER_COUNT))
         while not client.datagrams:
             await asyncio.sleep(SEND_INTERVAL_S)

@@ -25,7 +25,7 @@ typedef uint64_t qh_stream; /* a QUIC stream ID */
 typedef enum qh_result {
     QH_OK = 0,
     QH_ERROR_INVALID = -1,  /* an argument is invalid */
-    QH_ERROR_ABSENT = -2,   /* the connection or group has ended or has been saved */
+    QH_ERROR_ABSENT = -2,   /* the connection, group or stream has ended or has been saved */
     QH_ERROR_FULL = -3,     /* 1 MiB of the connection's output waits; QH_EVENT_WRITABLE follows */
     QH_ERROR_CANCELLED = -4, /* the save is no longer needed, or will be requested again */
     QH_ERROR_NODE = -5      /* the node cannot start or reload */
@@ -34,13 +34,13 @@ typedef enum qh_result {
 /* Each comment names the fields of qh_event that are set. Ignore a type that you do not know. */
 typedef enum qh_event_type {
     QH_EVENT_NONE = 0,          /* the timeout has passed */
-    QH_EVENT_CONNECTED = 1,     /* connection; data is the TLS server name */
+    QH_EVENT_CONNECTED = 1,     /* connection; data is the TLS server name, and a WebTransport session's path */
     QH_EVENT_CLOSED = 2,        /* connection; code and data are the client's, if it has closed */
     QH_EVENT_DATAGRAM = 3,      /* connection, data */
     QH_EVENT_STREAM_DATA = 4,   /* connection, stream, data: the next bytes, in any segmentation */
     QH_EVENT_STREAM_END = 5,    /* connection, stream: the client has sent all bytes */
     QH_EVENT_STREAM_RESET = 6,  /* connection, stream, code: the client has abandoned its side */
-    QH_EVENT_STREAM_STOPPED = 7, /* connection, stream, code: further writes are discarded */
+    QH_EVENT_STREAM_STOPPED = 7, /* connection, stream, code: the client reads no more of it */
     QH_EVENT_WRITABLE = 8,      /* connection: QH_ERROR_FULL has ended */
     QH_EVENT_GROUP_CREATED = 9, /* group; data is its name. QH_EVENT_JOINED follows */
     QH_EVENT_JOINED = 10,       /* connection, group */
@@ -76,6 +76,11 @@ typedef struct qh_options {
     /* Replace the process that runs with this file on this machine. Its connections arrive while the
      * program polls, and it then gets QH_EVENT_STOPPED. After a failure, this node gets that instead. */
     bool takes_over;
+    /* Also accept WebTransport sessions. Each is a connection, with streams and datagrams. */
+    bool uses_webtransport;
+    /* The origins of the pages that may open one, besides those of the server's own host name and of the
+     * client's machine: null, a list such as "https://a.example https://b.example", or "*" for any. */
+    const char *allowed_origins;
 } qh_options;
 
 /* The values at the connection's latest input or output. */
@@ -90,7 +95,7 @@ typedef struct qh_connection_info {
 const char *qh_get_last_error(void);
 
 /* Starts a node, which joins its site in the background and logs to standard error. It installs no
- * signal handler. It disables the process's core dumps, which would hold the connections' keys. */
+ * signal handler, and its threads block signals. It disables the process's core dumps, which would hold the connections' keys. */
 qh_result qh_start_node(const qh_options *options, qh_node **node);
 
 /* Drains the node. Keep polling until QH_EVENT_STOPPED. Call it after SIGTERM, outside the handler. */
@@ -121,7 +126,8 @@ qh_result qh_broadcast_datagram(qh_node *node, qh_group group, const void *data,
 /* Beyond the client's stream limit, the stream's bytes wait. */
 qh_result qh_open_stream(qh_node *node, qh_connection connection, bool is_bidirectional, qh_stream *stream);
 
-/* Queues all of data, up to 1 GiB, or none. is_last ends the stream after it. */
+/* Queues all of data, up to 1 GiB, or none. is_last ends the stream after it. A client's stream takes
+ * writes from its first event on. */
 qh_result qh_write_stream(qh_node *node, qh_connection connection, qh_stream stream, const void *data,
                           size_t length, bool is_last);
 

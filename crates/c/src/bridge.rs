@@ -9,6 +9,7 @@ use quic_handoff::{
     Application, CloseReason, Connection, ConnectionKey, Connections, Descriptor, Group, Instant,
     Members, Notice, Removal, RestoreError, WorkerContext,
 };
+use quic_handoff_webtransport::{Http3, WebTransport};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -109,6 +110,15 @@ impl Bridge {
     }
 }
 
+/// `allowed_origins` is the option of that name. The application's name stays the same.
+pub(crate) fn add_webtransport(bridge: Bridge, allowed_origins: &str) -> WebTransport<Bridge> {
+    let layer = Http3::new(bridge).with_sessions();
+    match allowed_origins {
+        "*" => layer.allow_any_origin(),
+        origins => layer.allow_origins(origins.split_whitespace()),
+    }
+}
+
 fn encode_state(value: &impl Serialize, program_bytes: &[u8], output: &mut Vec<u8>) {
     postcard::to_io(&(FORMAT, value), &mut *output).expect("writing to a vector cannot fail");
     output.extend_from_slice(program_bytes);
@@ -139,12 +149,13 @@ impl Application for Bridge {
 
     fn accept(&mut self, connection: &mut dyn Connection) -> BridgeState {
         let key = connection.key().to_bits();
-        let mut entry = self.create_entry(connection, Queues::default());
-        let server_name = connection.server_name().unwrap_or_default().as_bytes();
+        let mut entry = self.create_entry(connection, Queues::new(connection));
+        let parts = [connection.server_name(), connection.request_path()];
+        let target = String::from_iter(parts.into_iter().flatten());
         self.hub.update(|hub| {
             entry.input_serial = Some(hub.allocate_serial());
             hub.connections.insert(key, entry);
-            hub.push_event(Event::new(EventType::Connected, key, 0).with_data(server_name));
+            hub.push_event(Event::new(EventType::Connected, key, 0).with_data(target.as_bytes()));
         });
         BridgeState {
             key,
@@ -213,7 +224,8 @@ impl Application for Bridge {
     fn can_freeze(&self, state: &BridgeState) -> bool {
         let mut hub = self.hub.lock();
         let id = hub.find_unit(state.key);
-        hub.get_saved_state(id).is_some()
+        // The target of a WebTransport session that the program has closed would not activate it.
+        hub.get_saved_state(id).is_some() && !hub.connections[&state.key].queues.has_applied_close
     }
 
     fn prepare_freeze(&mut self, state: &mut BridgeState, _: &mut dyn Connection) {
@@ -269,11 +281,7 @@ impl Application for Bridge {
     fn remove(&mut self, key: ConnectionKey, _: BridgeState, removal: Removal) {
         let key = key.to_bits();
         let Removal::Closed(reason) = removal else {
-            let mut hub = self.hub.lock();
-            if let UnitId::Group(id) = hub.find_unit(key) {
-                hub.groups.remove(&id);
-            }
-            return drop(hub.connections.remove(&key));
+            return (self.hub.lock()).remove_moved_connection(key, self.worker_index);
         };
         let mut event = Event::new(EventType::Closed, key, 0);
         if let CloseReason::Client { error_code, reason } = reason {

@@ -34,6 +34,17 @@ pub(crate) struct Queues {
     is_program_blocked: bool,
     /// The server's bidirectional streams, and its unidirectional ones.
     stream_counts: [StreamCounts; 2],
+    /// The streams that have an open direction. The client's are added when they are first read.
+    streams: BTreeMap<u64, OpenDirections>,
+    #[serde(skip)]
+    pub(crate) has_applied_close: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OpenDirections {
+    is_receiving: bool,
+    /// The program has not ended its side, and the client has not stopped it.
+    is_sending: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +90,30 @@ impl Write {
 }
 
 impl Queues {
+    pub(crate) fn new(connection: &dyn Connection) -> Self {
+        let mut queues = Self::default();
+        if connection.request_path().is_some() {
+            // HTTP/3 has opened its control stream.
+            queues.stream_counts[1] = StreamCounts {
+                allocated: 1,
+                opened: 1,
+            };
+        }
+        queues
+    }
+
+    /// Applies `change` to the directions of `stream`, which starts with all that it can have.
+    fn update_stream(&mut self, stream: StreamId, change: impl FnOnce(&mut OpenDirections)) {
+        let directions = self.streams.entry(stream.0).or_insert(OpenDirections {
+            is_receiving: stream.is_bidirectional() || stream.is_client_initiated(),
+            is_sending: stream.is_bidirectional() || !stream.is_client_initiated(),
+        });
+        change(directions);
+        if !directions.is_receiving && !directions.is_sending {
+            self.streams.remove(&stream.0);
+        }
+    }
+
     pub(crate) fn count_inputs(&self) -> usize {
         self.inputs.len()
     }
@@ -105,6 +140,9 @@ impl Queues {
 
     pub(crate) fn push_stop(&mut self, stream: StreamId, code: u64) {
         self.push_input(create_stream_event(EventType::StreamStopped, stream, code));
+        self.update_stream(stream, |it| it.is_sending = false);
+        // That read removes a stream whose input had ended before.
+        self.mark_readable(stream);
     }
 
     /// Also returns whether the worker can now read more.
@@ -127,7 +165,9 @@ impl Queues {
         let index = usize::from(!is_bidirectional);
         let counts = &mut self.stream_counts[index];
         counts.allocated += 1;
-        (counts.allocated - 1) << 2 | (index as u64) << 1 | 1
+        let id = (counts.allocated - 1) << 2 | (index as u64) << 1 | 1;
+        self.update_stream(StreamId(id), |_| {});
+        id
     }
 
     /// The counts of the server's streams of the kind of `stream`, if the server opens that.
@@ -148,9 +188,19 @@ impl Queues {
                     ErrorKind::Invalid.with(format!("the server cannot send on stream {id}"))
                 );
             }
-            // A stream's end must always be possible, and a datagram does not wait for a stream.
-            if matches!(write, Write::Data { bytes, .. } if !bytes.is_empty()) {
-                self.check_room(self.output_size)?;
+            match write {
+                Write::Reset(_) => _ = self.streams.remove(id),
+                Write::Data { .. } if !self.streams.get(id).is_some_and(|it| it.is_sending) => {
+                    let message = format!("stream {id} has ended, is stopped, or has had no event");
+                    return Err(ErrorKind::Absent.with(message));
+                }
+                Write::Data { bytes, is_last } => {
+                    // A stream's end must always be possible, and a datagram does not wait for a stream.
+                    if !bytes.is_empty() {
+                        self.check_room(self.output_size)?;
+                    }
+                    self.update_stream(stream, |it| it.is_sending = !is_last);
+                }
             }
         } else if let Command::SendDatagram(_) = command {
             self.check_room(self.command_size)?;
@@ -225,7 +275,10 @@ impl Queues {
                 }
             }
             Command::LeaveGroup => connection.leave_group(),
-            Command::Close(code, reason) => connection.close(code, &reason),
+            Command::Close(code, reason) => {
+                self.has_applied_close = true;
+                connection.close(code, &reason);
+            }
         }
     }
 
@@ -266,11 +319,15 @@ impl Queues {
                 self.push_input(create_event(EventType::StreamData, 0).with_data(&bytes[..length]));
                 connection.consume(stream, length);
                 self.readable_streams.push_back(stream.0);
+                return self.update_stream(stream, |_| {});
             }
+            Incoming::Pending => return,
+            Incoming::Closed if !self.streams.contains_key(&stream.0) => return,
+            Incoming::Closed => {}
             Incoming::Finished => self.push_input(create_event(EventType::StreamEnd, 0)),
             Incoming::Reset(code) => self.push_input(create_event(EventType::StreamReset, code)),
-            Incoming::Pending | Incoming::Closed => {}
         }
+        self.update_stream(stream, |it| it.is_receiving = false);
     }
 }
 

@@ -14,10 +14,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use quic_handoff::Descriptor;
 
+use crate::bridge::add_webtransport;
 use crate::connection::{Command, Write};
 use crate::error::{Error, ErrorKind, Result};
 use crate::hub::{Hub, UnitId};
 use crate::node::Node;
+use crate::signals::run_with_blocked_signals;
 
 /// The largest variable-length integer of QUIC.
 const MAX_ERROR_CODE: u64 = (1 << 62) - 1;
@@ -50,6 +52,8 @@ struct Options {
     max_state_version: u32,
     uses_groups: bool,
     takes_over: bool,
+    uses_webtransport: bool,
+    allowed_origins: Text,
 }
 
 #[repr(C)]
@@ -158,6 +162,9 @@ fn create_descriptor(options: &Options) -> Result<Descriptor> {
         let message = format!("protocol of {} bytes must have 1 to 255", protocol.len());
         return Err(ErrorKind::Invalid.with(message));
     }
+    if options.uses_webtransport && protocol == b"h3" {
+        return Err(ErrorKind::Invalid.with("protocol = \"h3\" is taken by uses_webtransport"));
+    }
     Ok(Descriptor {
         state_version: version,
         readable_state_versions: versions,
@@ -175,12 +182,17 @@ extern "C" fn qh_start_node(options: Option<&Options>, node: Output<'_, Box<Node
     run_call(|| {
         let (options, output) = (require(options, "options")?, require(node, "node")?);
         let path = OsStr::from_bytes(options.config_path.read_bytes("config_path")?);
-        let node = Node::start(
-            path.into(),
-            create_descriptor(options)?,
-            options.uses_groups,
-            options.takes_over,
-        );
+        let (path, descriptor) = (path.into(), create_descriptor(options)?);
+        let (uses_groups, takes_over) = (options.uses_groups, options.takes_over);
+        let origins = match options.allowed_origins.0.is_null() {
+            true => String::new(),
+            false => options.allowed_origins.read_string("allowed_origins")?,
+        };
+        let add_layer = move |bridge| add_webtransport(bridge, &origins);
+        let node = run_with_blocked_signals(|| match options.uses_webtransport {
+            true => Node::start(path, descriptor, uses_groups, takes_over, add_layer),
+            false => Node::start(path, descriptor, uses_groups, takes_over, |bridge| bridge),
+        });
         output.write(Box::new(node.map_err(|error| ErrorKind::Node.with(error))?));
         Ok(())
     })

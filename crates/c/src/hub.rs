@@ -4,6 +4,7 @@
 //! with its connection until the program takes it, so a save includes exactly the input that the
 //! program has not seen. A change of membership cannot be saved that way, so it restores its unit first.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
@@ -312,6 +313,17 @@ impl Hub {
                 let inputs = 0..entry.queues.count_inputs();
                 (self.queue).extend(inputs.map(|_| QueueItem::Input { key, serial }));
             }
+        }
+    }
+
+    /// Forgets a connection that has left the worker `worker_index`, and its group. Another worker of
+    /// this node may have activated it already, and the entries are then that worker's.
+    pub(crate) fn remove_moved_connection(&mut self, key: u64, worker_index: usize) {
+        if let Entry::Occupied(entry) = self.connections.entry(key)
+            && entry.get().worker_index == worker_index
+            && let Some(id) = entry.remove().queues.group
+        {
+            self.groups.remove(&id);
         }
     }
 

@@ -12,5 +12,7 @@ mod exports;
 mod hub;
 mod node;
 mod program_calls;
+#[expect(unsafe_code, reason = "it calls pthread_sigmask")]
+mod signals;
 #[cfg(test)]
 mod tests;

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quic_handoff::{Descriptor, NodeHandle};
+use quic_handoff::{Application, Descriptor, NodeHandle};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::bridge::Bridge;
@@ -49,22 +49,24 @@ impl Control {
 
 impl Node {
     /// A takeover needs the program's answers to save events, so it runs in the background.
-    pub(crate) fn start(
+    pub(crate) fn start<A: Application>(
         config_path: PathBuf,
         descriptor: Descriptor,
         uses_groups: bool,
         takes_over: bool,
+        add_layer: impl Fn(Bridge) -> A + Clone + Send + Sync + 'static,
     ) -> Result<Self, quic_handoff::Error> {
         quic_handoff::install_default_subscriber()?;
         let hub = Arc::new(SharedHub::new(descriptor.state_version)?);
         let (worker_hub, control) = (hub.clone(), Arc::<Mutex<Control>>::default());
         let create_bridge = move |context| {
-            Ok(Bridge::new(
+            let (hub, descriptor) = (worker_hub.clone(), descriptor.clone());
+            Ok(add_layer(Bridge::new(
                 context,
-                worker_hub.clone(),
-                descriptor.clone(),
+                hub,
+                descriptor,
                 uses_groups,
-            ))
+            )))
         };
         let start = || quic_handoff::Node::start(&config_path, create_bridge.clone());
         let node = (!takes_over).then(start).transpose()?;

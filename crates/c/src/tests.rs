@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quic_handoff::{Descriptor, StreamId};
+use quic_handoff::{Application, Descriptor, StreamId};
 use quic_handoff_harness::{Handoffs, Session, StreamEnd};
 
-use crate::bridge::Bridge;
+use crate::bridge::{Bridge, add_webtransport};
 use crate::connection::{Command, Write};
 use crate::error::ErrorKind;
 use crate::event::{Event, EventType};
@@ -101,13 +101,29 @@ impl Program {
     }
 }
 
-struct Site {
-    session: Session<Bridge>,
+struct Site<A: Application = Bridge> {
+    session: Session<A>,
     programs: Vec<Program>,
 }
 
 impl Site {
     fn start(client_count: usize) -> Self {
+        Self::start_with_layer(client_count, |bridge| bridge, b"test/1")
+    }
+
+    fn start_match(client_count: usize) -> Self {
+        let mut site = Self::start(client_count);
+        for index in 0..client_count {
+            site.send_datagram(index, b"join a");
+            site.run_frames(if index == 0 { 25 } else { 4 });
+        }
+        assert_eq!(site.programs[0].connections.len(), client_count);
+        site
+    }
+}
+
+impl<A: Application> Site<A> {
+    fn start_with_layer(client_count: usize, add_layer: fn(Bridge) -> A, protocol: &[u8]) -> Self {
         let mut programs = Vec::new();
         let create_bridge = |context| {
             let hub = Arc::new(SharedHub::new(1).unwrap());
@@ -120,9 +136,14 @@ impl Site {
                 log: Vec::new(),
                 closed_counts: Vec::new(),
             });
-            Bridge::new(context, hub, Descriptor::new("test", b"test/1"), true)
+            add_layer(Bridge::new(
+                context,
+                hub,
+                Descriptor::new("test", b"test/1"),
+                true,
+            ))
         };
-        let mut session = Session::connect(create_bridge, Handoffs::Never);
+        let mut session = Session::connect_with_protocol(create_bridge, Handoffs::Never, protocol);
         (1..client_count).for_each(|_| _ = session.add_client());
         session.select_client(0);
         Self { session, programs }
@@ -139,16 +160,6 @@ impl Site {
         self.programs.iter_mut().for_each(Program::run_frame);
         self.session.select_client(client_index);
         self.session.send_datagram(payload);
-    }
-
-    fn start_match(client_count: usize) -> Self {
-        let mut site = Self::start(client_count);
-        for index in 0..client_count {
-            site.send_datagram(index, b"join a");
-            site.run_frames(if index == 0 { 25 } else { 4 });
-        }
-        assert_eq!(site.programs[0].connections.len(), client_count);
-        site
     }
 
     fn assert_counts(&mut self, client_index: usize, expected: impl IntoIterator<Item = u64>) {
@@ -271,6 +282,18 @@ fn group_moves_as_one_unit_while_members_join_and_close() {
 }
 
 #[test]
+fn late_removal_by_the_previous_worker_leaves_the_group_running() {
+    let mut site = Site::start_match(2);
+    let program = &site.programs[0];
+    for &key in program.connections.keys() {
+        program.hub.lock().remove_moved_connection(key, 1);
+    }
+    site.send_datagram(1, b"x");
+    site.run_frames(2);
+    site.assert_counts(1, [7]);
+}
+
+#[test]
 fn group_ends_with_its_last_member() {
     let mut site = Site::start_match(1);
     site.session.close(0, "");
@@ -333,4 +356,79 @@ fn full_output_is_refused_and_moves_and_then_becomes_writable() {
         3_000_000
     );
     assert_eq!(site.count_events(1, EventType::Writable), 1);
+}
+
+fn write_stream(program: &Program, stream: u64, is_last: bool) -> Result<(), ErrorKind> {
+    let (key, bytes) = (*program.connections.keys().next().unwrap(), "w".into());
+    let command = Command::Write(stream, Write::Data { bytes, is_last });
+    (program.hub.lock().push_command(key, command)).map_err(|error| error.kind)
+}
+
+#[test]
+fn write_that_could_not_arrive_is_refused() {
+    let mut site = Site::start(1);
+    site.run_frames(1);
+    assert_eq!(
+        write_stream(&site.programs[0], 0, false),
+        Err(ErrorKind::Absent)
+    );
+    let streams = [(); 2].map(|()| site.session.open_stream());
+    streams.iter().for_each(|it| site.session.write(*it, b"a"));
+    site.run_frames(1);
+    site.session.start_drain(0);
+    site.run_frames(3);
+    assert_eq!(write_stream(&site.programs[1], 0, true), Ok(()));
+    site.session.stop(streams[1], 5);
+    for id in [0, 4, 8] {
+        assert_eq!(
+            write_stream(&site.programs[1], id, false),
+            Err(ErrorKind::Absent)
+        );
+    }
+    assert_eq!(site.session.transcript().streams[&streams[0]].bytes, b"aw");
+}
+
+#[test]
+fn webtransport_session_moves_with_its_streams_and_datagrams() {
+    let mut site = Site::start_with_layer(1, |bridge| add_webtransport(bridge, ""), b"h3");
+    // The control stream's type, and SETTINGS_H3_DATAGRAM = 1.
+    let control = site.session.open_unidirectional_stream();
+    site.session.write(control, &[0x00, 0x04, 0x02, 0x33, 0x01]);
+    let fields = wtransport_proto::qpack::Encoder::encode([
+        (":method", "CONNECT"),
+        (":protocol", "webtransport"),
+        (":scheme", "https"),
+        (":authority", "localhost"),
+        (":path", "/play?token=1"),
+    ]);
+    let [connect, echo] = [(); 2].map(|()| site.session.open_stream());
+    let headers = [&[0x01, 0x40, fields.len() as u8][..], &fields].concat();
+    site.session.write(connect, &headers);
+    let event = site.programs[0].hub.take_event().unwrap();
+    assert_eq!(event.data, "localhost/play?token=1");
+    let key = event.connection;
+    site.programs[0].handle_event(event);
+    for id in [connect.0, 3] {
+        assert_eq!(
+            write_stream(&site.programs[0], id, false),
+            Err(ErrorKind::Absent)
+        );
+    }
+    let pushed = site.programs[0].hub.lock().open_stream(key, false).unwrap();
+    assert_eq!(write_stream(&site.programs[0], pushed, false), Ok(()));
+    site.session.write(echo, b"\x40\x41\x00abc");
+    site.run_frames(1);
+    site.session.start_drain(0);
+    site.run_frames(3);
+    assert_eq!(write_stream(&site.programs[1], pushed, true), Ok(()));
+    site.session.write(echo, b"d");
+    site.send_datagram(0, b"\0x");
+    site.run_frames(2);
+    let transcript = site.session.transcript();
+    assert_eq!(transcript.streams[&echo].bytes, b"abcd");
+    assert_eq!(
+        transcript.streams[&StreamId(pushed)].bytes,
+        b"\x40\x54\x00ww"
+    );
+    assert_eq!(transcript.datagrams, [b"\x005"]);
 }
