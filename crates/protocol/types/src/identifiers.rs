@@ -24,6 +24,11 @@ impl ServerId {
         Self(self.0 ^ Self::INTERIM_BIT)
     }
 
+    /// Whether `other` is this node, or the one that runs in its process during an upgrade in place.
+    pub fn may_share_process(self, other: Self) -> bool {
+        other == self || other == self.toggle_interim()
+    }
+
     /// Whether [`Self::to_interim`] can return this ID. An ordinary node may have it too.
     pub fn is_interim(self) -> bool {
         self.0 & Self::INTERIM_BIT != 0

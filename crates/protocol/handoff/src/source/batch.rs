@@ -142,7 +142,9 @@ impl Batch {
         self.send_commit(context, preparation, 0);
         // Dropping a thousand members or megabytes takes milliseconds. Within one process, however,
         // the application must see `remove` before `activate`.
-        if self.purpose == Purpose::Large && self.leaves_node(context) {
+        if self.purpose == Purpose::Large
+            && !target.may_share_process(context.shared.local.server_id)
+        {
             context.host.flush_messages();
         }
         let mut idle_timeout = Duration::ZERO;

@@ -229,7 +229,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
                 timeout = timeout.max(self.commit(member, connection, target));
             }
             // That sends COMMIT. Within one process, `remove` must precede `activate`.
-            if target.server_id != self.core.id.server_id {
+            if !target.server_id.may_share_process(self.core.id.server_id) {
                 self.flush_messages();
             }
         }
