@@ -52,11 +52,7 @@ pub(super) enum Event {
 macro_rules! define_clients {
     ($workload:literal, $count:expr, rate = $rate:expr, threads = $threads:expr) => {
         Clients {
-            workload: include_str!(concat!(
-                "../../../../workloads/hard-cases/",
-                $workload,
-                ".toml"
-            )),
+            workload: include_str!(concat!("../../workloads/hard-cases/", $workload, ".toml")),
             count: $count,
             handshake_rate: $rate,
             thread_count: $threads,

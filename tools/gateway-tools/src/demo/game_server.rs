@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use quic_handoff_cluster::spawn_dependent_process;
 
-const GAME_SERVER: &str = include_str!("../../game_server.py");
+const GAME_SERVER: &str = include_str!("../../demo-backend");
 
 pub struct GameServer(Child);
 
