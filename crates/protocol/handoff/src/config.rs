@@ -45,6 +45,7 @@ pub struct Config {
     /// packets take a detour instead, so a smaller drain does not gain enough.
     pub min_deferring_drain_size: usize,
     /// A worker with that many connections keeps those compact that have been silent for this long.
+    /// That saves 4 kB, and adds about 25 µs to their next packet (`journal/idle-handoffs.md`).
     pub min_compaction_silence: Duration,
     /// How long a drain retries a delayed connection, or waits for an unresponsive target.
     pub refusal_timeout: Duration,
@@ -81,8 +82,8 @@ impl Default for Config {
             stall_budget: Duration::from_millis(210),
             commit_timeout: Duration::from_millis(150),
             max_in_doubt_timeout: timing::MAX_IN_DOUBT_TIMEOUT,
-            min_deferring_drain_size: 20_000,
-            min_compaction_silence: Duration::from_secs(4),
+            min_deferring_drain_size: 40_000,
+            min_compaction_silence: Duration::from_secs(25),
             refusal_timeout: Duration::from_secs(5),
             capacity_timeout: Duration::from_secs(1),
         }

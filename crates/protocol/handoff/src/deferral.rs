@@ -14,10 +14,13 @@ use crate::host::{SourceHost, TargetHost};
 use crate::offer::OfferEntry;
 use crate::reason::MoveReason;
 
-/// A connection is idle once its client has sent nothing for this long.
+/// A connection is idle once its client has sent nothing for this long, or while it is compact.
 pub const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
-/// One in this many idle connections is not deferred, so that their clients go on testing the target.
-const SAMPLE_INTERVAL: u32 = 32;
+/// This many of a worker's idle connections are not deferred, so that their clients go on testing the
+/// targets throughout the drain.
+const SAMPLE_COUNT: usize = 625;
+/// At most one in this many is.
+const MIN_SAMPLE_INTERVAL: usize = 32;
 
 /// A bit for each connection of a batch, from the lowest, that is set if its arrival is deferred.
 pub(crate) type DeferredSet = u128;
@@ -36,8 +39,10 @@ pub(crate) fn select_deferred<H: SourceHost>(
     {
         return 0;
     }
+    let interval = (context.shared.capacity.drain_size / SAMPLE_COUNT).max(MIN_SAMPLE_INTERVAL);
     let is_deferred = |(entry, frozen): (&OfferEntry, _)| {
-        !get_position(entry.key).is_multiple_of(SAMPLE_INTERVAL) && context.host.was_idle(frozen)
+        !(get_position(entry.key) as usize).is_multiple_of(interval)
+            && context.host.was_idle(frozen)
     };
     let flags = entries.iter().zip(connections).map(is_deferred);
     flags.rev().fold(0, |set, is_deferred| {

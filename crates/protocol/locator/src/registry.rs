@@ -60,8 +60,8 @@ pub(crate) struct Registrations {
     members: Arc<MemberTable>,
     /// The state in which each node was last seen.
     last_states: FxHashMap<ServerId, MemberState>,
-    /// By the time at which each is looked at next.
-    schedule: BTreeMap<Instant, Vec<Entry>>,
+    /// By the time at which each is looked at next, in lists of up to [`MAX_COUNT_PER_POLL`].
+    schedule: BTreeMap<Instant, Vec<Vec<Entry>>>,
     /// What waits for the other registrations that are due, so that messages stay full in a large site.
     outbox: BTreeMap<WorkerId, Vec<(ConnectionKey, u64)>>,
 }
@@ -96,8 +96,11 @@ impl Registrations {
     }
 
     fn insert_entry(&mut self, entry: Entry) {
-        let entries = self.schedule.entry(entry.renewal_time);
-        entries.or_default().push(entry);
+        let lists = self.schedule.entry(entry.renewal_time).or_default();
+        match lists.last_mut().filter(|it| it.len() < MAX_COUNT_PER_POLL) {
+            Some(entries) => entries.push(entry),
+            None => lists.push(vec![entry]),
+        }
     }
 
     #[inline]
@@ -129,15 +132,13 @@ impl Registrations {
         let Some(mut due) = self.schedule.first_entry().filter(|it| *it.key() <= now) else {
             return;
         };
-        let remaining_count = due.get().len().saturating_sub(MAX_COUNT_PER_POLL);
-        let entries = match remaining_count {
-            0 => due.remove(),
-            _ => due.get_mut().split_off(remaining_count),
-        };
+        let mut entries = due.get_mut().pop().unwrap_or_default();
+        if due.get().is_empty() {
+            due.remove();
+        }
+        // The cache misses of a short loop overlap.
+        entries.retain(|entry| context.host.may_use_old_id(entry.key, entry.epoch));
         for mut entry in entries {
-            if !context.host.may_use_old_id(entry.key, entry.epoch) {
-                continue;
-            }
             let worker = self.members.route_key(entry.key);
             let node = worker.and_then(|it| self.members.get_node(it.server_id));
             if entry.poll_renewal(now, node.map(|it| it.endpoint.incarnation))

@@ -156,7 +156,7 @@ pub struct Capacity {
     /// The connections of the latest drain.
     pub(crate) drain_size: usize,
     /// The part of the recent handoffs whose arrival was deferred, and which so had no further work.
-    deferred_fraction: f64,
+    pub(crate) deferred_fraction: f64,
     /// Whether the worker's own drain is about to close connections, and so asks for its targets' reserve.
     pub needs_reserve: bool,
     /// The CPU time of the credit that is not used yet.

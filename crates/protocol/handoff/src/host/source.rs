@@ -102,7 +102,7 @@ pub trait SourceHost: HandoffHost + CopyHost {
     /// connection's idle timeout, within which a RELEASE can still save it.
     fn commit(&mut self, key: ConnectionKey, frozen: Self::Frozen, target: WorkerId) -> Duration;
 
-    /// Whether `frozen` is one connection that had been idle for [`MIN_IDLE_TIME`](crate::MIN_IDLE_TIME).
+    /// Whether `frozen` is one connection that was [idle](crate::MIN_IDLE_TIME).
     fn was_idle(&self, _frozen: &Self::Frozen) -> bool {
         false
     }

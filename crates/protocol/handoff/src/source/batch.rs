@@ -148,8 +148,9 @@ impl Batch {
             context.host.flush_messages();
         }
         let mut idle_timeout = Duration::ZERO;
+        // The cache misses of a short loop overlap.
+        (self.entries.iter()).for_each(|entry| self.insert_redirect(context, entry, Route::Direct));
         for (entry, frozen) in self.entries.iter().zip(connections) {
-            self.insert_redirect(context, entry, Route::Direct);
             let min_timeout = context.host.find_min_idle_timeout(&frozen);
             let timeout = context.host.commit(entry.key, frozen, self.target.worker);
             idle_timeout = idle_timeout.max(timeout);

@@ -104,9 +104,11 @@ impl Path {
     }
 
     /// The factor by which batches, and the limit of connections in doubt, exceed those of a near target.
+    /// Deferred handoffs get the largest, because each is little work.
     fn compute_distance(&self, peer: &PeerPath) -> f64 {
         let distance = self.get_usual_rtt(peer).div_duration_f64(NEAR_TARGET_RTT);
-        distance.clamp(1.0, MAX_IN_DOUBT_SCALE / 2.0)
+        let max_distance = MAX_IN_DOUBT_SCALE / 2.0;
+        (distance.max(max_distance * self.pace.deferred_fraction)).clamp(1.0, max_distance)
     }
 
     /// The connections of one batch. A larger one shares its messages and wake-ups among more of them, and

@@ -17,6 +17,8 @@ const RECOVERY_FACTOR: f64 = 31.0 / 32.0;
 /// 15,000 in 4 s.
 const MIN_NODE_INTERVAL: Duration = Duration::from_micros(40);
 const MAX_NODE_INTERVAL: Duration = Duration::from_micros(266);
+/// A handoff that is deferred has only its snapshot on the path, which is this part of the usual packets.
+const DEFERRED_PACKET_SHARE: f64 = 0.125;
 
 /// The pace of one source worker towards one target.
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub(super) struct QueueingPace {
     /// Zero while the path has no queue.
     node_interval: Duration,
     pub next_batch_at: Instant,
+    /// The part of the worker's recent handoffs that were deferred.
+    pub deferred_fraction: f64,
 }
 
 impl QueueingPace {
@@ -37,9 +41,11 @@ impl QueueingPace {
         if duration < MIN_PERIOD.max(2 * usual_delay) || *sample_count < MIN_SAMPLE_COUNT {
             return;
         }
+        let packet_share = 1.0 - (1.0 - DEFERRED_PACKET_SHARE) * self.deferred_fraction;
+        let min_interval = MIN_NODE_INTERVAL.mul_f64(packet_share);
         self.node_interval = if *is_standing {
-            (2 * self.node_interval).clamp(MIN_NODE_INTERVAL, MAX_NODE_INTERVAL)
-        } else if self.node_interval > MIN_NODE_INTERVAL / 2 {
+            (2 * self.node_interval).clamp(min_interval, MAX_NODE_INTERVAL)
+        } else if self.node_interval > min_interval / 2 {
             (self.node_interval)
                 .mul_f64(RECOVERY_FACTOR.powi(duration.div_duration_f64(MIN_PERIOD) as i32))
         } else {

@@ -185,6 +185,7 @@ impl Scheduler {
         let path = self.get_path(context, server_id);
         let is_unloaded = context.health.is_unproven(server_id);
         path.record_credit(now, (rtt, is_unloaded), context.channel, server_id);
+        path.pace.deferred_fraction = context.shared.capacity.deferred_fraction;
         path.record_free_capacity(credit.free_capacity);
         path.is_responsive = (context.compute_timeouts(server_id, MoveReason::Drain)).can_freeze;
         path.refusal = credit.grant.err();
@@ -457,6 +458,7 @@ impl Scheduler {
                 now,
                 select_worker(key, choice.worker_count),
                 index,
+                context.host.is_dormant(key),
             )
         {
             choice.worker_index = None;

@@ -71,13 +71,21 @@ impl Spares {
         Some(self.workers.choose_weighted(random, get_weight).ok()?.index)
     }
 
-    /// Whether worker `default_index` is nearly as good a target as the one that was drawn.
-    pub fn can_use_default_worker(&self, now: Instant, default_index: u8, drawn_index: u8) -> bool {
+    /// Whether worker `default_index` is nearly as good a target as the one that was drawn. For connections
+    /// that are `is_dormant`, any spare CPU time is enough: their next packets arrive there.
+    pub fn can_use_default_worker(
+        &self,
+        now: Instant,
+        default_index: u8,
+        drawn_index: u8,
+        is_dormant: bool,
+    ) -> bool {
         let [default, drawn] =
             [default_index, drawn_index].map(|it| self.workers.get(usize::from(it)));
         default.zip(drawn).is_some_and(|(default, drawn)| {
             now >= default.paused_until
-                && default.cpu as f64 >= MIN_DEFAULT_SPARE_RATIO * drawn.cpu as f64
+                && (is_dormant && default.cpu > 0
+                    || default.cpu as f64 >= MIN_DEFAULT_SPARE_RATIO * drawn.cpu as f64)
         })
     }
 

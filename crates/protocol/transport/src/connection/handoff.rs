@@ -331,7 +331,7 @@ impl Frozen {
 
     /// Whether the connection was compact at its freeze.
     pub fn is_compact(&self) -> bool {
-        self.connection.get_compact().is_some()
+        self.connection.is_compact()
     }
 
     /// See [`Connection::get_id_config`].

@@ -16,7 +16,7 @@ use crate::streams::SessionResets;
 
 /// A [`Connection`] that can be kept as its encoded snapshot while it is idle.
 ///
-/// Dereferencing it restores the connection, which takes about 10 µs. The methods that it shares with
+/// Dereferencing it restores the connection, with its key schedule. The methods that it shares with
 /// [`Connection`] give the same results without that.
 pub struct LazyConnection {
     connection: OnceCell<Box<Connection>>,
@@ -106,6 +106,11 @@ impl LazyConnection {
             std::mem::replace(self, Self::from_compact(compact)).release(context.buffers);
             true
         })
+    }
+
+    /// Whether the connection is stored as its snapshot.
+    pub fn is_compact(&self) -> bool {
+        self.connection.get().is_none()
     }
 
     /// Whether the connection is compact, and has no event or output before [`Self::next_timeout`].

@@ -1,6 +1,6 @@
 //! Decides when a connection is kept as its encoded snapshot (`journal/idle-handoffs.md`).
 //!
-//! Each compaction needs its own interval of [`CompactionConfig::min_silence`] without a turn. That
+//! An interval of [`CompactionConfig::min_silence`] without a turn allows at most two compactions. That
 //! bounds the CPU time that a client can cause, and a busy connection never pays any.
 
 use std::ops::Range;
@@ -58,9 +58,14 @@ impl Compaction {
         if metadata.protection.is_some() {
             return Instant::NEVER;
         }
-        let silence = now - std::mem::replace(&mut metadata.last_turn_at, now);
-        metadata.is_compaction_due |= silence >= self.config.min_silence;
-        if !metadata.is_compaction_due {
+        let was_silent = now - metadata.last_turn_at >= self.config.min_silence;
+        // The turn that the timer causes does not end the silence.
+        if !(was_silent && metadata.has_compaction_timer) {
+            metadata.last_turn_at = now;
+        }
+        metadata.is_compaction_due |= was_silent;
+        metadata.has_compaction_timer = !metadata.is_compaction_due;
+        if metadata.has_compaction_timer {
             return now + self.config.min_silence;
         }
         self.candidates.push(slot);

@@ -34,7 +34,9 @@ pub(crate) struct Metadata {
     /// It has arrived while idle, and gets new IDs and a confirmation with its next packet.
     pub(crate) is_arrival_deferred: bool,
     /// It has been silent for long, and is compacted as soon as it has no work.
-    pub(super) is_compaction_due: bool,
+    pub(crate) is_compaction_due: bool,
+    /// Its latest turn has set a timer for its compaction.
+    pub(super) has_compaction_timer: bool,
     pub(super) close_state: Option<Box<CloseState>>,
     pub(crate) account: Account,
     /// Allocated when the connection first waits in the fair queue.
@@ -93,6 +95,7 @@ impl Metadata {
             is_input_discarded: false,
             is_arrival_deferred: false,
             is_compaction_due: false,
+            has_compaction_timer: false,
             close_state: None,
             account: Account::default(),
             flow: None,

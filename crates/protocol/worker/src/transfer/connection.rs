@@ -4,9 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use quic_handoff_application::Application;
-use quic_handoff_handoff::{
-    Candidate, MIN_IDLE_TIME, Outcome, Refusal, Snapshot, compute_cooldown,
-};
+use quic_handoff_handoff::{Candidate, Outcome, Refusal, Snapshot, compute_cooldown};
 use quic_handoff_snapshot::{COMPACT_FEATURE, HANDSHAKE_FEATURE};
 use quic_handoff_types::{ConnectionKey, Instant, ServerId};
 
@@ -125,8 +123,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         // Only an arrival that is deferred stays compact, and the members of a group have none.
         let is_compact = features & COMPACT_FEATURE != 0
             && (frozen.transport.is_compact()
-                || self.core.compaction.is_enabled(self.transfers.drain_size)
-                    && frozen.transport.was_idle_for(MIN_IDLE_TIME))
+                || self.core.compaction.is_enabled(self.transfers.drain_size) && frozen.was_idle())
             && self.groups.find_group(key).is_none();
         let snapshot = Snapshot {
             epoch: frozen.metadata.epoch,

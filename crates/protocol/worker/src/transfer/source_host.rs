@@ -2,7 +2,7 @@
 
 use quic_handoff_application::{Application, Removal};
 use quic_handoff_handoff::{
-    Candidate, MIN_IDLE_TIME, Outcome, Refusal, Snapshot, SourceHost, Usage, compute_cooldown,
+    Candidate, Outcome, Refusal, Snapshot, SourceHost, Usage, compute_cooldown,
 };
 use quic_handoff_peer::Route;
 use quic_handoff_types::mutation::Mutation;
@@ -166,7 +166,7 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
     }
 
     fn was_idle(&self, frozen: &Self::Frozen) -> bool {
-        matches!(frozen, Unit::Connection(it) if it.transport.was_idle_for(MIN_IDLE_TIME))
+        matches!(frozen, Unit::Connection(it) if it.was_idle())
     }
 
     fn is_dormant(&self, key: ConnectionKey) -> bool {

@@ -69,12 +69,14 @@ impl<A: Application, O: Output> TargetHost for WorkerHost<'_, A, O> {
             return false;
         };
         // A held packet or the application may have ended the idle period. An old key must go out of use.
-        if connection.is_idle_since(self.now - MIN_IDLE_TIME)
+        if (connection.is_compact() || connection.is_idle_since(self.now - MIN_IDLE_TIME))
             && connection.get_id_config() == Some(id_config)
         {
             connection.defer_id_rotation();
             metadata.is_arrival_deferred = true;
-            self.core.counters.compact_arrivals += u64::from(connection.is_dormant());
+            // After its next packet it is compacted again at once.
+            metadata.is_compaction_due = connection.is_compact();
+            self.core.counters.compact_arrivals += u64::from(connection.is_compact());
         }
         metadata.is_arrival_deferred
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quic_handoff_application::Group;
+use quic_handoff_handoff::MIN_IDLE_TIME;
 use quic_handoff_routing::IngressId;
 use quic_handoff_transport::{Frozen, Prepared};
 use quic_handoff_types::ConnectionKey;
@@ -53,6 +54,13 @@ pub(crate) struct FrozenConnection<State> {
     pub(super) transport: Frozen,
     /// The application has no state for a handshake.
     pub(super) state: Option<State>,
+}
+
+impl<State> FrozenConnection<State> {
+    /// A compact connection may just have had a keep-alive, but was silent for long before it.
+    pub(super) fn was_idle(&self) -> bool {
+        self.transport.is_compact() || self.transport.was_idle_for(MIN_IDLE_TIME)
+    }
 }
 
 /// A decoded and validated snapshot.
