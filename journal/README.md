@@ -18,7 +18,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A backed-up transmit queue](transmit-queue.md)
 - [Secrets in a drained node's memory](secrets-in-memory.md)
 - [The cost of new connection IDs after a handoff](id-rotation-cost.md)
-- [Moving idle connections without a packet](idle-handoffs.md)
+- [Moving idle connections](idle-handoffs.md)
 - [Finishing an application's calls before a freeze](prepare-freeze.md)
 - [Replication's data path](replication-data-path.md)
 
