@@ -35,7 +35,7 @@ Skipping the check between equal builds would save at most the 5 µs that it tak
 
 The load was the idle connections and 500 players, moving between two nodes of 4 workers in `direct` mode, on a quiet machine with 32 EPYC vCPUs. Clients sent a keep-alive after 20 s, or 45 s for the million.
 The builds ran alternately. The host took at most 0.02 cores, and the generator was at most 3.5 ms late. No run lost a connection or a datagram.
-`experiments/idle-switches.patch` has the switches. Each row adds to the one above, and the second also has that day's other changes of the pace.
+[`experiments/idle-switches.patch`](../experiments/idle-switches.patch) has the switches. Each row adds to the one above, and the second also has that day's other changes of the pace.
 
 | 250,000 connections | Safe to stop, s | Source, µs each | Target, µs each | Largest freeze, ms | Source's CPU before the drain, % | Source, target, MB |
 |---|---|---|---|---|---|---|
