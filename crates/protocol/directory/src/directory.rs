@@ -6,6 +6,7 @@ use quic_handoff_types::{Instant, Random, ServerId, WorkerId};
 use crate::identifiers::SHARD_COUNT;
 use crate::lane::{LANE_COUNT, Lane};
 use crate::lookups::Lookups;
+use crate::machine::RegistryMessage;
 use crate::message::{Envelope, LaneMessage, Message};
 use crate::registration::Registration;
 use crate::repetition::RetryLimits;
@@ -46,6 +47,8 @@ pub struct Directory {
     /// The latest [`Message::Permit`].
     permit: u32,
     outbox: Vec<(Holder, Message)>,
+    /// The polls that wait for [`Self::report_replicas`], with their lanes. Only a standby has it.
+    deferred_polls: Option<Vec<(usize, Holder, RegistryMessage)>>,
 }
 
 impl Directory {
@@ -67,6 +70,7 @@ impl Directory {
             applied_members: None,
             permit: 0,
             outbox: Vec::new(),
+            deferred_polls: None,
         }
     }
 
@@ -136,6 +140,26 @@ impl Directory {
     pub fn end_group(&mut self, group: GroupId) {
         for lane in &mut self.lanes {
             lane.group_registry.end_group(group, &mut lane.outbox);
+        }
+    }
+
+    /// Makes every later recovery wait for [`report_replicas`](Self::report_replicas).
+    pub fn enable_replicas(&mut self) {
+        self.deferred_polls.get_or_insert_default();
+    }
+
+    /// Whether [`report_replicas`](Self::report_replicas) is due.
+    #[inline]
+    pub fn needs_replicas(&self) -> bool {
+        (self.deferred_polls.as_ref()).is_some_and(|polls| !polls.is_empty())
+    }
+
+    /// Answers the waiting recoveries. `replicas` are all groups that the worker could take over.
+    pub fn report_replicas(&mut self, now: Instant, replicas: &[GroupId]) {
+        for (index, sender, poll) in self.deferred_polls.iter_mut().flat_map(std::mem::take) {
+            let lane = &mut self.lanes[index];
+            lane.group_registry.report_replicas(&poll, replicas);
+            lane.handle_message(now, sender, &poll);
         }
     }
 
@@ -309,6 +333,11 @@ impl Directory {
             return;
         };
         let resolution = match message {
+            LaneMessage::GroupRegistry(poll @ RegistryMessage::Poll { shard, round, .. })
+                if round.is_some() && shard < SHARD_COUNT && self.deferred_polls.is_some() =>
+            {
+                return (self.deferred_polls.get_or_insert_default()).push((index, sender, poll));
+            }
             LaneMessage::GroupRegistry(message) => lane.handle_message(now, sender, &message),
             LaneMessage::AbsenceQuery(name, number) => {
                 if let Some((ballot, _, true)) = lane.group_registry.get_recovery(name.get_shard())

@@ -2,12 +2,12 @@
 //!
 //! An entry is [`LOG_FORMAT_VERSION`] and any number of records. A record has a kind (1 byte), the
 //! key of a connection or group (7 bytes), the length of its body (4 bytes) and that body. Integers
-//! are little-endian. The standby interprets no body before a takeover.
+//! are little-endian. The standby interprets only the groups' headers before a takeover.
 
 use std::mem::MaybeUninit;
 
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bundle_header::Content;
 use crate::{Bundle, Group};
@@ -113,6 +113,7 @@ impl Replica {
 pub struct ReplicaStore {
     /// Nodes draw keys at random, so a fast hash is safe.
     replicas: FxHashMap<ConnectionKey, Replica>,
+    group_keys: FxHashSet<ConnectionKey>,
     size: usize,
     max_size: usize,
     /// When the owner was last heard, once it is being replaced.
@@ -124,6 +125,7 @@ impl ReplicaStore {
     pub fn new(max_size: usize) -> Self {
         Self {
             replicas: FxHashMap::default(),
+            group_keys: FxHashSet::default(),
             size: 0,
             silence_start: Instant::NEVER,
             max_size,
@@ -192,12 +194,16 @@ impl ReplicaStore {
             RecordKind::Delta | RecordKind::Restart => replica.deltas.extend_from_slice(body),
             _ => replica.base = body.to_vec().into(),
         }
+        if kind == RecordKind::Start && replica.decode_group().is_some() {
+            self.group_keys.insert(key);
+        }
         self.size += replica.count_bytes();
     }
 
     /// Removes the replica of `key`.
     pub fn take_replica(&mut self, key: ConnectionKey) -> Option<Replica> {
         let replica = self.replicas.remove(&key)?;
+        self.group_keys.remove(&key);
         self.size -= replica.count_bytes();
         Some(replica)
     }
@@ -208,7 +214,10 @@ impl ReplicaStore {
         other.silence_start = self.silence_start;
         while let Some(key) = keys.pop() {
             if let Some(replica) = self.take_replica(key) {
-                keys.extend(replica.decode_group().into_iter().flat_map(|it| it.1));
+                if let Some((_, members)) = replica.decode_group() {
+                    keys.extend(members);
+                    other.group_keys.insert(key);
+                }
                 other.size += replica.count_bytes();
                 other.replicas.insert(key, replica);
             }
@@ -219,6 +228,11 @@ impl ReplicaStore {
     /// The replicas, with their keys.
     pub fn iter(&self) -> impl Iterator<Item = (ConnectionKey, &Replica)> {
         self.replicas.iter().map(|(key, replica)| (*key, replica))
+    }
+
+    /// The replicas of groups, with their keys.
+    pub fn iter_groups(&self) -> impl Iterator<Item = (ConnectionKey, &Replica)> {
+        (self.group_keys.iter()).map(|key| (*key, &self.replicas[key]))
     }
 
     /// The keys of all connections and groups.

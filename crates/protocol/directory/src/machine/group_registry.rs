@@ -84,6 +84,8 @@ struct Promise {
     ballot: Ballot,
     first_sequence: u64,
     log: VecDeque<Update>,
+    /// The latest round for which the log has got the worker's replicas.
+    replica_round: u32,
 }
 
 /// One worker's part of the directory.
@@ -227,6 +229,28 @@ impl GroupRegistry {
         (!promise.log.is_empty()).then(|| (leader, promise.create_report(shard, None)))
     }
 
+    /// Precedes the handling of `poll`. The worker reports those of `replicas` that the poll asks for, once
+    /// in each round: as a standby it may run them after their holder has dropped them or died.
+    pub fn report_replicas(&mut self, poll: &RegistryMessage, replicas: &[GroupId]) {
+        if let RegistryMessage::Poll {
+            shard,
+            ballot,
+            round: Some(round),
+            ..
+        } = *poll
+        {
+            self.promise_ballot(shard, ballot);
+            if let Some(promise) = self.promises.get_mut(&shard)
+                && promise.ballot == ballot
+                && promise.replica_round < round
+            {
+                promise.replica_round = round;
+                let groups = replicas.iter().filter(|it| it.name.get_shard() == shard);
+                (promise.log).extend(groups.map(|it| Update::Held(*it, HolderState::Prepared)));
+            }
+        }
+    }
+
     /// Handles a message, and returns what it resolves.
     pub fn handle_message(
         &mut self,
@@ -351,6 +375,7 @@ impl GroupRegistry {
         let promise = Promise {
             ballot,
             first_sequence: 0,
+            replica_round: 0,
             log: (held.map(|(key, holder_state)| Update::Held(key.1, *holder_state))).collect(),
         };
         self.promises.insert(shard, promise);

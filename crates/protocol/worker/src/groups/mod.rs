@@ -29,6 +29,7 @@ use self::lease::GroupLease;
 pub(crate) use self::suspension::{DetachedGroup, GroupAges};
 use crate::connections::{Core, Metadata, Phase, Request, Slot};
 use crate::egress::Recovery;
+use crate::replication::Effect;
 
 /// Requests cause further requests. After this many generations the worker serves its packets.
 const MAX_REQUEST_GENERATIONS: usize = 8;
@@ -50,6 +51,8 @@ pub(crate) struct Groups<A: Application> {
     balance_at: Instant,
     /// The latest member table, for its proofs of death.
     members: Arc<MemberTable>,
+    /// The groups of the latest [`Self::report_replicas`], which saves decoding and hashing their names.
+    replica_ids: FxHashMap<ConnectionKey, GroupId>,
 }
 
 struct GroupEntry<State> {
@@ -99,6 +102,7 @@ impl<A: Application> Groups<A> {
             join_targets: JoinTargets::default(),
             balance_at: Instant::default(),
             members: Arc::default(),
+            replica_ids: FxHashMap::default(),
         }
     }
 
@@ -282,6 +286,8 @@ impl<A: Application> Groups<A> {
         let requests = &core.requests;
         if !requests.is_enabled {
             return Instant::NEVER;
+        } else if self.directory.needs_replicas() {
+            return Instant::default();
         } else if let Some(deadline) = self.lease.get_renewal_deadline() {
             return (deadline.min(self.directory.get_poll_time()))
                 .min(requests.message_queue.next_timeout());
@@ -370,9 +376,13 @@ impl<A: Application> Groups<A> {
         let Some(mut entry) = self.remove(key) else {
             return Vec::new();
         };
+        let is_protected = entry.metadata.protection.is_some();
         core.log.remove_unit(key, &mut entry.metadata.protection);
         tracing::debug!(group = ?entry.name, %key, "group ended");
-        self.directory.end_group(entry.id);
+        match is_protected {
+            true => core.log.hold_effect(Effect::GroupEnd(entry.id)),
+            false => self.directory.end_group(entry.id),
+        }
         core.count_panic(key, |_| drop(entry.group));
         let members = entry.members.into_iter();
         members

@@ -1,7 +1,8 @@
 //! What the replication log needs of groups and joins.
 
 use quic_handoff_application::{Application, Group, Notice};
-use quic_handoff_snapshot::{self as snapshot, bundle_header::Content};
+use quic_handoff_directory::{GroupId, NameHash};
+use quic_handoff_snapshot::{self as snapshot, ReplicaStore, bundle_header::Content};
 use quic_handoff_types::{ConnectionKey, Instant};
 
 use super::Groups;
@@ -66,6 +67,47 @@ impl<A: Application> Groups<A> {
             log.hold_effect(Effect::Join(key));
         }
         first == second
+    }
+
+    /// Tells the directory that the worker has become a standby.
+    pub(crate) fn enable_replicas(&mut self) {
+        self.directory.enable_replicas();
+    }
+
+    /// Whether [`Self::report_replicas`] is due.
+    #[inline]
+    pub(crate) fn needs_replicas(&self) -> bool {
+        self.directory.needs_replicas()
+    }
+
+    /// The groups of `store`, for [`Self::report_replicas`].
+    pub(crate) fn list_replica_ids(
+        &self,
+        store: &ReplicaStore,
+    ) -> impl Iterator<Item = (ConnectionKey, GroupId)> {
+        store.iter_groups().filter_map(|(key, replica)| {
+            let id = self.replica_ids.get(&key).copied().or_else(|| {
+                let (snapshot::Group { name, nonce, .. }, _) = replica.decode_group()?;
+                let name = NameHash::new(&name);
+                Some(GroupId { name, nonce })
+            });
+            Some((key, id?))
+        })
+    }
+
+    /// Gives the directory's recoveries the groups that the worker could take over, so that their names stay in use.
+    pub(crate) fn report_replicas(&mut self, now: Instant, ids: Vec<(ConnectionKey, GroupId)>) {
+        (self.directory).report_replicas(now, &Vec::from_iter(ids.iter().map(|it| it.1)));
+        self.replica_ids = ids.into_iter().collect();
+    }
+
+    /// Carries out [`Effect::GroupEnd`], or without `is_committed` [`Effect::GroupRelease`].
+    pub(crate) fn finish_group_end(&mut self, id: GroupId, is_committed: bool) {
+        match is_committed {
+            true => self.directory.end_group(id),
+            false => self.directory.release_group(id),
+        }
+        self.wake_joins(id.name);
     }
 
     /// The unfinished join of the connection `key`, for its snapshot.

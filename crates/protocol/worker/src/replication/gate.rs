@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use quic_handoff_directory::GroupId;
 use quic_handoff_routing::IngressId;
 use quic_handoff_types::{ConnectionKey, Ecn, Purpose, WorkerId};
 
@@ -28,6 +29,10 @@ pub(crate) enum Effect {
     Notice(ConnectionKey),
     /// The next step of this connection's join.
     Join(ConnectionKey),
+    /// The end of a group frees its name. Before the commit, a takeover would revive the group.
+    GroupEnd(GroupId),
+    /// Replaces a `GroupEnd` whose entry the standby may lack.
+    GroupRelease(GroupId),
     /// A message of the application's message queue, or an answer to one.
     Message(WorkerId, Vec<u8>),
 }
@@ -139,7 +144,11 @@ impl OutputGate {
     /// Drops the datagrams and messages whose entry is not released. A unit that stays gets its notices.
     pub(crate) fn discard_output(&mut self) {
         let effects = self.batches.drain(..).flat_map(|batch| batch.effects);
-        (self.released_effects).extend(effects.filter(|it| !matches!(it, Effect::Message(..))));
+        (self.released_effects).extend(effects.filter_map(|effect| match effect {
+            Effect::Message(..) => None,
+            Effect::GroupEnd(id) => Some(Effect::GroupRelease(id)),
+            _ => Some(effect),
+        }));
         self.held_bytes = 0;
         self.discard_count += 1;
     }

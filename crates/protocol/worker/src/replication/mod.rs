@@ -38,8 +38,10 @@ pub(crate) struct Log {
     pub(crate) changed_keys: Vec<ConnectionKey>,
     /// The units that the next entry removes, before its other records.
     pub(crate) removed_keys: Vec<ConnectionKey>,
-    /// The frozen and committed units that have a replica.
-    frozen_keys: FxHashSet<ConnectionKey>,
+    /// The frozen and committed units that have a replica, each with its [`Protection::first_entry`].
+    frozen_keys: FxHashMap<ConnectionKey, EntryNumber>,
+    /// Whether the units that start to run now return from their handoff, and so have no other source.
+    pub(crate) is_handoff_ending: bool,
     /// Their last records, with which the next entry starts.
     pub(crate) frozen_records: SecretBytes,
     /// The entry that the last output of each ended or frozen unit waits for.
@@ -152,9 +154,15 @@ impl Log {
         key: ConnectionKey,
         protection: &mut Option<Box<Protection>>,
     ) {
-        if self.is_open && (self.thaw_unit(key) || !self.enrollment.defer_unit(key)) {
+        if !self.is_open {
+            return;
+        }
+        let frozen_entry = self.thaw_unit(key);
+        if frozen_entry.is_some() || !self.enrollment.defer_unit(key) {
+            let is_new = self.is_handoff_ending && !self.is_removal_pending(key);
+            let first_entry = frozen_entry.unwrap_or(u64::from(is_new) * self.get_next_entry());
             self.protect(key, protection);
-            protection.iter_mut().for_each(|it| it.first_entry = 0);
+            (protection.iter_mut()).for_each(|it| it.first_entry = first_entry);
         }
     }
 
@@ -171,7 +179,7 @@ impl Log {
         }
         if protection.is_some() {
             self.protect(key, protection);
-        } else if self.frozen_keys.contains(&key) || self.is_removal_pending(key) {
+        } else if self.frozen_keys.contains_key(&key) || self.is_removal_pending(key) {
             self.add_unit(key, protection);
         } else if self.enrollment.is_paused {
             self.enrollment.push_unit(key);
@@ -201,16 +209,16 @@ impl Log {
         key: ConnectionKey,
         protection: &mut Option<Box<Protection>>,
     ) {
-        if protection.take().is_some() {
+        if let Some(protection) = protection.take() {
             self.protected_count -= 1;
-            self.frozen_keys.insert(key);
+            self.frozen_keys.insert(key, protection.first_entry);
             self.removals.insert(key, self.get_next_entry());
             self.is_entry_awaited = true;
         }
     }
 
-    /// Returns whether `key` was frozen with a replica.
-    fn thaw_unit(&mut self, key: ConnectionKey) -> bool {
+    /// Returns the first entry of `key`, if it was frozen with a replica.
+    fn thaw_unit(&mut self, key: ConnectionKey) -> Option<EntryNumber> {
         self.enrollment.unblock_unit(key);
         self.frozen_keys.remove(&key)
     }
@@ -220,7 +228,7 @@ impl Log {
     pub(crate) fn finish_handoff(&mut self, key: ConnectionKey) {
         self.take_replaced(key);
         self.enrollment.probations.remove_unit(key);
-        if self.is_open && self.thaw_unit(key) {
+        if self.is_open && self.thaw_unit(key).is_some() {
             self.removed_keys.push(key);
         }
     }
@@ -228,14 +236,14 @@ impl Log {
     /// Empties the enrollment, which then waits for the handoffs of the frozen units.
     pub(crate) fn restart_enrollment(&mut self) {
         self.enrollment.clear();
-        (self.frozen_keys.iter()).for_each(|&key| self.enrollment.block_unit(key));
+        (self.frozen_keys.keys()).for_each(|&key| self.enrollment.block_unit(key));
     }
 
     /// The next unit to enroll that is not frozen.
     pub(crate) fn pop_enrollment(&mut self, now: Instant) -> Option<ConnectionKey> {
         loop {
             match self.enrollment.pop_unit(now)? {
-                key if self.frozen_keys.contains(&key) => self.enrollment.block_unit(key),
+                key if self.frozen_keys.contains_key(&key) => self.enrollment.block_unit(key),
                 key => return Some(key),
             }
         }
@@ -248,8 +256,13 @@ impl Log {
     }
 
     /// The units that have no protection, and that the standby may still have.
-    pub(crate) fn list_absent_units(&self) -> impl Iterator<Item = ConnectionKey> {
-        self.removals.keys().chain(&self.frozen_keys).copied()
+    pub(crate) fn list_absent_units(
+        &self,
+        first_missed_entry: Option<EntryNumber>,
+    ) -> impl Iterator<Item = ConnectionKey> {
+        let is_missed = move |entry| first_missed_entry.is_some_and(|first| entry >= first);
+        (self.removals.keys().chain(self.frozen_keys.keys()).copied())
+            .filter(move |key| !self.frozen_keys.get(key).is_some_and(|it| is_missed(*it)))
     }
 
     pub(crate) fn mark_replaced(&mut self, key: ConnectionKey) {

@@ -87,6 +87,7 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
         if self.core.log.is_replaced(key) {
             return self.drop_replaced_frozen(key, frozen);
         }
+        self.core.log.is_handoff_ending = true;
         match frozen {
             Unit::Connection(connection) => {
                 tracing::debug!(connection = %key, ?frozen_for, "handoff aborted");
@@ -94,6 +95,7 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
             }
             Unit::Group(group) => self.resume_group(key, group, frozen_for),
         }
+        self.core.log.is_handoff_ending = false;
         self.cancel_freeze(key);
     }
 
@@ -179,6 +181,8 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
     }
 
     fn finish(&mut self, key: ConnectionKey, outcome: Outcome<'_>) {
+        self.core.log.is_handoff_ending = true;
         self.finish_unit(key, outcome);
+        self.core.log.is_handoff_ending = false;
     }
 }

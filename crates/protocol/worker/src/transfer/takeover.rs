@@ -33,7 +33,7 @@ pub(crate) struct Takeover {
 impl Takeover {
     pub(crate) fn new(store: ReplicaStore) -> Self {
         let mut groups_by_member = FxHashMap::default();
-        for (key, replica) in store.iter() {
+        for (key, replica) in store.iter_groups() {
             if let Some((_, members)) = replica.decode_group() {
                 groups_by_member.extend(members.into_iter().map(|member| (member, key)));
             }
@@ -272,7 +272,7 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
     /// the standby may have are dropped, without a packet. It has exactly the entries before
     /// `first_missed_entry`, if that is known. Returns the keys of those units.
     pub(crate) fn abandon_log(&mut self, first_missed_entry: Option<u64>) -> Vec<ConnectionKey> {
-        let mut keys = Vec::from_iter(self.core.log.list_absent_units());
+        let mut keys = Vec::from_iter(self.core.log.list_absent_units(first_missed_entry));
         let running_keys = self.core.table.iter().map(|(_, entry)| entry.metadata.key);
         for key in Vec::from_iter(running_keys.chain(self.groups.list_running_groups())) {
             let protection = (self.find_running_unit(key)).and_then(|it| it.protection.as_ref());

@@ -305,6 +305,8 @@ impl<A: Application> Worker<A> {
             match core.log.gate.released_effects.pop_front() {
                 Some(Effect::Notice(key)) => self.groups.report_commit(core, now, key),
                 Some(Effect::Join(key)) => self.groups.wake_join(key),
+                Some(Effect::GroupEnd(id)) => self.groups.finish_group_end(id, true),
+                Some(Effect::GroupRelease(id)) => self.groups.finish_group_end(id, false),
                 Some(Effect::Message(worker, bytes)) => {
                     core.send_application_message(now, worker, &bytes, &mut self.protocols.channel);
                 }

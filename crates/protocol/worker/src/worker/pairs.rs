@@ -260,6 +260,7 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
     }
 
     fn create_store(&mut self) -> Replicas {
+        self.worker.groups.enable_replicas();
         Replicas::Stored(ReplicaStore::new(MAX_STORE_BYTES))
     }
 
@@ -336,6 +337,9 @@ impl<A: Application> Worker<A> {
 
     #[inline]
     pub(super) fn poll_pairs(&mut self, now: Instant, output: &mut impl Output) {
+        if self.groups.needs_replicas() {
+            self.report_replicas(now);
+        }
         if !self.pairs.replicator.is_active() {
             return;
         }
@@ -353,6 +357,18 @@ impl<A: Application> Worker<A> {
         if self.pairs.backlog.has_queued_keys() {
             self.serve_backlog(now, output);
         }
+    }
+
+    #[cold]
+    fn report_replicas(&mut self, now: Instant) {
+        let (replicator, mut ids) = (&mut self.pairs.replicator, Vec::new());
+        for (replicas, _) in replicator.list_takeovers(now) {
+            ids.extend(self.groups.list_replica_ids(replicas.store()));
+        }
+        for (_, replicas) in replicator.list_replicas() {
+            ids.extend(self.groups.list_replica_ids(replicas.store()));
+        }
+        self.groups.report_replicas(now, ids);
     }
 
     /// Serves the backlog for as long as its packets are older than those of the running connections.
