@@ -9,7 +9,7 @@ How a worker finds its changes, what waits for the standby, and what that costs.
 - **Deltas are differences, not a journal of operations.** `LoggedState` has the logged value of about 50 fields, and a delta has those that differ.
   The transport's other code only sets one flag, and a change that it misses is still in the next delta. The price is that a delta visits every open stream.
 - **Rare changes use the handoff's snapshot,** without its streams and sent packets. A takeover builds an ordinary snapshot, and activates it like that of a handoff.
-- **The standby only appends bytes.** It decodes nothing before a takeover, so a state that crashes its owner cannot crash it. The owner starts a replica
+- **The standby only appends bytes.** It decodes only the groups' headers before a takeover, so a state that crashes its owner cannot crash it. The owner starts a replica
   again when the deltas are four times as long as its first records.
 - **Datagrams write nothing.** A record reserves 1,024 server packet numbers and 96 of the client's. A successor sends above the first range, and counts it against the AEAD limit.
   The second is small because a successor must be able to expand the client's truncated numbers.

@@ -532,3 +532,34 @@ fn drain_reports_the_connections_of_a_target_that_dies_with_its_standbys() {
         [8; 2]
     );
 }
+
+/// KB774. The owner loses its rooms to a takeover that it hears of, or ends them in entries that its standby misses.
+#[test]
+fn room_has_one_copy_while_its_standby_can_revive_it() {
+    for seed in 0..24 {
+        let mut scenario = Scenario::new(seed, create_rooms_workload(), 8);
+        (scenario.node_count, scenario.has_replication) = (3, true);
+        (scenario.allows_refusal, scenario.min_duration) = (true, millis(6_000));
+        let (members, direction) = if seed % 2 == 0 {
+            (scenario.ingress, scenario.router_count) = (Ingress::Ecmp, 0);
+            (vec![Member::Node(1)], Direction::Inbound)
+        } else {
+            (scenario.ingress, scenario.router_count) = (Ingress::Relay, 2);
+            scenario.node_count = 6;
+            let members = vec![Member::Node(1), Member::Node(2), Member::Router(1)];
+            (members, Direction::Both)
+        };
+        let partition = Action::Partition {
+            members,
+            direction,
+            duration: millis(2_500),
+        };
+        scenario
+            .add_action(at_time(1_500), partition)
+            .add_action(at_time(2_000), Action::Connect(16));
+        // A router that the standby cannot reach fences late, so P3 does not hold here.
+        let outcome = run_scenario(&scenario);
+        let description = describe_run(&scenario, &outcome);
+        assert!(!outcome.to_string().contains("G1"), "{description}");
+    }
+}
