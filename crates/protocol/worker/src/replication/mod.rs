@@ -161,6 +161,10 @@ impl Log {
         if frozen_entry.is_some() || !self.enrollment.defer_unit(key) {
             let is_new = self.is_handoff_ending && !self.is_removal_pending(key);
             let first_entry = frozen_entry.unwrap_or(u64::from(is_new) * self.get_next_entry());
+            if frozen_entry.is_some() {
+                // Its protection holds its output again.
+                self.removals.remove(&key);
+            }
             self.protect(key, protection);
             (protection.iter_mut()).for_each(|it| it.first_entry = first_entry);
         }

@@ -42,7 +42,7 @@ pub(crate) struct Protection {
     /// The entry with the latest durable change. The unit's output waits for its commit.
     pub(crate) required_entry: EntryNumber,
     /// The entry that has enrolled the unit. It is 0 if the unit may also run elsewhere without that entry:
-    /// after its arrival, or after a freeze with a replica.
+    /// after its arrival from another source.
     pub(crate) first_entry: EntryNumber,
     /// The latest entry that has the unit, or 0.
     pub(crate) logged_entry: EntryNumber,
