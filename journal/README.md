@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Replication
 
 - [Pairs, witnesses and fences](replication-pairs.md)
+- [The connector as the standby](connector-as-standby.md)
 - [Takeovers in `direct` mode](replication-leases.md)
 - [The model checks and their shortcuts](replication-checks.md)
 - [Where a takeover's time goes](replication-takeover-time.md)

@@ -16,7 +16,7 @@ How a worker finds its changes, what waits for the standby, and what that costs.
 - **Every callback passes `ConnectionHandle::run_callback`,** and every packet `Log::check_connection`. The design's `ConnectionTable::modify` would have marked each read too.
 - **A successor is unprotected** until its client has repeated the input that may have crashed the owner ([KB582](bugs/kb582-unprotected-after-two-takeovers.md)).
   With the design's one takeover a minute, two failures of different machines would have lost every connection. The probation does not move with a handoff.
-- **The gateway uses the same log.** Its link's frames wait for the commit. The connector as the standby would save a copy of each byte, and was not built.
+- **The gateway uses the same log.** Its link's frames wait for the commit. [The connector as the standby](connector-as-standby.md) was measured.
 
 ## What the tests found
 

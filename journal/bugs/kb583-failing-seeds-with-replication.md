@@ -12,5 +12,7 @@ About 1% of the seeds of `simulate --replication` lost clients with rooms or mat
 | `rooms` 493 | A refused owner counted its second of waiting from the start of its isolation. It resigned before the winner's notice, and dropped a handshake that only it had | It counts from the refusal |
 | `gateway` 173 | A replaced target had passed a held datagram to the backend, and the source passed it again | A batch that a successor returns ignores datagrams, as in [KB581](kb581-datagram-twice-in-a-takeover.md) |
 | `matches` 550 | A replaced source reported its standby's connections as `lost` | They do not count |
+| `matches` 58 | A replaced owner dropped units that were in a handoff or had returned from one, although its standby had never got them | A unit keeps its first entry across a freeze |
+| `matches` 65, 529 | A takeover revived a room whose name was free | [KB774](kb774-replicated-rooms-split-in-a-partition.md) |
 | Read | A standby that joined an open log could become eligible with a part of the connections, while its owner took all for copied | It needs a whole copy |
 | Read | A connection that joined or left a group during a copy was skipped | It is queued again |
