@@ -78,14 +78,44 @@ It reported the losses of the four drains whose target lost power, and no longer
 About 69 belonged to one machine that had 63 to 73% of its time stolen, got six times its usual datagrams during the faults, and dropped them. Its clients heard nothing for 30 s.
 Another 94 timed out after the dead machine's clients had, and we do not know why. We first suspected lookups beside silent nodes, but the simulator finds such clients in 12 of 12 seeds.
 
+## Runs 5 and 6: a deeper pipeline
+
+Do [a deeper pipeline of moves](drain-pace.md) and shorter checks bring the rollout to 54 s? Where do the packets of KB660's clients go? Neither shows on one machine or in the simulator.
+
+`659acec1` without LTO, with added log lines for each idle timeout and failed lookup. One site got two rollouts, the second with run 2's faults.
+
+| Measure | Run 3 | Run 5 | Run 6, with faults |
+|---|---|---|---|
+| Nodes patched: half, 90%, 98%, last | | 31, 55, 60, 80 s | 29, 56, 62, 63 s, apart from the dead machine's |
+| One drain: median; over 10 s | 4.0 s; 13 | 2.5 s; 14 | 3.3 s; 5 |
+| Median turn: checks, moves, until safe to stop, down, join, checks | 0.14, 3.17, 0.87, 1.32, 0.76, 0.18 s | 0.18, 2.17, 0.31, 1.33, 0.70, 0.11 s | 0.27, 2.46, 0.42, 1.33, 0.69, 0.11 s |
+| Node machines: idle, stolen, nodes, the rest | 37, 13, 21, 29% | 37, 6, 24, 33% | 37, 5, 25, 33% |
+| Lost | 0 | 4 | 96,453. The dead machine last reported 98,699, in the middle of a drain |
+
+**The last ones were two machines.** All 14 drains over 10 s in run 5 were theirs. One had 55 to 75% of its time stolen from second 50 on, and reported an overload and no spare time before the rollout began.
+It dropped up to 8,000 datagrams a second during its drains, and the 4 clients timed out then. Routers took its nodes for dead now and then, so each of their packets also cost a query, a forward and
+their answers. The other had slow processors and 6% idle time, and its drains, which used only idle time, moved 400 to 900 connections a second.
+
+In run 6 the surviving nodes closed 3 moved connections for silence, which is about what run 5's lost clients left behind. So KB660's 94 did not recur, and their cause stays unknown.
+
+| Wait in a turn | Cause | Change |
+|---|---|---|
+| 0.25 s in each drain | The source waited for two repetitions of its state, which the publishers make without it | One tick less |
+| 0.5 s in 48 drains of run 5, and 0.85 s in 191 of run 6, up to 3 s | A drained node waited for its lookups of a silent node's clients to fail. Each join restarted them | It passes those packets on after 300 ms |
+| 0.12 s before each drain | The target check ran after the other checks | It runs beside them |
+| The tail | The slow machines' nodes had their turns by server ID, the last after 50 s | Nodes with under a third of the median spare time come first, at every fifth position |
+
+## The next questions
+
+Do those changes reach 54 s? Does [deferring the new IDs of idle connections](idle-handoffs.md) help at this size, where each costs a registration? What breaks first when the load and the share of draining nodes rise?
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.
 - `load` reported a lag of 6 s in run 2, and voided its count of lost connections. After an outage an ACK sets the probe timer to a past time, which it had counted as its own delay.
 - We thought that `load` does not notice an idle connection's loss at the end of a run, and added a PING. It does: the summary had left out the connections that were still waiting when
   the script stopped the generators. There were 948 of those in run 1, when the nodes held 5,999,995 at the rollout's end, and 242 in run 2.
-
-## The next questions
-
-Do a deeper pipeline of moves and shorter checks bring the rollout to 54 s? Where do the packets of KB660's clients go? What breaks first when the load and the share of draining nodes rise?
-Each needs the full size: the first two did not show on one machine or in the simulator.
+- We suspected the registration of moved connections for KB660. It did have an amplifier: each change of the serving nodes, ten a second in a rollout, made a node register
+  all of its unconfirmed connections again, with 400 messages. Now only keys whose registry node has changed are sent. No run has shown that it lost a connection.
+- A node avoids a router that has missed two heartbeats, and behind NAT the replies through another one reach nobody. A copy through the client's own router seemed the fix, but
+  it puts one packet number on the wire twice. Without it, a simulated pause of 900 ms stalls that router's clients for 972 to 979 ms, so we left it.
