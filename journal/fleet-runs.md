@@ -105,9 +105,38 @@ In run 6 the surviving nodes closed 3 moved connections for silence, which is ab
 | 0.12 s before each drain | The target check ran after the other checks | It runs beside them |
 | The tail | The slow machines' nodes had their turns by server ID, the last after 50 s | Nodes with under a third of the median spare time come first, at every fifth position |
 
-## The next questions
+## Runs 7 to 9: deferred IDs, and overload
 
 Do those changes reach 54 s? Does [deferring the new IDs of idle connections](idle-handoffs.md) help at this size, where each costs a registration? What breaks first when the load and the share of draining nodes rise?
+
+`b7813c48` with the pace of `248d5acc`, without LTO, on one site. Each restarted process deferred and compacted from 10,000 connections on instead of 20,000, so run 7's targets already did.
+
+| Measure | Run 7 | Run 8: deferring sources | Run 9: the same, 200 at once |
+|---|---|---|---|
+| Nodes patched: half, 90%, last | 30, 54, 61 s | Last: 76 s | Stopped after 32 s |
+| One drain: median, slowest; over 10 s | 2.8, 8.7 s; 0 | 3.8, 26.9 s; 14 | 181 timed out, 37 were refused |
+| Node machines: idle, stolen, nodes | 32, 10, 27% | 24, 11, 34% | 9, 16, 45% |
+| A node's forwarded packets and lookup messages each second | 23, 41 | 400, 370 | 666, 370 |
+| Largest delay in 15 s, of the median generator. Before: 151 to 442 ms | 229 to 443 ms | 290 to 780 ms | 13.6 s |
+| Lost | 0 | 0 | 0 |
+
+**Deferring loses here.** A keep-alive every 10 s restores a compact connection each time, which doubled the nodes' user time.
+
+**Draining half of the site at once filled the node machines.** Probes between them were lost, so healthy targets failed and the rollout stopped. Clients stalled, and the delays were back to normal within 30 s of the drains' end.
+The rollout had started all 200 before it had any result to adapt to. It now starts with a tenth of the site, and doubles that with each wave that goes well.
+
+**Load.** Extra clients of 20 Hz then ran for 15 s, on top of the usual 270,000 requests a second.
+
+| Extra requests a second | Their delay: median, slowest 1% | Lost | Afterwards |
+|---|---|---|---|
+| 0.8 million | 21, 151 ms | 0 | Usual delays in the next 15 s |
+| 3.2 million | 467, 3,047 ms | 1,569 of the idle clients, 85% of them behind two routers | The median generator's largest delay was 1.1 s after 15 s, and 0.3 s after 30 s |
+
+The routers' machines break first: they also run the clients and the tunnels. The 13 that lost clients kept dropping datagrams for 20 to 50 s. The nodes dropped almost none, and no recovery traffic remained.
+
+## Which pace holds the moves back?
+
+A source moves 7,000 connections a second with its thread 55% busy, and five rules can each delay a batch. Which one does? That depends on the machines' wake-up delays and tunnels, and not on the site's size, so 40 machines answer it.
 
 ## Wrong guesses
 

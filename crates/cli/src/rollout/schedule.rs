@@ -13,6 +13,10 @@ const TARGET_COUNT: usize = 8;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 /// The site struggles if one in this many drains goes badly. Fewer only show slow machines.
 pub const TROUBLED_DRAIN_DIVISOR: usize = 4;
+/// The first wave has one in this many nodes, but at least the second number. Nothing shows yet how
+/// many drains the site can carry.
+const INITIAL_CONCURRENCY_DIVISOR: usize = 10;
+const MIN_INITIAL_CONCURRENCY: usize = 16;
 
 pub struct Schedule {
     queue: VecDeque<ServerId>,
@@ -85,6 +89,9 @@ pub fn advance_slow_nodes(queue: &mut Vec<ServerId>, spare_cpu: &BTreeMap<Server
 
 impl Schedule {
     pub fn new(queue: Vec<ServerId>, settled: Vec<ServerId>, max_unavailable: usize) -> Self {
+        let site_size = queue.len() + settled.len();
+        let initial_concurrency =
+            (site_size / INITIAL_CONCURRENCY_DIVISOR).max(MIN_INITIAL_CONCURRENCY);
         Self {
             queue: queue.into(),
             deferred: BTreeSet::new(),
@@ -94,7 +101,7 @@ impl Schedule {
             slow_targets: BTreeSet::new(),
             attempt_counts: BTreeMap::new(),
             max_unavailable,
-            concurrency: max_unavailable,
+            concurrency: max_unavailable.min(initial_concurrency),
             recent_outcomes: VecDeque::new(),
             start_count: 0,
             reduction_index: 0,
@@ -274,6 +281,17 @@ mod tests {
             wave.len()
         });
         assert_eq!(wave_sizes, [40, 20, 10, 5, 10, 20, 40]);
+    }
+
+    #[test]
+    fn concurrency_above_a_tenth_of_the_site_is_reached_by_doubling() {
+        let mut schedule = create_schedule(1000, 300);
+        let wave_sizes = [(); 3].map(|()| {
+            let wave = start_wave(&mut schedule);
+            finish_wave(&mut schedule, &wave, true);
+            wave.len()
+        });
+        assert_eq!(wave_sizes, [100, 200, 300]);
     }
 
     #[test]
