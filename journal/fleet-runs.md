@@ -138,6 +138,20 @@ The routers' machines break first: they also run the clients and the tunnels. Th
 
 A source moves 7,000 connections a second with its thread 55% busy, and five rules can each delay a batch. Which one does? That depends on the machines' wake-up delays and tunnels, and not on the site's size, so 40 machines answer it.
 
+`5dda00a2`, 100 nodes and 1.5 million connections, with four rollouts of 10 at once. A switch changed the rules on every machine each 10 s, twice around. Each row has 33 to 48 drains.
+
+| Rule that is off | Moves a second, median | Freeze: median, largest |
+|---|---|---|
+| None | 10,060 | 13, 38 ms |
+| Half of the CPU pace | 10,650 | 16, 38 ms |
+| Yielding to waiting packets | 9,000 | 15, 39 ms |
+| The pace for a path's queue | 10,340 | 13, 31 ms |
+| The recovery budget | 9,700 | 15, 40 ms |
+| The target's pace of credit | 9,950 | 15, 43 ms |
+| All five | 11,350 | 15, 39 ms |
+
+None of them does: all five together cost 13%, which is about the noise. This build already yields to the work of waiting packets and not to their delay, and its first rollout took 42 s. What remains is the CPU time of a handoff and of its packets in the tunnels.
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.
