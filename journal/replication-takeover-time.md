@@ -46,6 +46,27 @@ fair queue took their backlog for an overload, and served them last.
 **Order.** The first version promoted 32 connections between two slices of the fair queue, so promotions got under half of the CPU time while the oldest packets waited.
 Strict order of arrival then made the successor's own clients wait as long as the inherited ones. Now the inherited packets must be 75 ms older to go first.
 
+## The final build
+
+`5dda00a2` has the margin of 75 ms, and ran every row that is not marked otherwise. The host's count is the time for which the vCPUs waited for its CPUs. The guest saw no steal.
+
+| run | stall p50; largest, ms | protected again, s | the host's count, for each run |
+|---|---|---|---|
+| `demo --crash`, before the margin | 95; 179, and 95; 215 | 1.03, 1.11 | 1.4 and 0.8 s |
+| The same, with peers of 3 workers | 92; 184 | 0.82 | 0.6 s |
+| Rooms, before the margin | 46; 180 | 0.83 | 0.8 s |
+| `bench --parts failover` | 80; 196 | 0.88 | 0.3 s |
+| **`demo --crash`, three runs** | refused before the kill; 109; **378**, and 142; **329** | 1.8, 2.1 | 5.6 s |
+| **Rooms, two runs** | 339 handshakes timed out before the kill; 74, and 222 at p99.9, with 3 handshakes refused | 0.95 | 3.7 s |
+| `kill-standby`, before the margin | 4; 53, and 52 at p99.9 | 1.22 | 0.3 s |
+| `kill-standby`, three runs | 3; 77 to 98, and 29 to 31 at p99.9 | 1.01, 1.25, 1.27 | 0.6 s |
+
+The five failed runs were consecutive, and had several times the usual count, so a busy host is the likely cause. That is not proven, and they were not repeated (KB711).
+A successor has little to spare: the peers report a load of 53 to 73% afterwards, and their workers are saturated while they copy.
+The largest stalls of `kill-standby` are those of at most 5 clients, which had probably reconnected to the killed node. No sentinel waited over 31 ms.
+
+Protection returns late because 580 ms pass before a copy may start, and a worker that is behind copies at a quarter of the rate. Without that, the copy delays clients.
+
 ## The cost in a steady state
 
 Two nodes of three workers served 15,000 reference connections under `perf`. Each row is one run, and the generator's lag was about 1 ms at p99.9.
@@ -56,11 +77,13 @@ Two nodes of three workers served 15,000 reference connections under `perf`. Eac
 | On, before the prefetch | 16.0 | 1.78 | 3.6 |
 | The same with an entry every 0.25 ms; every 0.1 ms | 17.2; 18.1 | 1.64; 1.56 | 182; 3.9 |
 | The same, and a peer's message ends a worker's sleep; with 0.25 ms | 17.6; 18.0 | 1.73; 1.51 | 4.4; 4.2 |
-| **On** | **15.2** | **1.64** | **4.7** |
+| On | 15.2 | 1.64 | 4.7 |
+| `5dda00a2`, off | 12.9, 12.1 | 1.06, 1.02 | 3.9, 6.0 |
+| `5dda00a2`, on | 15.8, 15.9 | 1.82, 1.67 | 6.7, 3.8 |
 
-Shorter intervals and earlier wake-ups buy 0.1 to 0.3 ms for 1.2 to 2 µs, so neither was kept. The 182 ms were not investigated. Of the 1.9 µs that remain, 0.55 are
+Shorter intervals and earlier wake-ups buy 0.1 to 0.3 ms for 1.2 to 2 µs, so neither was kept. The 182 ms were not investigated. Three pairs of runs differ by 1.9, 3.0 and 3.9 µs, against a target of 2.5. In the first, 0.55 are
 encryption and authentication, 0.35 copies, 0.6 the deltas and 0.26 the standby's store. The kernel's time falls by 0.5 µs, because busier workers have larger batches.
-So the difference is larger on workers with less load.
+So the difference is larger on workers with less load. With only stream messages, `experiments/replication-cost/run` shows 4.5 µs and 0.56 ms in one run.
 
 ## Not built
 
