@@ -50,6 +50,15 @@ engines keep players inside their match.
 A wrong guess: a state's size is unknown before its save, so a drain took 300 states of 1 MiB for small ones and asked for them together. They then stalled while they
 waited for their copies: 411, 391 and 327 ms. With the latest saved size as each unit's estimate, the stalls were 201, 175 and 162 ms, although that build was unoptimized.
 
+**WebTransport** is an option, and wraps the same bridge. The program chooses a stream's ID before the worker opens it, so a session's count starts after HTTP/3's control stream.
+
+**Replication** is not built. A standby needs the program's state after each input, so the program would have to answer a checkpoint event, and its output would wait for that. A join between two checkpoints
+would also have to be replayed over two units' states.
+
+**From outside,** a C++ server of the probe protocol, with matches and an assertion for each rule of the header, ran under `load` with up to 300 clients. The runs had five workloads, joins every 150 ms,
+states of 4 MB, deferred saves, drains, pauses, SIGTERM and upgrades. They found [KB786](bugs/kb786-c-upgrade-loses-groups.md) and [KB787](bugs/kb787-c-write-discarded.md). Under `bulk` on two saturated cores, some joins failed
+and a drain of 9 connections took 6.6 s.
+
 ## Costs
 
 By [`interface-costs.patch`](../experiments/interface-costs.patch): one worker in `relay` mode, and echoes of 100 bytes that the client checks. Every 20th connection is four times

@@ -67,4 +67,35 @@ comes with a TLS library, so `h3` was the choice. It allocates several times for
 
 **What stands in the way.** The kernel takes 54% of the time: 27% in the connector's one `send` for each request, which runs loopback TCP and wakes the backend, and 11% in the node's UDP sends. With no user time at all,
 the rate would less than double. No function in user space is above 2%. Only pipelining would save the `send`, and it would make one client wait for another's response.
-A lone request is slower than through nginx, because it crosses the link twice.
+
+### A lone request
+
+`strace` showed two sends that a request does not need. The client's next request acknowledges the previous response, which closed that stream, so MAX_STREAMS left in a packet of its own. And the node
+woke the connector to remove the finished channel. MAX_STREAMS now waits for the delayed ACK or the response while the client has over half of its credit, and the removal for the link's next frame.
+
+Thousands of requests for each CPU second, alternated, without link-time optimization. Steal was at most 2%, but compilers loaded the sibling threads, so runs vary by up to 80%. The two changes were not measured apart.
+
+| Workload | Before | After | nginx | After / nginx, medians |
+|---|---|---|---|---|
+| `uneven` | 23.4, 39.0, 26.6, 26.3 | 27.0, 28.3, 22.6, 28.7 | 14.3, 16.7, 16.7, 16.1 | 1.7 |
+| `single` | 20.7, 16.6, 11.4, 18.8 | 19.7, 15.3, 13.8, 17.7 | 9.2, 8.3, 15.4, 8.9 | 1.8 |
+| `one` | 3.6, 3.7, 3.6 | 4.9, 3.7, 4.5 | 4.8, 6.7, 6.2 | 0.7 |
+
+Only `one` shows a gain, of about a fifth. In `single` the guess was 10%, and the rates do not resolve it. The node's CPU time there fell from 1.6 to 1.8 times the connector's to 1.3 to 1.5 times, and the generator's by a quarter.
+
+Before the change, context switches and wake-ups were 43% of a lone request's profile, and user space 27%. The request crosses the link twice, so the gateway blocks about twice as often as nginx.
+Twice nginx's rate would need the node to hold the backend's socket, which could then not move.
+
+## Handoffs
+
+A drain to one target in `relay` mode, with two workers, three runs each. The clients checked every response. Steal was 0.02 cores.
+
+| State | Median freeze, ms | Longest freeze, ms | Safe to stop, ms |
+|---|---|---|---|
+| 300 connections, each with one small request in a closed loop | 2.8, 3.4, 3.4 | 9.4, 8.9, 9.7 | 389, 412, 327 |
+| 20 slow clients, each in four downloads of 1 MiB | 3.3, 2.1, 2.2 | 16.9, 4.1, 5.6 | 142, 165, 101 |
+
+## Status 431
+
+Chromium 156 sent four POST requests with 40 kB of fields, and bodies of 1 kB, 5 MB and twice 30 MB. With STOP_SENDING after the response, the last three had not ended after 5 s. With the body read and discarded,
+all got 431. A node without a handler still sends STOP_SENDING, because the state of a discarded body would not fit the format of release 0.1.1.
