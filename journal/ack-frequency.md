@@ -54,3 +54,15 @@ The price is in p99.9. We attribute it to double losses: if the ACK that reports
 
 The gain in CPU time is 5%, half of our estimate. The delays differ so much only because six workers are at 95% of their
 capacity without it.
+
+## The rules in 0.2.0
+
+The server adds its ACK to the next packet that it sends anyway. It sends one alone after two packets, a gap, a congestion mark,
+a PING that follows 500 ms of silence, or 25 ms (`transport.max_ack_delay`), or as a client's ACK_FREQUENCY frame requests.
+The ACK of an idle client's RETIRE_CONNECTION_ID leaves up to 16 ms early, together with those of other connections.
+
+A client that supports draft-ietf-quic-ack-frequency is asked, after 32 packets of steady traffic, for one ACK in 100 ms or 16
+packets. It still reports a gap at once. The server adds IMMEDIATE_ACK to sparse packets, at the end of a burst and when the
+congestion window fills. Unlike the draft, it does not lengthen its probe timeout, so the end of steady traffic can cost one
+needless probe. Repair is slower when the ACK that reports a loss is lost too. `transport.ack_frequency = false`
+turns the request off for new connections.

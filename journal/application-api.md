@@ -50,3 +50,18 @@ it. No one policy is right, so the API has a waker, `poll`, and `access`, which 
 Ordering the send queue is not enough: a download fills the send budget, and an urgent stream could then
 buffer only its 4 KiB reserve. Streams above the lowest priority in use therefore share a second budget. A connection that sets no priority
 appends to its queue as before.
+
+## Closed connections in 0.2.0
+
+A client may close as soon as its bytes are acknowledged, which can be long before the application reads them. So unless the
+application's own `close` or a panic ends a connection, the application keeps it until it has read or stopped every stream.
+
+| topic | while `Connection::is_closed` is true |
+|---|---|
+| input | Each stream with unread bytes or an unreported end gets one more `Readable`. A stream without a FIN stays `Pending` after its last byte. Held input waits for `admit` |
+| output | It goes nowhere. A stream that is short of room gets `Stopped`, and its writes fail: keep reading it |
+| the timer, `poll`, groups | They work as before. A message to the connection is `Undelivered` |
+| `count_pending_input` | Keeps the connection for input that the application has consumed and not yet passed on |
+| `unread_input_timeout` | After 20 s on one node without progress, the node discards the rest, logs a warning, and counts it in `abandoned_inputs_total`. Call `stop` for a stream that you do not read, or `remove` comes that much later |
+| a drain | The connection moves. A drain that closes its remaining connections waits until the application has taken nothing for 4 s. If a stopping node discards input, `run_node` returns `Error::DiscardedInput` |
+| `is_input_backpressured` | While it is true, such a drain waits for `unread_input_timeout` instead. Use it if a receiver takes your pending input in large, rare steps, as a TCP socket does, or may reconnect. A `close` meanwhile counts as discarded input |

@@ -63,3 +63,15 @@ session now also waits for as long as its link answers pings.
 `chaos` pauses and kills each process at each of 8 steps, during a drain: 49 trials passed. Connections ended only in the 5 that kill the
 one process with the state. The first rule for those trials demanded an explicit close, and failed twice on a lossy client that lost its
 close and got a stateless reset. It now allows that for such clients only.
+
+## Outcomes in 0.2.0
+
+An [upgrade in place](../docs/upgrades.md) applies a new program or `connector.toml`. The new process takes the old one's sockets and state, so
+backends and nodes see only a pause. The bytes that wait for slow readers are copied before it.
+
+| situation | result |
+|---|---|
+| the new process fails, has too low a limit of open files, or has not restored everything 1 s after the old one stopped serving | the old one serves, and `upgrade` exits with 1 |
+| the old process dies after it has sent its state | the new one serves |
+| the only process with the state dies | as if [the connector dies](../docs/gateway.md#failures) |
+| `address` or `workers` has changed | refused. It needs a restart, which closes its clients |

@@ -157,3 +157,25 @@ The logs of the run on 40 machines showed that the changing set of processes was
 
 One silent node still withholds the resets that need a census. For the other members, "the dead node never drained" and "it drained to the silent node inside a
 partition" are the same history. Telling them apart needs a disk, whose old copy would reset live connections, or a rule that refuses such drains, which loses them.
+
+## The survivor query in 0.2.0
+
+**After a restart**, the new process resets the IDs that its predecessor issued since it last froze a connection, because no other
+node can hold those connections. It reads that range from `RUNTIME_DIRECTORY`, which must be on a tmpfs. The systemd unit sets it. A file that was copied or restored there is ignored.
+
+All other resets need a **survivor query**, which costs about ten datagrams for each member:
+
+1. Each snapshot names the processes that have owned the connection.
+2. After a proof, one node asks every member which connections of the dead process it holds, and which other processes it knows.
+3. It repeats that until no such connection has arrived anywhere between two rounds.
+4. It sends every member the survivors. For 10 minutes, nodes reset the dead process's other connections, and those committed to it.
+5. Routers repeat the header of each such connection's latest packet, at once and after 2 s and 8 s, so a client that only listens is
+   reset too. Behind ECMP or kernel forwarding, it is reset at its next packet.
+
+A client that was offline during a drain still has the drained node's IDs. When their lookup fails after a crash, that node gets a survivor query too.
+
+An ID does not name the process that issued it. A node infers that from the ID's serial, and a wrong inference gives a token that the
+client ignores. So a packet follows a redirect, or goes to the live node that its ID names, before any reset. A node that sends a
+reset also [looks for the owner](../docs/crashes.md#finding-an-owner), and forwards the packet if one answers.
+
+The query asks every process that the registry lists, or that any member has heard of or has on its disk. Its messages are relayed around a cut link.

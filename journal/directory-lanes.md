@@ -30,3 +30,19 @@ A node that falls silent just as the first such node returns in a rollback could
 
 It used to need the silent node's consent ([KB141](bugs/kb141-peer-beside-silent-node.md)). Now a recovery finishes only within 2 s of the leader's latest copy of the registry, and asks
 every process in that copy. So 2 s after its own registration, a new node knows that the silent one cannot overlook it. The cost is that no recovery finishes without a quorum.
+
+## Joins during faults in 0.2.0
+
+| event | joins |
+|---|---|
+| a site starts, or all its nodes restart at once | wait for 1 s, until every address in `site.seeds` is up, and until every node of the [registry](../docs/registry.md) is up, proven dead or evicted. Remove the seeds that are gone for good |
+| a drain or rolling restart | wait until the group has moved. After 1 s of that, the group moves ahead of the others and of `handoff.drain_duration` |
+| a node is [no fit target](../docs/targets.md) for the joining connection's node | fail for its groups, without a freeze. With `list_dependencies`, a node is checked again every 2 s while joins go there, and a first join waits up to 0.4 s for that |
+| a node is cordoned, overloaded or, for its own clients, full | still reach its groups |
+| a new member acknowledges nothing for 0.7 s | move a group of up to 32 to that member's former node, unless that is cordoned or no fit target. A larger group admits a member from another node only once its client has answered, so that one returns alone |
+| the link between two nodes is cut, and one of them has started since, or they had no key yet. A node links in advance to only 32 others | between those two take about 0.1 s longer, because their key needs a direct connection and so the joining connection moves through a third node. They fail if no node has a link to both. Messages between the two are not delivered until the link works |
+| a node is paused, cut off or off | fail for its groups. Other names work, unless a second of their leaders leaves meanwhile, or the site has only two nodes. A node that starts meanwhile takes groups after 2.5 s |
+| it is proven dead or evicted | create its names again |
+
+A drained node stays among the processes that may hold a name until nothing else keeps it from being safe to stop, or until 1 s before the deadline
+of a shutdown. So it can take a group back while another node is silent. If it loses power before then, it is a silent node itself.

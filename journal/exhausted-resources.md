@@ -11,3 +11,13 @@ A process at a limit should keep its sessions, still drain, and log the cause. E
 
 A log thread with a queue was rejected, because it loses the last lines of a process that exits or crashes. Evicting connections of any age
 was rejected, because 400 nodes that dial at once would abort each other's handshakes.
+
+## The connector's descriptors and TCP ports in 0.2.0
+
+The connector needs a descriptor and an ephemeral port for each open stream, and for each client that sends datagrams.
+Near its hard limit of open files, it resets new streams and logs why. It does not start with a limit that leaves no room for them. Its UDP sockets need `net.core.rmem_max` of 4 MiB for bursts.
+
+A stream that the client finishes first leaves its port in TIME_WAIT for 60 s. Once half of the ephemeral ports are open or in that state for
+one backend address, the connector binds the others itself, and reuses each 1 s after its stream has ended. That needs TCP timestamps on both machines.
+Without them, the default range allows 470 such streams a second for each backend address. A stream that gets no port is reset, logged and counted in `socket_failures_total`.
+The connector binds the ports of `allowed_backends` last. The kernel can still choose a stopped local backend's ephemeral port, so list those in `net.ipv4.ip_local_reserved_ports`.

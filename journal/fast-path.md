@@ -129,3 +129,35 @@ In a profile of `fast-direct`, the router's program takes 0.4 µs and its redire
   150 clients were lost. Heartbeats now name the source of a forwarded frame.
 - The interoperability suite's first test failed on the fast path because it ran before the namespace's loopback interface was up.
 - Its check that a case's last owner used the fast path then failed once, as far as the logs show: that node had restarted 200 ms earlier, and had no transmit queue yet.
+
+## The rules in 0.2.0
+
+| Step | How |
+|---|---|
+| Receive | A BPF program on the interface's ingress decrypts the connection ID. It copies the packet to a ring of the worker that issued the ID, from any receive queue |
+| Send | Replies of up to 1,100 bytes leave through `AF_XDP`. Longer ones are cheaper as GSO batches on the socket |
+| Next hop | From the kernel's routes, rules and neighbours, whose changes take effect within 100 ms |
+| Router in `direct` mode | The program sends the frame to the node's MAC address, if that node has the fast path and is on the same Ethernet segment. No thread runs |
+| Everything else | Takes the ordinary sockets: handshakes at a node, other nodes' IDs, the `katran` format, fragments, VLAN tags, a full ring, an unresolved next hop |
+
+- It needs Linux 6.6, and `CAP_BPF`, `CAP_PERFMON`, `CAP_NET_ADMIN` and `CAP_NET_RAW`. Under systemd, add those to
+  `AmbientCapabilities` and `CapabilityBoundingSet`, add `AF_XDP AF_NETLINK` to `RestrictAddressFamilies`, and set `LimitMEMLOCK=infinity`.
+- The interface is the one with the service address, or else that of the default route, or else that of `site.address`.
+  `fast_path.interface` names another.
+- Without [replication](../docs/replication.md), a worker sends through `AF_XDP` if the interface has a free transmit queue for it (`ethtool -l`). The others use sockets, as
+  a new process does until the old one has released its queues.
+- `status` shows the interface and those workers as `data path`, and counts `fast_path_packets`.
+- A COMMIT waits for the batch's frames to complete, as it does for a socket's queue. If the interface goes down, or the queue takes no frame for 1 s and holds none, the waiting frames are
+  discarded, and replies take the sockets until it opens again. If it is removed, the member uses only sockets until its restart.
+- A change of the interface's MAC address or MTU takes effect within 100 ms.
+- A router drops the tunnel to a node only while that node's heartbeats report its frames of that address family in the last 0.5 s, and
+  otherwise sends each packet both ways. A network that refuses forwarded frames therefore costs speed and no packet. If it starts to refuse them
+  under traffic, the tunnel is back within about 1 s. A node reports up to 16 routers, or 8 with both families.
+- A forwarded 1-RTT packet can overtake the client's Finished, which waits for the router's process. A node keeps only the latest such packet, so DATAGRAM frames
+  that a client sends before HANDSHAKE_DONE can be lost.
+- A forwarded frame has a hop limit of 255, by which a drain tells it from an external balancer's. A packet that arrives with over 247
+  takes the tunnel, because a gateway with proxy ARP returns forwarded frames. So does one above the site's MTU.
+- Routing rules can match the service address, its port and the protocol, but not the client's port or a mark.
+- The program ends with its process, and so does the kernel's copy of the connection ID keys.
+
+`chaos --fast-path`, `tests/audit/run-faults --fast-path` and [the interoperability suite](../tests/interop/README.md) run their cases on it.

@@ -83,3 +83,75 @@ active in the last second count with their credit, and the others with their unr
 Backend sockets used every descriptor, so a restarted node got no link and the other could not drain. The first fix refused a
 backend socket whose number was among the top 1,024, which needs no shared counter. But the reference workload has 19,500 sockets, and
 no longer fitted a hard limit of 20,000. Workers now count sockets and links, and reserve the peak number of links and a small margin.
+
+## Closed clients' streams and UDP ports in 0.2.0
+
+Datagrams are never retransmitted, and one that does not fit the client's path is dropped: stay under 1,100 bytes. A handoff
+loses none, and keeps the backend's in order. A [known issue](../docs/known-issues.md), KB364, breaks that order if the source's link is over 250 ms behind.
+A stream that the backend does not read blocks no other. While a
+client has 256 finished streams whose sockets the backend has not closed, its new streams wait.
+
+**The rest of a stream.** While the client is connected, its bytes wait for the backend without a limit. Once it has gone, they
+wait until the backend has taken none for 10 minutes. The backend then gets a reset, and the connector logs the loss and counts it in
+`undelivered_streams_total`. The connector stores those bytes, up to 128 MiB for each worker, so the node is free at once. Beyond
+that, the closed connection stays on its node and moves in a drain.
+A node that stops with no peer to take it waits until the connector has taken nothing for 10 minutes. The connector takes more whenever the backend has
+read about a third of the socket's send buffer. A link that is down has `resume_timeout` to return. After either time the node discards the
+rest, logs it, counts it in `abandoned_inputs_total` and exits with 6, and the backend gets a reset. A second SIGINT, or a supervisor's fixed grace period, ends the wait early.
+
+The socket stays open, and its output is discarded, until the backend has read the stream. The kernel shows that only for a backend in the
+connector's network namespace, and only if the connector may use netlink sockets.
+
+| the stream | once such a backend has read it | once another backend's machine has it |
+|---|---|---|
+| finished | it has 30 s to close its socket, and then its writes fail | the same, with 1 s more for each 10 kB, up to 10 minutes |
+| unfinished | a reset | a reset when it has been silent for 1 s, or after 10 s |
+
+A local backend that keeps writing without reading gets a reset once it has done so for 30 s, or 10 s for an unfinished stream.
+If the input exceeds its receive buffer, a reset would discard the rest, so it has the 10 minutes above.
+
+**UDP ports.** A backend cannot see that a UDP client has gone, so no other client of it gets that address and port for 10 minutes. If few ports
+are free, a backend on IPv4 loopback sees new clients from other addresses of 127.0.0.0/8. For any other backend a port is reused after 2 minutes. If none
+is that old, the connector takes a port outside `net.ipv4.ip_local_port_range`, from 65535 down to 1024. It skips `net.ipv4.ip_local_reserved_ports` and
+the ports of `allowed_backends`. So up to about 32,000 clients of one backend port can all reconnect at once. Beyond that, datagrams are dropped and counted.
+
+The record of ports is a file, `/dev/shm/quic-handoff-udp-ports-*`, which takes 7 MB with the default range. The connectors of one user and network
+namespace share it, and it outlasts their restarts. For a reboot or a new container, each connector also appends its ports to `SITE-connector-ADDRESS.ports`, and
+flushes that file within 0.2 s. It is in `STATE_DIRECTORY`, which the systemd unit sets, or else beside `connector.toml`: give a container a volume there.
+A connector that cannot use either file logs a warning. Connectors of different users share neither, so run those of one machine as one user.
+Otherwise the backend should tell clients apart by the [connection ID](../docs/gateway.md#authorize-clients) of `proxy_protocol`.
+
+## Failures of nodes in 0.2.0
+
+| failure | the client sees | the backend sees |
+|---|---|---|
+| the connector is overloaded, or a link fails and returns within `resume_timeout` | a delay, and lost datagrams | the same |
+| a target has not heard from the connector for 300 ms | nothing: the target refuses the handoff | nothing |
+| the node's process is paused | a delay | backpressure |
+| either node of a handoff pauses, or they are cut off from each other | a delay. The session waits 60 s for its next owner | backpressure |
+| a handoff's target dies before it has the session | a [stateless reset](../docs/crashes.md), or a timeout | a reset after `resume_timeout`. It takes 60 s if the whole machine has failed, or the connector is upgraded meanwhile |
+| the node dies | a [stateless reset](../docs/crashes.md), or a timeout | a reset, within 4 s plus `resume_timeout` |
+
+## The link in 0.2.0
+
+Each node worker has a link to each connector worker: a TCP connection for streams, and UDP packets for datagrams. Both are
+encrypted under keys exported from a mutually authenticated TLS 1.3 handshake. Its ALPN protocol is the version:
+`quic-handoff-gateway/1.1`. Unknown frames are skipped. [`frame.rs`](../crates/apps/gateway/src/protocol/frame.rs) defines them.
+
+Above 5,000 messages a second, a node's worker wakes once a millisecond, and a connector's twice. That adds about 3 ms and saves CPU time.
+Twice a second, the node probes the largest UDP packet that crosses in both directions, up to `site.mtu`. It logs a smaller
+result and uses it. A datagram that no verified packet can hold takes the TCP connection, as do all if UDP is blocked.
+If the path loses 5% of a link's UDP packets for 0.6 s, the receiver reports it. If 16 KiB of streams are stuck meanwhile, and get less than a fifth of what is sent,
+the sender limits datagrams to 60% of what arrived, but to no less than 1 Mbit/s. The limit grows while the streams advance, and ends when they have caught up.
+It drops those of the heaviest sessions first. The overflow of a paused or slow receiver's own socket
+does not count.
+
+While 256 KiB of streams wait for a link's TCP connection, streams with more than 4 KiB in flight take turns of 16 KiB, and the others go first.
+A node closes a link on which no frame has arrived for 3 s, and then sends a new SYN every 100 ms. A connector closes one on which no TCP segment
+has arrived for 3 s. The kernel of a paused node still sends keep-alive probes. Both ends wait 0.5 s longer than `resume_timeout`, for the dial.
+
+Each end keeps up to 128 KiB of a stream until the other has delivered it, and the node's part travels in the snapshot.
+Whenever a connection starts to run or gets a new link, its node attaches with the ownership epoch and a sequence number.
+The connector obeys only the highest pair that it has seen, and both ends then repeat their unconfirmed bytes by offset.
+They repeat 4 KiB of a stream at first, and more as the other end delivers it, so a slow reader costs the link little.
+A previous owner returns the datagrams that reach it too late, and is not safe to stop until the connector has them.

@@ -106,3 +106,51 @@ Largest stall in ms, in one run each of an only node at the full rate, on a newe
 
 Three runs of `689acb6` stalled 133, 60 and 37 ms with four nodes, against 205, 130 and 32 without upgrades. An only node stalled 271, 121 and 76 ms, against 103, 134 and 18. The host took up to 3.6 cores
 in the first two pairs of each, and under 0.8 in the last. Only that one compares upgrades, and the only node misses the limit there by 9 ms, in its second upgrade.
+
+## Checks and failures in 0.2.0
+
+The new process first checks that its ports are free or the old process's, that it can open every queue of `[xdp]`, and that the other members
+reach the ports of added `workers`. If a balancer has sent packets to the old node, or that node hears no router, the new one must receive on the
+same service addresses. In `direct` mode it must also reply from each router address from which the old node does. To remove an address, drain and
+restart the node. `metrics_address` must not have the interim node's port, `site.upgrade_port`.
+The interim node takes no client until it exchanges heartbeats with the old node
+and a router, and the old node has accepted it as a target. The old process exits between the drains.
+
+New clients connect throughout. The two nodes share `limits.max_connections`, so a client of a full node gets no answer until it retransmits.
+Each learns the other's count from heartbeats, so together they can exceed the limit by the clients of one interval.
+A cordoned node is cordoned again afterwards.
+
+| failure | result |
+|---|---|
+| The new process cannot start, join within 5 s, or serve the connections | It gives back any that it has, and exits. The old one serves |
+| Its application panics outside any connection, or for 1 in 8 of the connections that have arrived | The same, unless the old process has exited. A drain in progress stops at the 8th such connection at the earliest, or on a node with under 64 connections at an eighth of those. Connections that a panic has closed are lost, and `upgrade` exits with 6 |
+| The same share of connections panics on the new node | The remaining ones move to other nodes, or else to the new node after all. `upgrade` exits with 6 |
+| That share is reached only on the two nodes together | The upgrade completes, and `upgrade` exits with 6 |
+| The old node cannot take them back | They move to other nodes. Those that no node takes are closed within about 70 s, and `upgrade` exits with 6 |
+| Either process pauses, or hears no router although its clients need one | The upgrade waits, or is undone. Nothing is lost within the clients' idle timeout. `upgrade` exits with 6 if a process with connections paused for 3/4 of their idle timeout, or for 5 s in a gateway, or if a pause lasted 3 s and a connection then times out or stays unconfirmed. After about a minute without an answer from the old process, the interim node drains to the other nodes, if there are any, and `upgrade` exits with 6 |
+| The old process dies | The connections that have moved survive, and the upgrade completes |
+| The new process dies | The connections that it held end. If the old one has not exited, it serves again. That process, a restarted one or `report-exit` [proves](../docs/crashes.md#proofs-of-death) the interim node dead, so the clients get resets |
+| The old process gets SIGTERM | It drains and exits, and the upgrade completes. Some connections may move to other nodes |
+| The new process gets SIGTERM | It completes the upgrade, and then drains to the other nodes and exits |
+| `drain`, `cordon`, `undrain` or `upgrade` during an upgrade, or an upgrade during a drain | The later command fails with status 1 |
+| A supervisor restarts the node between the drains | That process is replaced too. After three such restarts, the next process gets the connections and the upgrade fails |
+| The new node cannot bind its ports after the old one has exited | The interim node serves, and tries again every second with the current file |
+| The new node does not take the connections for 30 s | They move to other nodes, and `upgrade` exits with 1. Those that no node takes stay on the interim node |
+
+Its node keeps the state that the command gave it while that process runs. If it ends while the new process is paused,
+it may have been drained and stopped. The new one then moves any connections to other nodes, leaves the node down, and exits with 1.
+
+### How a router hands over
+
+The new process runs an interim router, which shares the service port. It then asks the old process to leave, and starts the new router.
+Before that request, it fails if `service.addresses` lacks an address of the old router, or if another process has a port that it needs.
+In `relay` mode it also fails if a node does not reach the tunnel port of an added worker, or of a worker of the interim router.
+To remove a service address, restart the router. SIGTERM to the new process stops it at any stage. If it ends while the old one is still leaving,
+that one serves again.
+
+### Under systemd
+
+Use `systemctl reload`. An `upgrade` from a shell is refused, because the new process would be outside the unit.
+
+The new process is a child of systemd, so a later stop drains it, and its crash restarts the unit. During the reload the main process is
+`quic-handoff watch-upgrade`, which then names whichever process is left. So the death of one process does not stop the other. It passes SIGTERM on to both.

@@ -111,3 +111,24 @@ The largest freeze is no longer that of a large connection. But the small ones w
 more. With fewer copies (280 Mbit/s of traffic), the median was 5.2 against 3.4 ms, while all connections moved in 0.32 against
 0.59 s, so the faster pace has a part in it. The source's steal time was 9% of its busy time in the first two pairs, and 40% in the last two. We did not
 separate these causes.
+
+## The copy in 0.2.0
+
+A copy grants no ownership. Either side can drop it at any time, and the connection then runs on and tries again. A connection or
+group has one copy at a time: a drain, a join, a recall or the balancing of workers waits for the move that has started.
+
+| state | how it moves |
+|---|---|
+| Unacknowledged, unread and out-of-order stream bytes | Copied before the freeze, because a stream's byte at an offset never changes |
+| A connection's or a group's state of 8 KiB or more | Saved once before the freeze. The snapshot has the blocks of 128 bytes that differ from that copy, even if bytes have shifted |
+| More than 256 streams, or a group of more than 32 members | Encoded and restored after the freeze, in slices of 0.3 ms between which the worker serves its other clients. Other handoffs wait |
+| The keys of such a group's members | Derived on the target before the freeze, and again only after a key update |
+| Packets in flight | In the snapshot |
+
+## The copy's use of the link in 0.2.0
+
+| mechanism | effect |
+|---|---|
+| A window for each worker and target | It grows to the path's bandwidth times its round trip. It shrinks once the round trip has been 2 ms longer, or a quarter on a long path, for 10 ms |
+| The node's own transmit queue | A copy pauses while about 64 KiB of peer messages wait in it, and at least 16 KiB for each worker, so client packets do not queue behind it |
+| Redundancy from a round trip of 8 ms | An OFFER has one parity packet for every six, and READY and COMMIT are sent twice, so one lost packet costs no round trip |

@@ -147,3 +147,15 @@ looked like MsQuic, whose rule then needed only one gap. A client that probes on
   loss besides. Such a client's backoff leaves as few as two probe timeouts in 30 s.
 - A node does not know how long a packet waited in its socket, so a paused process still inflates the client's sample.
 - A worker whose established connections saturate it starts no handshake, so new clients time out.
+
+## Handshakes on an overloaded node in 0.2.0
+
+| Condition | The server's action | Reason |
+|---|---|---|
+| An RTT sample exceeds 1 s in the handshake, or later with too few expired probe timeouts | Ignores it | A pause of the process would slow the connection long after its end |
+| The client's latest Initial packet waited over 100 ms in the site's queues | Sends the ServerHello without an ACK | The wait would become the client's first RTT sample, and a lost Finished would cost three times that, times the client's backoff |
+| The first packet that it handles has a number of 4 or more | Repeats a lost flight after 240 ms instead of 1 s | The client has probably retransmitted, and its idle timeout may be near |
+| The flight is unanswered, and the anti-amplification limit has no room for another | Sends a small Handshake PING at each probe timeout | If only the Finished was lost, the client's ACK extends the deadline |
+| The Finished is missing, and another Handshake packet has arrived | Sends a PING each second, with an ACK only in the last 2.5 s before the deadline | After an ACK, quinn cannot repeat its Finished while 1-RTT data fills its congestion window |
+| The Finished is missing, and a Handshake packet without it asks for an ACK | Sends none for the first two, which departs from RFC 9000 §13.2.1 | The same |
+| The Finished is missing, and the client numbers all its packets with one counter | Acknowledges at once | MsQuic repeats its Finished only after an ACK |

@@ -96,3 +96,10 @@ The later window has the stall, which supports the guess, and pacing removes it 
 maximum, whose cause we did not find. Two paced runs were also worse in the earlier window; in the second, the host took CPU time
 from the machine. The 225 ms of older builds did not recur. Those predate the rule that a worker 50 ms behind starts no handshake.
 With one worker for each node and the same rate for each worker, the maximum was 24 to 37 ms in either window.
+
+## Migration in 0.2.0
+
+The server challenges a new address with the backoff of the probe timeout. Data leaves 256 bytes of the anti-amplification
+allowance for later challenges. An ACK may use them only together with a challenge, so the client either answers or retransmits.
+After 3 s, or 3 probe timeouts, the server returns to the last validated address. It still challenges the new one for up to 60 s,
+until the client sends from either.

@@ -85,3 +85,13 @@ With queues of 500 ms and 24 routers it still closes 212 connections at its time
   left it at 1.9 times after 10 s. Nobody is lost, but the slowest reply is still 3.4 s late after 10 s. A link there carries about one packet a second, so packing cannot help, and control datagrams are 41% of all.
   The run takes about 10 minutes, mostly in membership.
 - A router that is short of CPU time pays for each client packet, so packing saves it at most half. Behind queues of 2 s it needs over 13 s.
+
+## Packing and the recovery budget in 0.2.0
+
+Loss makes clients send more, so members answer it by sending less. Neither mechanism has a setting.
+
+- **Packing.** A worker that loses tunnel datagrams, or whose routers queue replies for over 50 ms, asks for an interval of up to 50 ms between
+  the datagrams of each link: 2 ms for each percent of loss. Full datagrams and handoff messages never wait. The interval falls by 8 ms a second.
+- **Recovery budget.** Probes, PINGs and copies through other routers, whatever a timeout between workers sends, lookups and repeated probes of targets share one rate for each worker:
+  500 a second (down to 100 while it asks for an interval), a fifth of its usual packets, and one for every 10 connections. Beyond it they take turns. New data, liveness tests, messages for which frozen clients wait, and the clients of a router that delivers
+  nothing while others do are exempt. While it asks for 5 ms or more, a drain's checks and handoffs draw on it too.

@@ -49,3 +49,37 @@ A new transport that faces the Internet will have bugs that established ones hav
   [buffers-and-recovery.md](buffers-and-recovery.md), which no run with a single handoff showed.
 
 [transport-speed.md](transport-speed.md) has what owning the transport gained.
+
+## The features in 0.2.0
+
+Keys are those of a node's [configuration file](../docs/configuration.md).
+
+| Feature | Behaviour and default | Key |
+|---|---|---|
+| Cipher suites | AES-128-GCM, AES-256-GCM and ChaCha20-Poly1305, in the client's order | `tls.preferred_cipher_suite` |
+| Key exchange | X25519MLKEM768, X25519, P-256 and P-384 | |
+| Certificates | Selected by SNI, wildcards included, and by signature scheme | `tls.certificates` |
+| Client certificates | Off. Can be required or optional | `tls.client_ca`, `tls.require_client_certificate` |
+| Resumption | A ticket is valid on every node of the site for 24 h, and [no longer than its client certificate](../docs/security.md#keys) | `node_keyring` |
+| Retry and NEW_TOKEN | Retry starts under load. Tokens are valid on every node | `limits.retry_threshold` |
+| Version negotiation | Offers version 1 | |
+| Key update | From either side. The server updates after 2^22 packets | `transport.key_update_interval` |
+| Streams | 128 of each direction for the client, served round-robin within a priority. RESET_STREAM is ignored once all bytes and the FIN have arrived | `transport.max_*directional_streams` |
+| Flow control | Windows start at 256 KiB for a stream and 512 KiB for a connection, and grow to 4 and 6 MiB. A stream's window shrinks as others fill the connection's, so unread streams block no other, within a [limit](../docs/transport.md#limits) | `transport.*_receive_window` |
+| Send buffers | Twice the congestion window, from 32 KiB to 4 MiB, and 4 KiB more for each stream | |
+| Datagrams | Up to the path MTU, sent before stream data, up to three quarters of the rate. They [expire](../docs/applications.md#datagrams-on-a-slow-path), and a full queue drops its oldest | |
+| Congestion control | BBR version 3, or CUBIC with HyStart++. Both pace, from a window of 12,000 bytes. With BBR, a connection that keeps under 6,000 bytes in flight has a fixed window and no model | `transport.congestion_controller` |
+| Loss detection | The ACK of a packet that counted as lost raises the packet and time thresholds, and undoes the window's reduction | |
+| ECN | ECT(0), while the path passes validation, and until it marks every packet for 8 round trips. Two probe timeouts in a row start a new test, and end the marking if they interrupt one. So does one probe timeout before the first ACK after a handoff or migration. An ACK has no mark while nothing is in flight | `transport.ecn` |
+| Path MTU discovery | From 1,200 to 1,452 bytes, with black hole detection. After a handoff, one packet at a time tests the inherited size | `transport.max_udp_payload_size` |
+| Migration | NAT rebinding and active migration, also between IPv4 and IPv6 | |
+| Connection IDs | 2 are active. The first packet after a handoff replaces both | |
+| Timeouts | 60 s idle, or the client's lower value. 10 s for a handshake, or 30 s while Handshake or 1-RTT packets arrive | `transport.idle_timeout`, `transport.handshake_timeout` |
+| Keep-alive | Off, except [before the idle timeout](../docs/transport.md#silent-clients), each second while the client's Finished is missing, and at a third of the idle timeout while flow control blocks a writer | `transport.keep_alive_interval` |
+| qlog | For one connection, with [`connection qlog`](../docs/commands.md#connection) | |
+
+## New connection IDs in a full window
+
+Data leaves 160 bytes of the congestion window for the new IDs of a handoff. If the window has just been reduced, they are the one
+packet that RFC 9002 §7.3.2 allows. If probes or a reduction have already overfilled it, they wait for ACKs or for the next probe,
+and the site forwards the client's packets meanwhile.

@@ -52,3 +52,17 @@ A snapshot over 32 kB travels alone, with its own window, which shrinks when it 
 queueing delay. If the predicted freeze is over budget at an assumed 100 Mbit/s, the source first
 measures the link with an OFFER of padding. So a connection that cannot move in time is refused
 without ever being frozen.
+
+## Site datagrams in 0.2.0
+
+- **Size.** A datagram is at most `site.mtu` less 48 bytes. At an MTU of 1,500, an IPv4 client's packet of up to
+  1,400 bytes travels whole, and a longer one as two fragments.
+- **Forwarding.** A node keeps each packet that it passes to a connection's new owner until that acknowledges it, for at most twice the idle timeout and
+  32 MiB for each worker. After 4 ms of silence it sends probes, and then relays them too. The route is 0, or the relay attempt plus 1.
+- **Authentication.** A session's key is HMAC-SHA-256 of the site key over the session ID, the receiver's
+  incarnation and the receiving thread. So no other worker or later process accepts the datagram. One exception: for 10 s after
+  a [crash](../docs/crashes.md), the restarted node takes the client packets that routers still address to its predecessor.
+- **Confidentiality.** The envelope encrypts nothing. QUIC encrypts client packets, and the peer link's key
+  encrypts handoff messages. Client addresses and heartbeats are readable on the site's network.
+- **Replay.** A receiver accepts each sequence number once, up to 960 datagrams out of order. It remembers
+  every active session, and the last 16,384 idle ones.

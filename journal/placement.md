@@ -225,3 +225,40 @@ After each recall the target announced spare capacity again.
 | The target gets nothing more in that drain | Not built. One burst would make a shutdown close connections that fit |
 | No recall after the second | Not built. The target's own clients would stay overloaded after the source has gone |
 | **A backoff from the second overload on, of 2 s doubling to 8 s** | Chosen. It leaves about 5 such cycles in 30 s instead of 14, by calculation, and shortens no stall. Only a controller test covers it |
+
+## The rules in 0.2.0
+
+| Resource | A connection's cost | A node's total |
+|---|---|---|
+| CPU time | Its packets, timers and application calls, and its share of the system calls | The part of a core that each worker gets, within the control group's quota, scaled by a speed test |
+| Bandwidth | The bytes sent to its client | `bandwidth_mbit_s`, or the speed of the interface that leads from the service address to the internet, or in `relay` mode to the other members. While the link holds connections back, the rate at which it sends |
+| Memory | 8 kB and its snapshot. A plan uses the growth of the process | What the machine has available, within the control groups' `memory.max`, `memory.high` or `memory.limit_in_bytes` |
+
+- The load leaves out wake-ups, handshakes and handoffs. A change of over 12% shows within 250 ms, and a smaller one over 2 s.
+  Run-queue waits, stolen time and pauses lower a worker's total, but not its load. A total that was measured at saturation recovers by 4% of a core
+  a second, or sooner under load. An idle worker on a shared core overstates its total, so a drain to it can be refused only after some connections have moved.
+- Placement fills 85% of each resource, about where a worker's p99.9 delay reaches 10 ms. What remains below that is **spare**.
+- Downloads with a backlog together count for at most 25% of a core or link.
+- A [group](../docs/groups.md) costs the sum of its members.
+- Work in other threads or processes, such as a gateway's backend, is not measured.
+
+`status --site` shows each node's `LOAD` and `SPARE` for its scarcest resource. The JSON and the
+[metrics](../docs/observability.md#capacity) have all three.
+
+### How it is used
+
+| Decision | Rule |
+|---|---|
+| Start of a drain | It is refused after 0.5 s, before anything moves, if the targets' spare capacity is less than the node's load and that of other drains in progress. `--on-timeout close` and SIGTERM move what fits |
+| Credit | A target worker grants what it can carry, counting its grants to all sources. An estimate counts twice until its real cost has been measured. Unmeasured arrivals may add a tenth of a core, or as much as the worker already carries. A source above 75% may fill an empty node to 95% |
+| The last 5 s before SIGTERM or `--on-timeout close` closes connections | Targets fill 95% of their CPU time and bandwidth. No backoff applies, every refused connection is tried again, and no connection is taken back for an overload. |
+| Choice of a worker | The emptiest workers fill first. A connection that uses 1% of a core or more moves first and alone. One of over 10% that fits no worker may fill one to 95%, if the node has the spare capacity |
+| Pace | Handoffs take each side's idle time, and the most expensive connections move first. They yield to a backlog of client packets, to a new queue on the way to a target, and to congestion. The slowest pace moves 15,000 in 4.5 s |
+| A worker that is behind | From 10 ms behind its client packets, it gives credit only for joins. From 300 ms, its handoffs get up to three quarters of its time. From 1 s, it waits for no [confirmations](../docs/targets.md#after-commit) of a target that works |
+| A wrong estimate | A worker with over 50% load that stays behind for 100 to 300 ms is **overloaded**. A draining node that is not takes a third of its connections back from that target every 300 ms, each only once. A second overload excludes the target for 2 to 8 s. If room is still missing after 2 s, the drain is refused and the node serves again |
+| `rebalance` | Once any node's load is 30%, of at least one whole core, it evens out the scarcest resource. Below that, it evens out connection counts |
+
+## Routing lag in 0.2.0
+
+A node times how long routers take to apply its states, and spreads a large drain over 70% of that, up to 350 ms. Once the rest should take
+less than the lag, it asks routers to bypass it. Any later connection gets its packets through a lookup.

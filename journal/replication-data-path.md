@@ -52,3 +52,24 @@ Prefetching a connection's `Protection` and the standby's buffers gained less th
 - A client whose congestion window is full at the crash sends nothing before its own probe timeout, unless the successor's first packet can acknowledge something.
 - HTTP/3 and WebTransport sessions write their whole state after each callback.
 - A successor ignores a round trip of DATAGRAM frames ([KB581](bugs/kb581-datagram-twice-in-a-takeover.md)).
+
+## The log in 0.2.0
+
+With [replication](../docs/replication.md), a running connection or group is stored as a **base** and a series of **deltas**. Each log entry
+is a consistent cut of all of a worker's changed connections and groups. The standby only stores the bytes.
+
+| Record | Contents | Written |
+|---|---|---|
+| Base | A snapshot or bundle without streams, sent packets, datagrams and application state | When keys, IDs, paths, members or the close change |
+| Delta | Changed offsets, limits and packet numbers; written bytes; received bytes that are still unread; the application's state and timer | With each durable change, and when half of a reservation is used |
+
+The series starts again when it is four times as long as its first delta, and every 16th has a new base. An open handshake has only a base, which each of its packets waits for. A takeover builds an ordinary snapshot from it:
+
+| State | In that snapshot |
+|---|---|
+| Server packet numbers, encrypted packets | 1,024 higher. The owner sends no further than that |
+| Client packet numbers | The highest range. The owner acknowledges up to 96 more, so the first one-byte number is one of the next 256. The DATAGRAM frames of those 96 are ignored until a packet acknowledges the successor's |
+| Authentication failures | 65,536 higher |
+| Epoch | 3 higher, and so above that of any uncommitted handoff |
+| Unacknowledged bytes and frames, flow control limits | Sent again, without a congestion event |
+| RTT and congestion state | As in the base |

@@ -47,3 +47,21 @@ One limit serves all of a member's links, because the sender packs for all desti
 Lowering the soft limit and raising it around each `accept` would keep a reserve that no application can take, but a library should
 not change its process's limits, and it fails when an operator lowers the hard limit. The process holds 48 open files instead, and
 closes one when a link needs a descriptor.
+
+## The router in 0.2.0
+
+`quic-handoff router --config FILE` needs only the member table, so it can be killed at any time. It discards client
+datagrams longer than 2,048 bytes. Several routers on one machine can share a service address.
+
+In `relay` mode a node replies through the router on which the client's latest authentic packet arrived, so routers can be behind NAT or a stateful
+firewall, and can have different service addresses. If that router stops, the node uses another with the same address, or else tries all others in turn.
+A silent client also gets PINGs through other routers. So a client that only listens survives when a balancer moves its flow.
+While replies wait over 20 ms in a router, its connections send less often, at least every 150 ms.
+
+While a router's socket overflows, each worker passes 20,000 datagrams a second without an ID of the site, and one more for 8 with one.
+
+| Signal | Effect |
+|---|---|
+| SIGHUP | Reloads the keyring. On an error the old keys stay in use |
+| SIGTERM, SIGINT | [Drains](../docs/commands.md#routers) it. It forwards while [a balancer still uses it](../docs/operations.md#other-supervisors-and-balancers), and otherwise exits within 2 s |
+| SIGKILL | Nodes reply through another router with its service address within 300 ms |

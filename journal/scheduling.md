@@ -72,3 +72,24 @@ In the simulator, players beside twice the capacity wait up to 311 ms in the fir
 ## Not done
 
 Downloads do not move between workers, because their snapshots exceed 32 KiB. Identical clients that all surge get round robin, and no shedding below the memory limits.
+
+## The thresholds in 0.2.0
+
+A node with under 40% spare, or of its connection limit left, gets a share in proportion to what it has spare. A worker gives handshakes all of its idle time, or a twentieth
+if it has none. An overloaded worker starts none, unless over half of its load is uploads.
+
+A handshake that cannot start at once answers a Retry and waits, for up to 9 s, or 2 s if the queue has lasted longer than that. Addresses with 1,000
+connections go last. If the rate of the last 1.5 s shows that it would start too late, it goes to another node once, or gets CONNECTION_REFUSED.
+
+### Overload
+
+A worker that is 5 ms behind reads its packets into a queue for each connection, and serves those in turns.
+
+| State | Rule |
+|---|---|
+| Behind | Round robin. Downloads and uploads get what other connections and handoffs leave, and at least a fifth of the time |
+| The backlog still grows after 60 ms | A connection that asks for over 1.6 times the usual CPU time skips rounds. Such connections keep an eighth of the time, and more as they wait |
+| It still grows after 1 s, or they wait that long | They lose datagrams that have waited 250 ms, and whole packets unless the application is most of their cost |
+
+Other queued packets follow their connection through a handoff. A connection queues up to 4 MiB, and only its equal share once all have 16 MiB.
+A worker that gets under a third of its core serves packets in the order of arrival.

@@ -81,3 +81,19 @@ Behind ECMP every node still notified every other: 10,499 datagrams for one rest
 | **Three nodes publish, and monitor every node as a router does** | 241 datagrams among 400, against 271 with a router. Each of the three handles 4,000 heartbeats a second |
 
 The publishers are the serving nodes with the lowest hash of their incarnation. A node follows only a lower one, so no views can form a cycle.
+
+## Lookups in 0.2.0
+
+A node that gets a packet with an earlier owner's ID holds it, and looks for the owner:
+
+| step | asks | cost |
+|---|---|---|
+| 1 | Its own redirects. Routers hash a stopped node's IDs to the key's **directory worker**, with which owners register | none |
+| 2 | The ID's issuer and the directory worker | 2 queries |
+| 3 | Every node, after a round trip | at most 4,000 messages a second for the whole site, or 20,000 for each worker if the issuer has drained and the site has up to 32 nodes |
+
+An owner registers a connection 150 ms after its arrival if the client still has old IDs, and repeats that at doubling intervals
+of up to 10 s, and 150 ms after the serving nodes change. The directory is a cache: step 3 and the next registration replace a lost entry.
+
+Failed lookups back off for up to 2 s. Their packets stay held for twice `transport.idle_timeout`, and are looked up again with the client's next
+packet, or when a node joins or returns from a pause. A full buffer drops the oldest packet of the connection that has the most, failed lookups first.

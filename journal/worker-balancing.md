@@ -34,3 +34,23 @@ workers kept 8% of a core each. The probable triggers are the backlog after an i
 - 840 generated fault scenarios passed with 8 workers, and a load that rises and falls during the drain.
 - A `direct` node with neither a router nor the fast path is not balanced, because the kernel chooses its socket by the client's address. Classic
   BPF cannot decrypt an ID, and an ID that showed its worker would be linkable.
+
+## The rules in 0.2.0
+
+| Member | Under a light load | When the load rises |
+|---|---|---|
+| Router | Only as many of its `workers` receive packets as the load needs | It adds workers within 100 ms, and within 3 ms under a backlog |
+| Node | A hash chooses each connection's worker | A worker above 90% of its core hands its most expensive connections to the one with most room below 85%, every 300 ms |
+| Node with `handoff.balance_workers = true` and 8 workers or more, from 0.15 cores of load | Handoffs move connections to the first workers, until those average 45% of a core or 2,000 connections. At least one worker in 8 stays active | A worker above 65% hands connections to another every 50 ms, and after 12 ms of saturation to eight at a time |
+| Node with a worker for each core, and at least 8 | It sets the workers' CPU affinity to as many cores as the load needs, unless anything else has pinned one | It adds cores within 20 ms, and all at once for a handoff or a backlog |
+
+- The application sees such a move as a handoff: `remove` on one worker, and then `activate` on another. There are none if it uses
+  groups, or if the node has neither a router nor the fast path. `true` is not the default, because a sudden load saturates the active workers until
+  connections have moved.
+- A connection with a snapshot of over 32 KiB stays on its worker. So does one from another node, while any node drains and for 15 s
+  after the worker's latest arrival, because its source may take it back.
+- A busy thread with many clients works until it finds no input, and then sleeps 120 to 320 µs, by its utilization. It never does so
+  during a handoff. While packets arrive less than 400 µs apart, timers can be 1.5 ms late.
+
+A router worker that is behind lets the others send the replies to half of its clients, so an uneven load or one slow core does not
+limit the router. Each client's replies still reach the kernel in order, but may then take different transmit queues.

@@ -44,3 +44,19 @@ Each row is an evacuation to a zone with a round trip of 30 ms. The kernel had n
 | Real processes in `relay` mode, 30 clients, one run on two shared cores, with a generator lag of up to 17 ms and no figure for stolen time | 0.46 s | 78 ms | 0 |
 
 The first simulator tests passed by the choice of their three seeds. Only the sweep showed KB755. No evacuation has run at full size on real machines.
+
+## The rules in 0.2.0
+
+Members with different `zone` [labels](../docs/configuration.md) are taken to be far apart, so one site can span data centres behind an anycast address.
+A member without the label is near to all.
+
+| Decision | Stays in the zone unless |
+|---|---|
+| A new client's node | No serving node there has about 3% spare. A node that is full passes the client to another zone too |
+| A drain's targets | They lack room, or `--target` names others |
+| A [standby](../docs/replication.md) | No other machine there can be one |
+| The router for replies, once the client's own has stopped | None there has its service address |
+| `rebalance` | Always |
+
+A room starts on its first member's node, and later members move to it from any zone. A stopped node's IDs are hashed over all zones, which delays a client until it has new ones.
+The registry's voters are spread over the zones, so a site of three keeps its quorum if one fails. [A zone can be evacuated](../docs/operations.md#8-evacuate-a-zone).
