@@ -9,7 +9,7 @@ with 0, and 53 of 100 clients timed out. With a balancer that left 1.5 s later, 
 Two more gaps were of the same kind: a sample of closed connections passed, and so did one blocked node among four or more.
 
 **Fix.** Heartbeats say for how long a node's service address has been idle. Clients that fall silent during the drain refuse it if a serving node
-gets nothing from the balancer ([the rule](../../docs/targets.md#path-checks)). That is checked while connections move too. Closed connections in the sample are replaced.
+gets nothing from the balancer ([the rule](../../docs/targets.md#balancers)). That is checked while connections move too. Closed connections in the sample are replaced.
 
 **Rejected.** Counting every client that falls silent would refuse a healthy site's drain during its clients' outage.
 

@@ -5,13 +5,13 @@
 | Scenario | Full load | With `--fit-load --event-cost-us 40` |
 |---|---|---|
 | `planned` | Passed, with a stall of 49 ms | Passed |
-| `source-terminated` | The node had not exited after 20 s, in both runs. Nothing was lost. Its targets were overloaded, and connections moved back and forth ([KB143](../../README.md#known-issues)) | Passed |
+| `source-terminated` | The node had not exited after 20 s, in both runs. Nothing was lost. Its targets were overloaded, and connections moved back and forth ([KB143](../../docs/known-issues.md)) | Passed |
 | `source-paused` | 1 and 3 of about 12,500 connections timed out. The second run also had a stall of 1,280 ms, and 565 packets that were never acknowledged | Passed |
 | `target-killed` | Nothing moved, and the drain ended after 0.5 s, as a refusal for load does. Clients stalled up to 443 ms | Passed |
 | `target-paused`, `source-killed` | Nothing moved. Clients stalled up to 398 and 381 ms | Not run |
 
 **Cause.** Not established. The stalls without any handoff show that the load itself breaks the bound on this machine. One timeout was traced: the source's receive buffer overflowed in its pause of 1.3 s,
-and it answered the client's next packet 3 s late. The client, on an impaired path, then received none of its packets. That fits a change of address, as in [KB4](../../README.md#known-issues), which the record does not show.
+and it answered the client's next packet 3 s late. The client, on an impaired path, then received none of its packets. That fits a change of address, as in [KB4](../../docs/known-issues.md), which the record does not show.
 
 **Not fixed.** No fix was tried, and no run without a drain was made for comparison.
 

@@ -11,6 +11,6 @@
 - The oldest turn was charged at most 250 µs, although one such packet takes 1 ms. Heavy connections so got several times their eighth of the time.
 
 **Fix.** A heavy connection's packet that has waited 1 s starts shedding too. Late packets are acknowledged and lose only their DATAGRAM frames, as far as that is
-cheap. A turn is charged at least one packet. [scheduling.md](../scheduling.md#recovery) has each change's effect.
+cheap. A turn is charged at least one packet. [scheduling.md](../scheduling.md) has each change's effect.
 
 **Test.** `overload::players_keep_their_share_during_a_surge_and_its_backlog_ends_with_it` of the worker.
