@@ -179,3 +179,8 @@ client ignores. So a packet follows a redirect, or goes to the live node that it
 reset also [looks for the owner](../docs/crashes.md#finding-an-owner), and forwards the packet if one answers.
 
 The query asks every process that the registry lists, or that any member has heard of or has on its disk. Its messages are relayed around a cut link.
+
+## `declare-dead`'s checks in 0.2.0
+
+`declare-dead` refuses a node that answers it or any member's heartbeats, and otherwise takes your word. A process that was only paused or cut off loses its clients.
+If the nodes that you reach hear no router, and at most half of the nodes, they may be the ones that are cut off. The command then needs `--force`.

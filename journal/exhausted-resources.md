@@ -21,3 +21,19 @@ A stream that the client finishes first leaves its port in TIME_WAIT for 60 s. O
 one backend address, the connector binds the others itself, and reuses each 1 s after its stream has ended. That needs TCP timestamps on both machines.
 Without them, the default range allows 470 such streams a second for each backend address. A stream that gets no port is reset, logged and counted in `socket_failures_total`.
 The connector binds the ports of `allowed_backends` last. The kernel can still choose a stopped local backend's ephemeral port, so list those in `net.ipv4.ip_local_reserved_ports`.
+
+## Limits of handshakes and keys in 0.2.0
+
+| What | Limit | Beyond it |
+|---|---|---|
+| Half-open handshakes, failed ones included | 4,096; the last fifth only for addresses with under 1,000 connections | From 512, Retry for all but one client in 4 ms; from 1,024, for all; then they wait |
+| Duration of a handshake | 10 s, or 30 s while Handshake or 1-RTT packets arrive; at most 8 s from the start of a drain, unless it moves | CONNECTION_REFUSED, in a Handshake packet, if the anti-amplification limit allows one |
+| Other queued Initial packets | 4,096, of up to 9,000 bytes; 32 for a handshake; 2 s. No retransmission from 1,024 on | Dropped |
+| Packets that fail authentication | 2^52; 2^36 with ChaCha20 | AEAD_LIMIT_REACHED |
+
+- **A node keeps no key of a connection that has left it**, with any allocator. rustls never sees a traffic secret, and each key
+  derivation clears its stack. A test scans a drained node's memory for them.
+- **A peer link key** is deleted 30 s after its link is replaced or removed. A drained node replaces its links after 10 s, so that it can
+  no longer decrypt a capture of the snapshots that it has sent.
+- **A resumption does not extend a client certificate.** The ticket's chain is verified again, and a client whose chain has
+  expired gets a full handshake. With client authentication, tickets expire 24 h after the last full handshake.

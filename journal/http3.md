@@ -99,3 +99,11 @@ A drain to one target in `relay` mode, with two workers, three runs each. The cl
 
 Chromium 156 sent four POST requests with 40 kB of fields, and bodies of 1 kB, 5 MB and twice 30 MB. With STOP_SENDING after the response, the last three had not ended after 5 s. With the body read and discarded,
 all got 431. A node without a handler still sends STOP_SENDING, because the state of a discarded body would not fit the format of release 0.1.1.
+
+## The end of a WebTransport session in 0.2.0
+
+| topic | behaviour |
+|---|---|
+| other requests | go to the [HTTP/3](../docs/http3.md) handler, or get status 404. On a session's own connection, they end with it |
+| `close` | sends the close capsule, with a 32-bit code and a reason of at most 1,024 bytes. The connection waits up to 5 s for its acknowledgment. If flow control blocks it, the session's streams are reset |
+| the client's close | the application still [reads what has arrived](../docs/applications.md#after-the-close). The stream resets that a browser sends with it discard nothing: those streams stay unfinished |

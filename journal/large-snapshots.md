@@ -132,3 +132,12 @@ group has one copy at a time: a drain, a join, a recall or the balancing of work
 | A window for each worker and target | It grows to the path's bandwidth times its round trip. It shrinks once the round trip has been 2 ms longer, or a quarter on a long path, for 10 ms |
 | The node's own transmit queue | A copy pauses while about 64 KiB of peer messages wait in it, and at least 16 KiB for each worker, so client packets do not queue behind it |
 | Redundancy from a round trip of 8 ms | An OFFER has one parity packet for every six, and READY and COMMIT are sent twice, so one lost packet costs no round trip |
+
+## The limits in 0.2.0
+
+| limit | beyond it |
+|---|---|
+| Stream bytes of a connection, or its application state: 1 GiB | The handoff is refused. No window can be configured that large |
+| What changes during the copy, plus the packets in flight and 32 bytes for each stream, must cross the link in 210 ms | The freeze is aborted, and the drain refuses the connection as `stall_budget` after 5 s |
+| The states without `save_pages` of a connection or a whole group: 210 MiB, or 1 MiB for each ms of `handoff.stall_budget` | `save` is not called if the estimate shows that. The drain refuses it as `stall_budget` |
+| `save` must take under 210 ms, and a copy must catch up with the application within 2 s of reaching twice its expected size | The next attempts wait 1 s, 8 s and then 30 s each, and the drain refuses it as `stall_budget`. In the last 5 s before a drain would close it, each waits 1 s |

@@ -105,3 +105,22 @@ kernel time, with no function above 5%.
 Plain `SO_REUSEPORT` hashes the client's port, so a rebinding client would reach another thread's endpoint and be lost. The server
 steers by the first byte of the connection ID with a classic BPF program instead, which also evens out its threads. The benchmark runs it with and
 without the ACK frequency extension, and compares with the cheaper of the two.
+
+## How a stall and a loss are counted in 0.2.0
+
+| Term | Definition |
+|---|---|
+| delay | The time of a message's verified reply, less its scheduled send time, less the delay injected into the reply. The injected delay starts at the kernel's receive timestamp. ACKs are not progress. |
+| window | The measured period: `--duration`, from `--window-start` or from when all clients are connected. A message counts if it was pending at any time in it. |
+| stall | A connection's largest delay in the window. It is infinite for a connection that fails, and `null` in JSON. |
+| generator lag | How late the generator ran its own timers. It is part of the delay, so a stall near the lag says nothing about the server. |
+
+The report groups connections. `moved` and `stayed` are the unimpaired ones of 15 Hz or more, by whether their `server_id`
+changed. Slower connections, impaired connections and sentinels each have their own line.
+
+A datagram without a reply is lost *by injection* if its client's link dropped a packet after it was sent and before any later
+datagram was answered. All others count as lost, so the link postpones random loss while a reply that a later one has overtaken is outstanding, for up to 2 s. For unimpaired connections the count is exact.
+
+A member verifies that events have no gap, that each sender's chat arrives once and in order, and that others saw the same events. Chat
+carries the sender's count of voice frames, so a missing first or last frame counts as lost too. The run fails if a name had two
+`room_id`s at once.

@@ -103,3 +103,16 @@ The server challenges a new address with the backoff of the probe timeout. Data 
 allowance for later challenges. An ACK may use them only together with a challenge, so the client either answers or retransmits.
 After 3 s, or 3 probe timeouts, the server returns to the last validated address. It still challenges the new one for up to 60 s,
 until the client sends from either.
+
+## The liveness test in 0.2.0
+
+| Idle timeout | First PING after | Interval |
+|---|---|---|
+| 60 s | 33.8 s | 3.3 s |
+| 30 s | 16.9 s | 1.6 s |
+| 15 s | 8.4 s | 0.8 s |
+| 5 s | 4.4 s | 0.1 s |
+| Under 2 s | none | |
+
+A client that answers and stays idle gets no second test, and its connection ends one idle timeout after the answer. Without an
+answer, the server sends CONNECTION_CLOSE after twice the idle timeout, or within 1.5 times if no client reaches the worker at all.

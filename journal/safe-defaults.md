@@ -56,3 +56,15 @@ The cost: stopping a whole site that still has clients takes `drain.timeout`, no
 
 Left as they are: `drain` exits with 0 when a target's death lost a batch, because the node is safe to stop, and SIGTERM ends a connector's sessions, because
 no other process can take its sockets.
+
+## Edge cases of settings in 0.2.0
+
+| key | default | meaning |
+|---|---|---|
+| `site.seeds` | none | Site addresses of a few members, as `IP:PORT` or `HOST:PORT`. One live seed is enough to [join](../docs/routing.md#membership). A name is resolved at the start, to all its addresses; if none resolves, the start fails |
+| `site.eviction_timeout` | twice `transport.idle_timeout`, plus 10 s | The silence after which the site [evicts](../docs/crashes.md#eviction) this node. At least `"1s"`. A router's applies to the nodes without one |
+| `tls.certificates` | | PEM chains and keys that clients see. A client gets the first that fits its SNI and signature schemes; the first is the default. An expired or unusable one is logged and skipped, unless all are. A reload then keeps its unexpired previous version, applies the rest, and fails only if the entry is new or was kept |
+| `limits.retry_threshold` | 1024 | With this many handshakes in progress on a worker, a client without a token must first answer a Retry packet. From half of it, all but one client in 4 ms must. 0 means always; at most 2048 |
+| `drain.balancer_quiet_period` | `"1s"` | In `direct` mode, how long no client packet must arrive before the node is safe to stop. After SIGTERM it grows to up to 6 s if packets are sparse |
+| `handoff.drain_duration` | `"0s"` | Slows a drain to this time, which is at least 1.5 s for the gateway; [spare capacity](../docs/capacity.md) sets its pace otherwise. A worker with under 2,400 connections finishes sooner, and one with over 12,000 later. It does not pace a group that a join has awaited for 1 s. It delays no handoff into the last 5 s of a drain's timeout, or into the second half of a timeout under 10 s |
+| `handoff.stall_budget` | `"210ms"` | The longest freeze. A connection stays if what [cannot be copied first](../docs/large-connections.md) is predicted to need over two thirds of it |
