@@ -472,3 +472,33 @@ The audit's plan `evictions` then ran for 62 s in `relay` mode with a timeout of
 | `small-rooms` | 2, shared | 194 | 3.3 s | 0 |
 | `small` | 2, shared | 217 | 3.7 s | 1: no drain succeeded. The only one was still waiting when the first pause hit its target, and reported that |
 | `small` | 16 | 243 | 3.1 s | 0 |
+
+## Review of the tests that changed since `be45c7f6`
+
+A model that wrote none of them read each change to an existing test or checker.
+
+| Change | Result |
+|---|---|
+| Two tests of `rebalance` got clients of 1 Hz instead of 20 Hz | **Weaker, and restored.** They had found a wrong plan. On a core with 4 or 12 busy loops they fail in 4 of 19 runs before `b544470e`, and in 0 of 22 after it |
+| The test of SIGTERM's reserve has 90% load instead of 96% | Accepted: the guarantee ends at 95%. It has 12 seeds instead of 4, and requires that the reserve was used |
+| The simulator's single-failure rule omits a kill without a fence whose proof follows the idle timeout | Accepted: without a fence, a takeover needs the proof. The rule now covers pauses and partitions with a lease |
+| The audit lets an eviction end connections | Accepted: `crashes.md` says so, and a new check bounds when and for which node |
+| The checkers' rules on second failures, fenced packets, repeated reads and expiries. A drained router's stop is no fault | Stricter |
+| Four expected failures became ordinary tests | The same assertions, or more |
+| The mutation that replies before its commit runs behind ECMP | As strict: the routers' replay hid it |
+| Tests of early registration, the package, the pod and the alerts | They follow the design, with the same or more assertions |
+
+## The check of joining, routers' drains and the rollback
+
+`5dda00a2`, and then its fixes, ran on one machine, mostly in `relay` mode, with 2 to 8 nodes and 60 to 400 clients. The balancer was a UDP proxy that checks `/ready` twice a second.
+
+| Runs | Faults and inputs | Result |
+|---|---|---|
+| Tokens, joins and removals | Five joins for three uses, a paused seed, no quorum, a key rotation, simultaneous removals, and removals against `undrain`, a pause and an upgrade | [KB801](bugs/kb801-simultaneous-removals-of-routers.md) and [KB802](bugs/kb802-removed-nodes-stay-contacts-and-seeds.md), fixed. [KB805](bugs/kb805-seeds-that-left-without-a-removal.md) |
+| 56 variants of a token, `admin.toml` and the CA's files | Encodings, line ends, whitespace and missing parts | 47 accepted, and 9 invalid ones refused |
+| 10 evacuations with a power-off, 4 with replication | A paused target, a paused or restarted router | No connection or room lost. [KB803](bugs/kb803-selection-misses-a-silent-router.md), fixed |
+| Routers' drains, holds and rollouts | Both at once, the other router's death, and a balancer's outage of 6 s during SIGTERM | No loss. A held router that stood in for a dead one failed `/ready` one check before the balancer used the restarted one |
+| Rollouts | A foreign CA, a paused router, and 3 s without the service address | Only the foreign CA stopped it. No loss |
+| `connection find` and `close` | Continuous drains, a paused owner | [KB804](bugs/kb804-search-omits-silent-nodes.md), fixed. [KB806](bugs/kb806-search-misses-moving-connections.md) |
+| A site of 0.1.1 rolls forward, gains a node and a router by `join`, loses a node by `remove`, and rolls back and forward again | 400 clients, once with echoes and once in 91 rooms | [KB800](bugs/kb800-rollback-stops-at-the-routers.md). With its fix, no connection, room or datagram was lost |
+| `direct` mode behind ECMP, in network namespaces | Outages of 3 and 10 s during a node's SIGTERM, with the old route for 8 s more. Then a join, a rollout and a removal | The node waited, and no connection was lost |

@@ -1,6 +1,7 @@
 //! The `connection` commands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -232,8 +233,12 @@ fn search_nodes<T: Send>(
         Some(server_id) => vec![site.find_node(server_id)?],
         None => site.list_nodes()?,
     };
+    let silent_ids = Mutex::new(BTreeSet::new());
     let ask_node = |node: &mut NodeAddress| -> Result<_> {
-        let mut client = site.connect(*node)?.0;
+        let (mut client, status) = site.connect(*node)?;
+        if selection.node.is_none() {
+            silent_ids.lock().unwrap().extend(status.silent_nodes);
+        }
         let answer = request(&mut client).with_context(|| format!("node {}", node.server_id))?;
         Ok(answer.map(|answer| (node.server_id, client, answer)))
     };
@@ -252,9 +257,18 @@ fn search_nodes<T: Send>(
             }
         }
     }
+    let node_count = nodes.len() - unanswered_ids.len();
+    for server_id in silent_ids.into_inner().unwrap() {
+        if nodes.iter().all(|node| node.server_id != server_id) {
+            print_progress(format_args!(
+                "warning: node {server_id} is silent, and was not searched"
+            ));
+            unanswered_ids.push(server_id);
+        }
+    }
     Ok(Search {
         answers,
-        node_count: nodes.len() - unanswered_ids.len(),
+        node_count,
         unanswered_ids,
     })
 }

@@ -14,3 +14,10 @@ pub fn lock_path(path: &Path, command_name: &str) -> Result<File> {
     })?;
     Ok(file)
 }
+
+/// Waits for the lock of the file or directory `path`, and holds it until the result is dropped.
+pub fn wait_for_lock(path: &Path) -> std::io::Result<File> {
+    let file = File::open(path)?;
+    file.lock()?;
+    Ok(file)
+}

@@ -190,6 +190,27 @@ impl NodeSet {
         );
         Ok(())
     }
+
+    /// Fails if the labels may select a router that is silent. Of its labels, only `zone` is known.
+    pub fn check_silent_routers(&self, members: &[MemberStatus]) -> Result<()> {
+        if self.labels.is_empty() || self.role == Some(SelectedRole::Node) {
+            return Ok(());
+        }
+        let site = Site::load(&self.config)?;
+        let mut nodes = select_nodes(members).into_iter();
+        let status = nodes.find_map(|node| Some(site.connect(node).ok()?.1));
+        let mut routers = status.context("no node answers")?.silent_routers;
+        routers.retain(|router| {
+            iter_routers(members).all(|it| it.address != router.address)
+                && (self.labels.iter()).all(|(name, value)| name != "zone" || *value == router.zone)
+        });
+        ensure!(
+            routers.is_empty(),
+            "router {} is silent, and may have these labels; nothing has been changed. --role node and --router select the members that answer",
+            format_list(routers.iter().map(|it| it.address))
+        );
+        Ok(())
+    }
 }
 
 /// Calls `request` for each of `items` in a thread of its own, and returns the results in their order.

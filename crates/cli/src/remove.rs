@@ -10,8 +10,10 @@ use quic_handoff_config::{AnyConfig, replace_admin_nodes};
 use quic_handoff_types::ServerId;
 
 use crate::drain::{DeadlineOptions, EXIT_LOST};
+use crate::lock::wait_for_lock;
 use crate::output::{print_outcome, print_progress};
 use crate::registry::{connect_to_registry, select_latest_view};
+use crate::routers::{RouterRelay, iter_routers, list_refusals, takes_router_requests};
 use crate::site::{NodeAddress, Site, parse_server_id, select_nodes};
 use crate::status::collect_node_statuses;
 
@@ -36,7 +38,7 @@ pub struct Arguments {
     router: Option<SocketAddr>,
     #[command(flatten)]
     deadline: DeadlineOptions,
-    /// Also if the site does not know the member, as after an hour without it, or if it is the last router
+    /// Also if the site does not know the member, as after an hour without it, or a router without its drain
     #[arg(long)]
     force: bool,
 }
@@ -67,11 +69,17 @@ pub fn run_remove(arguments: &Arguments) -> Result<ExitCode> {
         (Some(&(_, address)), ..) => (Some(address), false),
         (None, Some(server_id), _) => empty_node(arguments, &site, server_id, &members, &statuses)?,
         (None, None, address) => {
-            check_router(arguments, &members, &statuses)?;
+            empty_router(arguments, &members, &statuses)?;
             (address, false)
         }
     };
-    connect_to_registry(&site, arguments.node)?.remove_member(arguments.node, address)?;
+    // Simultaneous removals take turns, so that none adds another's node to --config, or undoes its edit.
+    let directory = std::path::absolute(&arguments.config)?.with_file_name("");
+    let _lock = wait_for_lock(&directory)
+        .with_context(|| format!("cannot lock {}", directory.display()))?;
+    let mut client = connect_to_registry(&Site::load(&arguments.config)?, arguments.node)?;
+    let members = client.list_members()?;
+    client.remove_member(arguments.node, address)?;
     match (arguments.node, address) {
         (None, Some(address)) => print_outcome(format_args!(
             "the router at {address} is removed; it stops once its balancer sends it nothing"
@@ -137,29 +145,42 @@ fn drain_node(arguments: &Arguments, site: &Site, node: NodeAddress) -> Result<b
     Ok(progress.has_losses())
 }
 
-fn check_router(
+/// Drains the router if it is live. Only a router itself can tell that another one stays to take its clients.
+fn empty_router(
     arguments: &Arguments,
     members: &[MemberStatus],
     statuses: &[NodeStatus],
 ) -> Result<()> {
-    let is_selected =
-        |it: &MemberStatus| it.server_id.is_none() && Some(it.address) == arguments.router;
-    let is_other_router = |it: &MemberStatus| {
-        it.server_id.is_none() && it.state == NodeState::Serving && !is_selected(it)
-    };
-    let mut silent_routers = statuses.iter().flat_map(|status| &status.silent_routers);
-    match members.iter().any(is_selected) {
-        _ if arguments.force => {}
-        true => ensure!(
-            members.iter().any(is_other_router),
-            "--router is the site's last router; if clients reach the nodes without it, add --force"
-        ),
-        false => ensure!(
-            silent_routers.any(is_selected),
-            "the site knows no router at the address of --router; to remove it anyway, add --force"
-        ),
+    if arguments.force {
+        return Ok(());
     }
-    Ok(())
+    let is_selected = |it: &&MemberStatus| Some(it.address) == arguments.router;
+    let Some(router) = iter_routers(members).find(is_selected) else {
+        let mut silent_routers = statuses.iter().flat_map(|status| &status.silent_routers);
+        ensure!(
+            silent_routers.any(|it| is_selected(&it)),
+            "the site knows no router at the address of --router; to remove it anyway, add --force"
+        );
+        return Ok(());
+    };
+    let address = router.address;
+    ensure!(
+        takes_router_requests(router),
+        "router {address} runs release {}, which ignores removals; nothing has been changed",
+        router.release
+    );
+    let mut relay = RouterRelay::new(Site::load(&arguments.config)?);
+    let mut status = relay.get_status(address)?;
+    if let Some(reason) = list_refusals([(address, status.is_health_checked)], members).pop() {
+        bail!("{reason}; if clients need no last router there, add --force");
+    }
+    let is_serving = status.state == NodeState::Serving;
+    (relay.drain(
+        &mut status,
+        arguments.deadline.get_router_timeout(),
+        is_serving,
+    ))
+    .with_context(|| format!("router {address} is not removed"))
 }
 
 /// Deletes `address` from an administrator's file, and adds live nodes if too few remain to reach the site.
@@ -172,9 +193,13 @@ fn update_admin_file(path: &Path, address: SocketAddr, members: &[MemberStatus])
         return Ok(());
     }
     nodes.retain(|it| *it != address);
-    for node in select_nodes(members) {
+    // A node that is not serving may be removed already, and about to exit.
+    let is_contact = |member: &&MemberStatus| {
+        member.state == NodeState::Serving && member.server_id.is_some_and(|id| !id.is_interim())
+    };
+    for node in members.iter().filter(is_contact) {
         let is_new = node.address != address && !nodes.contains(&node.address);
-        if nodes.len() < MIN_CONTACT_COUNT && is_new && !node.server_id.is_interim() {
+        if nodes.len() < MIN_CONTACT_COUNT && is_new {
             nodes.push(node.address);
         }
     }

@@ -54,6 +54,15 @@ pub fn takes_router_requests(member: &MemberStatus) -> bool {
     member.release != RELEASE_WITHOUT_ROUTER_REQUESTS
 }
 
+/// Whether `router` takes requests, and one of `members` passes them on.
+pub fn is_router_callable(router: &MemberStatus, members: &[MemberStatus]) -> bool {
+    takes_router_requests(router) && members.iter().any(can_relay_requests)
+}
+
+fn can_relay_requests(member: &MemberStatus) -> bool {
+    member.server_id.is_some() && takes_router_requests(member)
+}
+
 /// One sentence for each of the routers at `addresses` that has a service address which only those serve.
 pub fn list_refusals(
     routers: impl IntoIterator<Item = (SocketAddr, bool)> + Clone,
@@ -81,6 +90,16 @@ pub fn describe_router(status: &RouterStatus) -> String {
         (Some(condition), _) => format!("router {address} is not safe to stop: {condition}"),
         (None, NodeState::Drained) => format!("router {address} is safe to stop"),
         (None, _) => format!("router {address} is {state}"),
+    }
+}
+
+/// A router's drain has ended, and the router is not safe to stop.
+#[derive(Debug)]
+pub struct DrainFailure(String);
+
+impl std::fmt::Display for DrainFailure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
     }
 }
 
@@ -159,6 +178,34 @@ impl RouterRelay {
         Ok(())
     }
 
+    /// Returns once the router is safe to stop. After `timeout` it fails, and undrains the router if `is_undone`.
+    pub fn drain(
+        &mut self,
+        status: &mut RouterStatus,
+        timeout: Duration,
+        is_undone: bool,
+    ) -> Result<()> {
+        self.apply_action(status, RouterAction::Drain)?;
+        let revision = status.revision;
+        let routers = std::slice::from_mut(status);
+        let has_ended =
+            |it: &RouterStatus| it.state != NodeState::Draining || it.revision != revision;
+        self.wait_until(routers, timeout, has_ended)?;
+        ensure!(
+            routers[0].revision == revision,
+            DrainFailure("it has restarted, or another command has changed its drain".into())
+        );
+        if routers[0].state == NodeState::Drained {
+            return Ok(());
+        }
+        let mut message = format!("after {timeout:?}, {}", describe_router(&routers[0]));
+        if is_undone {
+            self.undrain(routers)?;
+            message += "; it serves again";
+        }
+        bail!(DrainFailure(message))
+    }
+
     /// Returns once each router is ready, and the nodes use it.
     pub fn undrain(&mut self, routers: &mut [RouterStatus]) -> Result<()> {
         for router in routers.iter_mut() {
@@ -188,9 +235,7 @@ impl RouterRelay {
             }
         }
         let members = self.site.list_members()?;
-        let mut nodes = Vec::from_iter(
-            (members.iter()).filter(|it| it.server_id.is_some() && takes_router_requests(it)),
-        );
+        let mut nodes = Vec::from_iter(members.iter().filter(|it| can_relay_requests(it)));
         nodes.sort_by_key(|it| it.state != NodeState::Serving);
         let client = (nodes.iter())
             .find_map(|it| self.site.connect_to_address(it.address).ok())

@@ -34,6 +34,9 @@ pub fn run_joint_drain(arguments: &Arguments, mut options: DrainOptions) -> Resu
         members: mut remaining_members,
     } = arguments.nodes.connect(options.limit.is_none())?;
     (arguments.nodes).check_completeness(&nodes, &remaining_members)?;
+    if options.limit.is_none() {
+        arguments.nodes.check_silent_routers(&remaining_members)?;
+    }
     let list_routers = || routers.iter().map(|it| (it.address, it.is_health_checked));
     let router_refusals = list_refusals(list_routers(), &remaining_members);
     let server_ids = Vec::from_iter(nodes.iter().map(|node| node.status.server_id));

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use quic_handoff_admin::{MemberStatus, NodeState, RouterAction, RouterStatus};
+use quic_handoff_admin::{MemberStatus, NodeState, RouterStatus};
 use quic_handoff_config::write_public_file;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use super::Arguments;
 use super::report::Report;
 use crate::output::print_progress;
 use crate::routers::{
-    POLL_INTERVAL, RouterRelay, describe_router, iter_routers, list_refusals, takes_router_requests,
+    DrainFailure, POLL_INTERVAL, RouterRelay, is_router_callable, iter_routers, list_refusals,
 };
 use crate::site::Site;
 
@@ -94,7 +94,7 @@ impl<'a> RouterRollout<'a> {
         addresses.sort_by_key(|&it| Some(it) != *started);
         // A distant router gets clients only while a nearer one is drained.
         let mut is_used = |router: &&MemberStatus| {
-            takes_router_requests(router)
+            is_router_callable(router, &members)
                 && (self.relay.get_status(router.address)).is_ok_and(|it| it.has_clients)
         };
         let used_addresses = Vec::from_iter(
@@ -134,8 +134,9 @@ impl<'a> RouterRollout<'a> {
         had_clients: bool,
     ) -> Result<()> {
         let address = router.address;
-        let mut status =
-            (takes_router_requests(router).then(|| self.relay.get_status(address))).transpose()?;
+        let mut status = (is_router_callable(router, members)
+            .then(|| self.relay.get_status(address)))
+        .transpose()?;
         let is_health_checked = status.as_ref().is_some_and(|it| it.is_health_checked);
         let is_drained = !self.arguments.in_place;
         if is_drained
@@ -145,7 +146,7 @@ impl<'a> RouterRollout<'a> {
         }
         self.progress.started = Some(address);
         self.save_progress()?;
-        // A router of release 0.1.1 forwards for 2 s after SIGTERM instead.
+        // A router that takes no request drains at SIGTERM instead.
         if let Some(status) = status.as_mut().filter(|_| is_drained) {
             self.drain_router(status)?;
         }
@@ -169,27 +170,14 @@ impl<'a> RouterRollout<'a> {
 
     fn drain_router(&mut self, status: &mut RouterStatus) -> Result<()> {
         ensure!(status.hold.is_none(), "an operator holds it");
-        self.relay.apply_action(status, RouterAction::Drain)?;
-        let (revision, timeout) = (
-            status.revision,
-            self.arguments.deadline.get_router_timeout(),
-        );
-        let routers = std::slice::from_mut(status);
-        let has_ended =
-            |it: &RouterStatus| it.state != NodeState::Draining || it.revision != revision;
-        self.relay.wait_until(routers, timeout, has_ended)?;
-        if routers[0].revision == revision && routers[0].state == NodeState::Drained {
-            return Ok(());
+        let timeout = self.arguments.deadline.get_router_timeout();
+        let result = self.relay.drain(status, timeout, true);
+        // After an error of the admin API, the router may still have the rollout's drain.
+        if result.as_ref().is_err_and(|it| it.is::<DrainFailure>()) {
+            self.progress.started = None;
+            self.save_progress()?;
         }
-        self.progress.started = None;
-        self.save_progress()?;
-        ensure!(
-            routers[0].revision == revision,
-            "it has restarted, or another command has changed its drain"
-        );
-        let description = describe_router(&routers[0]);
-        self.relay.undrain(routers)?;
-        bail!("after {timeout:?}, {description}; it serves again")
+        result
     }
 
     fn run_command(&self, address: SocketAddr) -> Result<()> {
@@ -199,7 +187,7 @@ impl<'a> RouterRollout<'a> {
         Ok(())
     }
 
-    /// Waits for a process other than `old_incarnation`. One of release 0.1.1 has no status.
+    /// Waits for a process other than `old_incarnation`. It has no status if it, or every node, runs release 0.1.1.
     fn wait_until_ready(
         &mut self,
         address: SocketAddr,
@@ -213,7 +201,7 @@ impl<'a> RouterRollout<'a> {
                     && it.state == NodeState::Serving
                     && Some(it.incarnation) != old_incarnation
             });
-            match router.map(takes_router_requests) {
+            match router.map(|it| is_router_callable(it, &members)) {
                 Some(false) => return Ok(None),
                 Some(true) => {
                     if let Some(status) =

@@ -42,3 +42,19 @@ fn player_is_found_after_a_handoff_and_then_closed() {
         "{error}"
     );
 }
+
+#[test]
+fn search_names_a_silent_node() {
+    let mut site = TestSite::start(2);
+    let _clients = site.connect_clients_to_node(1, 1);
+    site.nodes[1].kill().unwrap();
+    wait_until("node 2 is silent", || {
+        site.get_status(0).unwrap().node_count == 1
+    });
+    let outcome = site.run_as_admin("connection find --json --address 127.0.0.1");
+    let outcome = outcome.expect_failure(1, &["node 2 is silent"]);
+    assert_eq!(
+        outcome.parse_json()["unanswered_nodes"],
+        serde_json::json!([2])
+    );
+}

@@ -113,21 +113,10 @@ fn connections_that_no_target_admits_stay_or_are_closed() {
     );
 }
 
-/// Connects clients to node 1. They use so little of even a busy machine that `rebalance` evens out their count, and not their load.
-fn connect_light_clients(site: &TestSite, connection_count: usize) -> quic_handoff_load::Generator {
-    let mut options = create_client_options(&site.describe(), connection_count);
-    let workload = "[connection]\nidle_timeout = '20s'\n[[class]]\nname = 'light'\nrtt_ms = 2\necho = { rate_hz = 1, request_bytes = 50, response_bytes = 150 }";
-    options.workload = quic_handoff_load::Workload::parse(workload).unwrap();
-    (1..site.nodes.len()).for_each(|index| drop(site.cordon(index).unwrap()));
-    let clients = connect_clients(options);
-    (1..site.nodes.len()).for_each(|index| drop(site.undrain(index).unwrap()));
-    clients
-}
-
 #[test]
 fn rebalance_evens_out_a_site() {
     let site = TestSite::start(3);
-    let clients = connect_light_clients(&site, 60);
+    let clients = site.connect_clients_to_node(0, 60);
     site.run_as_admin("rebalance --dry-run").expect_success();
     assert_eq!(site.count_connections(0), 60);
     let report = site
@@ -145,7 +134,7 @@ fn rebalance_evens_out_a_site() {
 #[test]
 fn rebalance_skips_a_drained_node_that_is_powered_off() {
     let mut site = TestSite::start(3);
-    let clients = connect_light_clients(&site, 40);
+    let clients = site.connect_clients_to_node(0, 40);
     site.run_on_node(2, "drain").expect_success();
     site.nodes[2].kill().unwrap();
     site.run_as_admin("rebalance").expect_success();

@@ -9,6 +9,7 @@ use quic_handoff_cluster::{Member, PortRange};
 use quic_handoff_config::{AdminConfig, JoinToken, NodeConfig, count_site_ports, export_config};
 
 use crate::registry::wait_for_voters;
+use crate::rooms::{connect_members, select_rooms};
 use crate::support::*;
 
 /// A machine that has only the program.
@@ -160,6 +161,61 @@ fn joined_machines_replace_every_member_without_a_lost_connection() {
                 .any(|it| has_logged(it, secret))
         );
     }
+}
+
+fn run_concurrently(site: &TestSite, commands: &[String]) -> Vec<Outcome> {
+    let path = &site.layout.admin_config_path();
+    std::thread::scope(|scope| {
+        let threads = (commands.iter()).map(|it| scope.spawn(move || run_with_config(it, path)));
+        let threads = Vec::from_iter(threads);
+        Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
+    })
+}
+
+#[test]
+fn site_whose_seeds_are_removed_at_once_stays_reachable_and_has_rooms_after_a_restart() {
+    let mut site = TestSite::start_with(3, select_rooms, |_| {});
+    let machine = Machine::create(&site, "new");
+    machine.join(&create_token(&site, ""), "").expect_success();
+    let mut node = machine.start("node");
+    wait_until_serving(&site, machine.address);
+    site.run_as_admin("drain --node 1,2,3").expect_success();
+    let commands = [1, 2, 3].map(|id| format!("remove --node {id}"));
+    for (outcome, node) in run_concurrently(&site, &commands)
+        .into_iter()
+        .zip(&mut site.nodes)
+    {
+        outcome.expect_success();
+        assert_eq!(wait_for_exit_code(node), Some(0));
+    }
+    let config = AdminConfig::load(&site.layout.admin_config_path()).unwrap();
+    assert_eq!(config.nodes, [machine.address]);
+
+    node.kill().unwrap();
+    node.start().unwrap();
+    wait_until("the node serves again", || {
+        let outcome = site.run_as_admin("status --node 1001 --json");
+        outcome.stdout.contains("\"is_ready\":true")
+    });
+    let members = connect_members(&site, 4, false);
+    wait_until("a room has answered", || {
+        members.get_progress().reply_count > 0
+    });
+    verify_clients(members);
+}
+
+#[test]
+fn simultaneous_removals_leave_a_router() {
+    let site = TestSite::start_with(2, |options| options.router_count = 2, |_| {});
+    let clients = site.connect_clients(10);
+    let commands = (site.layout.routers.iter())
+        .map(|router| format!("remove --timeout 2s --router {}", router.site.address));
+    let outcomes = run_concurrently(&site, &Vec::from_iter(commands));
+    assert!(
+        outcomes.iter().any(|it| !it.stdout.contains("is removed")),
+        "{outcomes:?}"
+    );
+    verify_clients(clients);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::previous_release::build_previous_release;
 use crate::registry::wait_for_voters;
 use crate::replication::wait_until_protected;
 use crate::rooms::{connect_members, select_rooms, verify_members};
+use crate::router_drains::run_router_rollout;
 use crate::support::*;
 
 #[test]
@@ -50,6 +51,21 @@ fn site_with_rooms_gains_its_registry_by_a_rollout_also_after_a_rollback() {
         }
     }
     verify_members(members);
+}
+
+#[test]
+#[ignore = "needs the git history, and builds an earlier commit"]
+fn rollback_patches_the_routers_after_the_nodes() {
+    let old_binary = build_previous_release();
+    let mut site = TestSite::start_with(2, |options| options.router_count = 2, |_| {});
+    let clients = site.connect_clients(20);
+    site.iter_members()
+        .for_each(|member| member.binary = old_binary.clone());
+    site.run_rollout("sleep 1", "").expect_success();
+    let outcome = run_router_rollout(&mut site, "true", |_, _| {});
+    let report = outcome.expect_success().parse_json();
+    assert_eq!(report["patched_routers"].as_array().unwrap().len(), 2);
+    verify_clients(clients);
 }
 
 fn upgrade_and_roll_back(old_binary: &Path, workload: Workload) {

@@ -78,8 +78,32 @@ fn selected_router_stays_drained_through_a_restart_until_it_is_undrained() {
     verify_clients(clients);
 }
 
-/// The command runs `precondition`, and then asks this process to restart its router.
-fn run_router_rollout(site: &mut TestSite, precondition: &str) -> Outcome {
+#[test]
+fn rack_with_a_silent_router_is_not_reported_as_safe_to_stop() {
+    let mut site = start_site();
+    site.routers[0].kill().unwrap();
+    wait_until("the router is silent", || {
+        (0..2).all(|index| !site.get_status(index).unwrap().silent_routers.is_empty())
+    });
+    site.run_as_admin("drain --select rack=r12")
+        .expect_failure(1, &[&get_address(&site, 0), "is silent"]);
+    site.run_as_admin("drain --select rack=r12 --role node")
+        .expect_success();
+}
+
+fn wait_until_only_drained(site: &TestSite, index: usize) {
+    wait_for_states(
+        site,
+        [["drained", "serving"], ["serving", "drained"]][index],
+    );
+}
+
+/// The command runs `precondition`, and then asks this process to call `check_router` and restart its router.
+pub fn run_router_rollout(
+    site: &mut TestSite,
+    precondition: &str,
+    check_router: fn(&TestSite, usize),
+) -> Outcome {
     let directory = site.directory().to_owned();
     let mut command = create_command("rollout --json --config admin.toml --router-exec".split(' '));
     command.current_dir(&directory);
@@ -89,8 +113,7 @@ fn run_router_rollout(site: &mut TestSite, precondition: &str) -> Outcome {
         while !rollout.is_finished() {
             for index in 0..2 {
                 if std::fs::remove_file(directory.join(get_address(site, index))).is_ok() {
-                    let expected = [["drained", "serving"], ["serving", "drained"]];
-                    wait_for_states(site, expected[index]);
+                    check_router(site, index);
                     site.routers[index].restart().unwrap();
                 }
             }
@@ -106,12 +129,12 @@ fn rollout_restarts_each_router_while_it_is_drained_and_resumes_after_a_failure(
     let clients = site.connect_clients(10);
     let (first, second) = (get_address(&site, 0), get_address(&site, 1));
     let precondition = format!("test $QUIC_HANDOFF_ADDRESS = {first} -o -e fixed");
-    let outcome = run_router_rollout(&mut site, &precondition);
+    let outcome = run_router_rollout(&mut site, &precondition, wait_until_only_drained);
     let report = outcome.expect_failure(1, &[&second]).parse_json();
     assert_eq!(report["patched_routers"], json!([first]));
 
     std::fs::write(site.directory().join("fixed"), "").unwrap();
-    let outcome = run_router_rollout(&mut site, &precondition);
+    let outcome = run_router_rollout(&mut site, &precondition, wait_until_only_drained);
     let report = outcome.expect_success().parse_json();
     assert_eq!(report["patched_routers"], json!([second]));
     assert_eq!(report["patched"], json!([]));
@@ -121,7 +144,7 @@ fn rollout_restarts_each_router_while_it_is_drained_and_resumes_after_a_failure(
     site.run_as_admin(&format!("drain --router {first}"))
         .expect_success();
     wait_for_states(&site, ["drained", "serving"]);
-    run_router_rollout(&mut site, "false")
+    run_router_rollout(&mut site, "false", wait_until_only_drained)
         .expect_failure(1, &["undrain --router", "no router would be left"]);
     verify_clients(clients);
 }

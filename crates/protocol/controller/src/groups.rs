@@ -300,6 +300,11 @@ impl GroupSite {
         let is_live = |seed: &SocketAddr| {
             seed_aliases.contains(seed) || members().any(|it| it.endpoint.site_address == *seed)
         };
+        let mut absent_seeds = Vec::from_iter(self.seeds.iter().copied().filter(|it| !is_live(it)));
+        if !absent_seeds.is_empty() {
+            let removed = BTreeSet::from_iter(registry.iter_removed_members().map(|it| it.1));
+            absent_seeds.retain(|seed| !removed.contains(seed));
+        }
         let registered: Vec<_> = (view.membership.iter_registered_peers())
             .filter(|record| record.uses_groups)
             .map(|record| {
@@ -327,12 +332,7 @@ impl GroupSite {
             has_all_nodes,
             silent_nodes: view.membership.list_silent_nodes(),
             absent_nodes: Vec::new(),
-            absent_seeds: self
-                .seeds
-                .iter()
-                .copied()
-                .filter(|seed| !is_live(seed))
-                .collect(),
+            absent_seeds,
         }
     }
 }
