@@ -83,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The steady-state data path](data-path.md)
 - [Packet I/O](packet-io.md)
 - [The fast path](fast-path.md)
+- [What stands in the way of less CPU time for a message](cpu-for-a-message.md)
 - [Batches without timed waits](wake-ups.md)
 
 ## Applications

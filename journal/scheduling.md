@@ -69,6 +69,49 @@ Single real runs, of builds before the last changes of the policy. Steal was und
 
 In the simulator, players beside twice the capacity wait up to 311 ms in the first round, against 2,411 ms with FIFO.
 
+## Recovery
+
+After a surge, players [waited for 5 s more](cost-of-0.2.0.md), which was [KB695](bugs/kb695-stale-datagrams-outlast-an-overload.md). The simulator could not show it, because it charges
+for packets, and the cost here is in messages, of which a waiting client packs 26 into a packet. So the options ran in the worker's own test, with 100 µs for a message.
+Players need 70% of the core, and 60 heavy clients 300%.
+
+| Policy | Players' largest delay in the surge's last second and after it, ms | The heavy clients' last reply after the surge, s |
+|---|---|---|
+| As before | 45 | Over 2 |
+| A turn is charged at least one packet | 50 | Over 2 |
+| And a packet that has waited 1 s starts shedding | 34 | Over 2 |
+| And the four late packets that are kept lose their datagrams | 28 | Over 2 |
+| **And more are kept, while they cost as much as one whole packet** | 27 | 0.66 |
+| The same, when the surge starts after the players | 262 | |
+| **And the oldest turn pays for its overrun** | 22 to 32 | 0.26 to 0.55 |
+
+We had expected the second row to be the fix. Dropping packets was the mistake: a loss is the right signal for a client that can slow down, but a game's client only queues.
+The sixth row appeared once the test's clients had different phases. A packet's cost had grown 26-fold, and its estimate may grow by only half in a turn.
+
+### The first round
+
+The remaining stall is at the start, before any demand is known. A cell has the players' largest delay in ms, for seven mixes of 70 to 350 players and 60 to 200 heavy clients.
+
+| Policy | Largest delays | Mean of those | Messages over 20 ms, mean |
+|---|---|---|---|
+| As before | 129, 103, 127, 96, 83, 208, 89 | 119 | 1,870 |
+| A turn that was queued without a demand is queued again if that is heavy | 130, 132, 156, 95, 68, 152, 74 | 115 | 820 |
+| New samples of the usual demand have no deduction | 142, 113, 160, 119, 83, 159, 96 | 125 | 2,200 |
+| **Both** | 124, 59, 116, 55, 75, 105, 74 | 87 | 1,320 |
+
+Neither helps the maximum alone. The first also sends back players that only look heavy: with two and four packets, the deduction of one standard deviation
+makes their demands differ threefold. Without any deduction in the usual demand, players waited twice as long for the rest of the surge.
+
+## The queue's own cost
+
+A saturated worker spent about a tenth of its time on the queue: on cache misses for each packet's flow, and in the heap. That lowers its capacity when it has none to spare.
+It now prefetches flows and packets, and turns with the usual demand bypass the heap, in the same order. These two were not timed apart.
+
+## A hot connection that fits no worker
+
+In one of three quiet runs, the drain of eight hot connections timed out with one left. The target had the capacity, but divided among its workers, and arrivals may not change workers while
+their source can recall them. So one connection of over a tenth of a core may now fill a worker to 95%, if no worker has room and the node has. An overloaded worker's relief may do the same.
+
 ## Not done
 
 Downloads do not move between workers, because their snapshots exceed 32 KiB. Identical clients that all surge get round robin, and no shedding below the memory limits.
