@@ -33,6 +33,10 @@ In the other runs the players' generator was 126 to 1,349 ms late, which voids t
 In the run that failed, the router dropped 10,694 packets, and only 1,523 handshakes had started after 4.2 s.
 An earlier version on a host with 6 to 7 stolen cores also refused 26 and 446 of the players themselves, whose nodes were overloaded.
 
+With the nodes filled to 79 to 82%, `bench --parts handshake-storm` served all 15,000 in 7.2 to 9.5 s in six runs on a quiet host. On an oversubscribed one, two of three runs exceeded the capacity. They refused
+4,388 and 186 clients, but 9 and **959 timed out** instead. The guess is that the queue of arrivals dropped their answer to the Retry, and that the 9 s then counted from a retransmission.
+A deadline from the token's time was not tried: that time has whole seconds, and is of another node's clock after a forward.
+
 ## Simulator
 
 `handshake_storms.rs`, with ten times the real costs. "After" still forwarded early (see Failures). Clients served, and in brackets those that timed out without an answer:
