@@ -13,6 +13,9 @@ This is one run of `8940e563` with the reference workload at 15,000 connections,
 | `direct:6:2` | 22.3 | 1.8 | 15.8 | 6.1 | **16.2** | 1.05 |
 | `fast-standalone:4` | 11.4 | 3.5 | 9.9 | 4.9 | 6.5 | 0.74 |
 
+Two runs of a later build on a slower host gave 1.6 for `relay:4:7`, 1.8 and 1.9 for `direct:7:2`, and 3.5 and 3.8 for `fast-standalone:4`. The last took 13.4 and 11.9 µs, and `0e361c63` took 12.7 in both.
+Median delays were 1.2, 0.87, and 1.17 and 0.83 ms, against quinn's 0.84 and 0.75, so **the target for delay is missed too**. Four workers were nearly saturated there, and 5 of their connections failed in one run.
+
 With sockets, a node whose own code took no time would still miss the target. The kernel's time follows the packets: 1.2 in and 1.5 out for a message. Replies, ticks and downloads are 1.51, so only a
 tick that waits for a reply saves one. That would save at most 17% of the sends (calculated), or about 1.5 µs, and delay ticks by up to 20 ms.
 

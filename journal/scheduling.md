@@ -105,12 +105,26 @@ makes their demands differ threefold. Without any deduction in the usual demand,
 ## The queue's own cost
 
 A saturated worker spent about a tenth of its time on the queue: on cache misses for each packet's flow, and in the heap. That lowers its capacity when it has none to spare.
-It now prefetches flows and packets, and turns with the usual demand bypass the heap, in the same order. These two were not timed apart.
+It now prefetches flows and packets, and turns with the usual demand bypass the heap, in the same order. These two were not timed apart, and [a gap to 0.1.1 remains](bugs/kb696-a-saturated-worker-serves-fewer-players.md).
 
 ## A hot connection that fits no worker
 
 In one of three quiet runs, the drain of eight hot connections timed out with one left. The target had the capacity, but divided among its workers, and arrivals may not change workers while
 their source can recall them. So one connection of over a tenth of a core may now fill a worker to 95%, if no worker has room and the node has. An overloaded worker's relief may do the same.
+
+## Real runs of those changes
+
+`bench --parts overload,hot-connections`, three runs each on a quiet machine. The first two columns alternated. Steal was at most 0.1 cores, and the generator's lag at most 6 ms.
+
+| | Before (`045c4155`) | `8940e563` | With the overrun and the first round |
+|---|---|---|---|
+| Recovery to 20 ms, s | 5.3, 5.0, 4.4 | 0, 0, 0 | 0, 0, 0 |
+| Players' largest delay, ms | 209, 371, 239 | 217, 168, 410 | 187, 77, 193 |
+| Their mean delay, ms | 27, 17, 16 | 6.5, 5.0, 4.2 | 5.7, 3.4, 5.3 |
+| Hot connections: safe to stop, s | Timed out, 1.09, 0.58 | 0.79, 0.73, 0.77 | 0.77, 0.79, 0.52 |
+| Their largest delay, ms | 6.9, 8.6, 67 | 5.0, 12, 5.7 | 3.3, 11, 3.6 |
+
+While the host took 7 of 32 cores, the hot connections waited up to 1.1 s, and their drain timed out with 4 left.
 
 ## Not done
 

@@ -1,4 +1,4 @@
-# KB341 (open): `chaos --peak` fails at its full load
+# KB341 (partly fixed): `chaos --peak` fails at its full load
 
 **Found by** `chaos --peak --seed 11 --trials 1`, on 30 of 32 vCPUs while a build used the other two. The load generator shares them.
 
@@ -13,7 +13,16 @@
 **Cause.** Not established. The stalls without any handoff show that the load itself breaks the bound on this machine. One timeout was traced: the source's receive buffer overflowed in its pause of 1.3 s,
 and it answered the client's next packet 3 s late. The client, on an impaired path, then received none of its packets. That fits a change of address, as in [KB4](../../docs/known-issues.md), which the record does not show.
 
-**Not fixed.** No fix was tried, and no run without a drain was made for comparison.
+**Measured again** on a quiet machine, after the fair queue and the changes to the drain's pace. No change was made for this bug, and each cell is one trial with seed 11.
+
+| Scenario | Full load | With `--event-cost-us 40`, without `--fit-load` |
+|---|---|---|
+| `source-terminated` | Passed, with a stall of 53 ms | Passed, 24 ms |
+| `source-paused` | Passed, 14 ms | Passed, 70 ms |
+| `target-killed` | Passed, 46 ms | Passed, 26 ms |
+| `planned`, `target-paused`, `source-killed` | Not run | Passed, 18, 49 and 9 ms |
+
+The other scenarios were not run at peak. On a host with twice as many runnable threads as cores, two of the six drains were refused for lack of CPU time, and lost nothing. The model below still shows its timeouts.
 
 **Tests.** Those commands, which CI does not run, because a trial needs 24 cores and 3 GB of disk or more.
 

@@ -1,0 +1,18 @@
+# KB696 (open): a worker that is behind serves fewer players than 0.1.1
+
+**Found by** `bench --parts saturated-source`, which adds players beside 42,000 idle connections until the worker is 93% busy.
+
+| Three alternating runs, before the drain | Players | Busy, % | Mean delay, ms | Largest delay, ms |
+|---|---|---|---|---|
+| `0e361c63` | 4,107, 3,980, 3,848 | 93, 93, 90 | 1.6, 15, 3.1 | 14, 73, 23 |
+| 0.2.0 | 3,150, 2,979, 2,892 | 99, 97, 99 | 19, 15, 25 | 53, 52, 53 |
+
+Another case ran on the machine's other half during all runs of 0.2.0, and during only a part of the others, which may overstate the difference.
+
+**Cause.** Partly known. In one profile of each on a busy host, user code had 52% of the node's samples against 40%, so a message cost about a quarter more. The fair queue is a part of that, and its two allocations for
+each packet are the largest new item, with 4%. The guess is that its cost keeps a worker behind once one iteration has taken 5 ms. Restoring compact idle connections is another part. Workers that keep up
+[cost what they did](../cpu-for-a-message.md#the-bound).
+
+**Not fixed.** [Prefetches](../scheduling.md#the-queues-own-cost) made the queue cheaper. Next, reuse its buffers. Then let connections whose demand is known to be usual bypass it, so that only heavy and bulk ones pay.
+
+**Test.** None, because speed belongs in `bench`.
