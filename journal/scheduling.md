@@ -124,6 +124,8 @@ their source can recall them. So one connection of over a tenth of a core may no
 | Hot connections: safe to stop, s | Timed out, 1.09, 0.58 | 0.79, 0.73, 0.77 | 0.77, 0.79, 0.52 |
 | Their largest delay, ms | 6.9, 8.6, 67 | 5.0, 12, 5.7 | 3.3, 11, 3.6 |
 
+On `8940e563`, the saturated source was safe to stop after 2.6, 2.9 and 1.9 s, and the downloads after 1.8, 1.4 and 1.3 s. The later build took 2.0, 2.1 and 2.8 s for the first, and `0e361c63` 7.6, 8.0 and 9.2 s.
+
 While the host took 7 of 32 cores, the hot connections waited up to 1.1 s, and their drain timed out with 4 left.
 
 ## Not done

@@ -9,8 +9,8 @@
 
 Another case ran on the machine's other half during all runs of 0.2.0, and during only a part of the others, which may overstate the difference.
 
-**Cause.** Partly known. In one profile of each on a busy host, user code had 52% of the node's samples against 40%, so a message cost about a quarter more. The fair queue is a part of that, and its two allocations for
-each packet are the largest new item, with 4%. The guess is that its cost keeps a worker behind once one iteration has taken 5 ms. Restoring compact idle connections is another part. Workers that keep up
+**Cause.** Partly known. In one profile of each on a busy host, user code had 52% of the node's samples against 40%, so a message cost about a quarter more. The fair queue, the allocator and the clock had 10% against 2%.
+The allocator, which the queue calls twice for a packet, is the largest item, with 4%. The guess is that its cost keeps a worker behind once one iteration has taken 5 ms. Restoring compact idle connections is another part. Workers that keep up
 [cost what they did](../cpu-for-a-message.md#the-bound).
 
 **Not fixed.** [Prefetches](../scheduling.md#the-queues-own-cost) made the queue cheaper. Next, reuse its buffers. Then let connections whose demand is known to be usual bypass it, so that only heavy and bulk ones pay.
