@@ -220,3 +220,19 @@ Each round of a drain now measures it.
 A slowest pace of 5 ms instead of 1, with a queueing pace that jumps to an eighth of it, changed none of these: the interfaces' row was identical, and 404 were closed. Without a limit, all 903 move in 73 ms,
 before any feedback. The first second also has 1,277 probes, in a site whose nodes each have about 300 datagrams a second to spare. What is left to try is a start at the node's usual
 packet rate, for moves and probes together, which doubles with each round of prompt confirmations.
+
+**A bottleneck between busy hosts still lengthens freezes.** In virtual time, with round trips of 2 to 12 ms and a path of 8 or 12 MB/s, a drain used 80 to 90% of the path, and its median freeze was 43 to 50 ms.
+The window leaves in bursts, so each period of the queueing pace has one request that meets no queue, and that pace never starts. A window of two thirds the size, a smaller allowance for catching up, and refilling
+the window for each batch gave 35 to 86 ms. A gentler backoff of that pace changed nothing here, and failed the test of a slow path.
+
+## A busy node and an identical empty one
+
+Placement fills 85%, and the same load measures 12% more or less from one window to the next. So a drain of a node at 80% was refused by chance. A source above 75% may now fill a node that was empty to 95%: that node has no
+clients of its own to protect. In the simulator, nodes at about 79% and 89% drain to an identical one with no return, and stalls of 5 and 7 ms.
+
+The test of a SIGTERM's reserve then failed for one seed, and 3 of 16 closed a connection or two. We guessed that a source's last connections bear all of its fixed work, and so seem too expensive. Capping that
+left 7 of 40. The test's clients took 96 to 101% of the target's core, and not the 85% of its comment, so it now has a load of 90%, three times the seeds, and a check that the reserve was needed.
+
+## A full room
+
+4,200 clients of three nodes joined one room, whose limit is 4,096. The other 104 were refused about 18 times each, and asked again after 200 ms. No connection was lost. The time of one refusal was not measured.
