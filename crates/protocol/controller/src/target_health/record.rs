@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use quic_handoff_health::TargetState::{self, Failed, Overloaded, Suspect, Usable, Verified};
-use quic_handoff_health::{ArrivalStats, Evidence, Fault, POLICY, TargetSummary, find_round_trip};
+use quic_handoff_health::{
+    ArrivalStats, Evidence, Fault, POLICY, ProbeStats, TargetSummary, find_round_trip,
+};
 use quic_handoff_routing::{Channel, Incarnation, NodeEntry};
 use quic_handoff_types::{Instant, ReplyMode, ServerId, timing};
 use quic_handoff_worker_messages::ConfirmationCommand;
@@ -152,6 +154,8 @@ impl Record {
         let probes = site.probes.get_stats(self.server_id);
         let round_trip = find_round_trip(probes.unwrap_or_default());
         let min_time = Some(now - POLICY.compute_answer_timeout(round_trip));
+        // A returned client that keeps the IDs of a target with a lossy link can time out.
+        let is_working = |it: &ProbeStats| it.verified_at >= min_time && it.loss_duration.is_zero();
         // Rounding keeps each new sample from causing a command.
         let round_trip_ms = (round_trip.as_millis() as u64 + 1).next_power_of_two() - 1;
         let summary = TargetSummary {
@@ -161,7 +165,7 @@ impl Record {
                 && site.links.get_reply_mode(self.server_id) == Some(ReplyMode::Relay),
             lends_reserve,
             round_trip: Duration::from_millis(round_trip_ms),
-            is_reachable: probes.is_some_and(|it| it.iter().all(|it| it.verified_at >= min_time)),
+            is_reachable: probes.is_some_and(|it| it.iter().all(is_working)),
         };
         if std::mem::replace(&mut self.summary, summary) != summary {
             workers.broadcast(ConfirmationCommand::SetSummary(self.server_id, summary));
