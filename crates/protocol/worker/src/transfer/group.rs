@@ -203,8 +203,10 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         for (member, connection) in frozen.members {
             self.resume(member, connection, frozen_for);
         }
+        self.core.log.is_handoff_ending = true;
         self.groups
             .attach_group(self.core, self.now, key, frozen.group, frozen_for);
+        self.core.log.is_handoff_ending = false;
     }
 
     pub(super) fn commit_group(

@@ -87,7 +87,6 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
         if self.core.log.is_replaced(key) {
             return self.drop_replaced_frozen(key, frozen);
         }
-        self.core.log.is_handoff_ending = true;
         match frozen {
             Unit::Connection(connection) => {
                 tracing::debug!(connection = %key, ?frozen_for, "handoff aborted");
@@ -95,7 +94,6 @@ impl<A: Application, O: Output> SourceHost for WorkerHost<'_, A, O> {
             }
             Unit::Group(group) => self.resume_group(key, group, frozen_for),
         }
-        self.core.log.is_handoff_ending = false;
         self.cancel_freeze(key);
     }
 
