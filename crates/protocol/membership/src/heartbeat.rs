@@ -405,6 +405,9 @@ impl Membership {
             if std::mem::replace(&mut heartbeat.is_brief, is_brief) != is_brief {
                 std::mem::swap(&mut heartbeat.sender, &mut other_sender);
             }
+            if let Some(sender) = heartbeat.sender.as_mut().filter(|_| !is_brief) {
+                sender.set_legacy_flags(!peer.reads_brief);
+            }
             heartbeat.interval_ticks = interval_ticks;
             if peer.is_heard() {
                 peer.ticks_until_heartbeat = delay_ticks;

@@ -240,6 +240,15 @@ impl Announcement {
         }
     }
 
+    /// Sets the flags that only release 0.1.1 reads. They take 9 bytes.
+    pub(super) fn set_legacy_flags(&mut self, value: bool) {
+        (
+            self.reads_bypass,
+            self.reads_ingress,
+            self.publishes_as_node,
+        ) = (value, value, value);
+    }
+
     /// Returns `None` if a field is out of range.
     pub(super) fn into_info(self) -> Option<MemberInfo> {
         Some(MemberInfo {
