@@ -14,5 +14,6 @@ About 1% of the seeds of `simulate --replication` lost clients with rooms or mat
 | `matches` 550 | A replaced source reported its standby's connections as `lost` | They do not count |
 | `matches` 58 | A replaced owner dropped units that were in a handoff or had returned from one, although its standby had never got them | A unit keeps its first entry across a freeze |
 | `matches` 65, 529 | A takeover revived a room whose name was free | [KB774](kb774-replicated-rooms-split-in-a-partition.md) |
+| `probe` 1978 | A router that restarted after a takeover never got its fence, and passed the old owner's replies | A successor fences each new router for 30 s |
 | Read | A standby that joined an open log could become eligible with a part of the connections, while its owner took all for copied | It needs a whole copy |
 | Read | A connection that joined or left a group during a copy was skipped | It is queued again |

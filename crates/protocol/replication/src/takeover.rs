@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quic_handoff_peer::{Priority, RetryTimer};
-use quic_handoff_routing::MemberState;
+use quic_handoff_routing::{Endpoint, MemberState, MemberTable};
 use quic_handoff_types::{Instant, WorkerId, timing};
 
 use crate::context::{Context, HandoffEvent, Host};
@@ -29,6 +29,8 @@ pub(crate) struct Takeover<Store> {
     unreported: BTreeSet<BatchId>,
     /// The router workers that have not acknowledged the fence, and whether each one's router is live.
     unfenced: Vec<(Address, bool)>,
+    /// The router processes that the fence is for. One that starts later gets it too.
+    routers: Vec<Endpoint>,
     /// The owner's lease, and how much of it was left at the latest poll.
     lease: GrantedLease,
     lease_remainder: Duration,
@@ -51,16 +53,6 @@ impl<Store> Takeover<Store> {
         handoffs: HandoffRecords,
         replay_start: Instant,
     ) -> Self {
-        let routers = context.host.members().iter_router_processes();
-        let unfenced = Vec::from_iter(routers.flat_map(|(endpoint, is_reachable)| {
-            (0..endpoint.worker_count).map(move |worker_index| {
-                let address = Address {
-                    endpoint,
-                    worker_index,
-                };
-                (address, is_reachable)
-            })
-        }));
         // This worker may be the other side of a handoff, and then has entries for the same connections.
         (context.host).report_handoff_event(HandoffEvent::SourceReplaced(fence.owner.id));
         for (&batch, &(source, is_activated)) in &handoffs.incoming {
@@ -73,13 +65,14 @@ impl<Store> Takeover<Store> {
         });
         let in_doubt = in_doubt.collect();
         let timeout = context.channel.get_site_retry_timeout();
-        let takeover = Self {
+        let mut takeover = Self {
             fence,
             stores: vec![store],
             in_doubt,
             unreported: handoffs.incoming.keys().copied().collect(),
             outcomes: handoffs.incoming,
-            unfenced,
+            unfenced: Vec::new(),
+            routers: Vec::new(),
             lease: GrantedLease::default(),
             lease_remainder: Duration::ZERO,
             uninformed: Vec::new(),
@@ -88,8 +81,27 @@ impl<Store> Takeover<Store> {
             started_at: context.now,
             replay_start,
         };
+        takeover.add_routers(context.host.members());
         takeover.send_messages(context);
         takeover
+    }
+
+    /// Adds the routers of `members` that are new to `unfenced`, and returns whether there are any.
+    fn add_routers(&mut self, members: &MemberTable) -> bool {
+        let count = self.routers.len();
+        for (endpoint, is_reachable) in members.iter_router_processes() {
+            if !self.routers.contains(&endpoint) {
+                self.routers.push(endpoint);
+                (self.unfenced).extend((0..endpoint.worker_count).map(|worker_index| {
+                    let address = Address {
+                        endpoint,
+                        worker_index,
+                    };
+                    (address, is_reachable)
+                }));
+            }
+        }
+        self.routers.len() > count
     }
 
     /// Runs no connection before the end of `lease`, unless its holder is proven dead.
@@ -182,6 +194,11 @@ impl<Store> Takeover<Store> {
         if age >= timing::MAX_IN_DOUBT_TIMEOUT {
             self.in_doubt.clear();
             self.unreported.clear();
+        }
+        if self.add_routers(context.host.members()) {
+            let timeout = context.channel.get_site_retry_timeout();
+            self.timer = RetryTimer::start(context.now, timeout, Priority::Urgent);
+            self.send_messages(context);
         }
         if self.has_messages() && self.timer.poll(context.now, context.host).is_some() {
             let routers = context.host.members().iter_router_processes();
