@@ -475,7 +475,7 @@ The audit's plan `evictions` then ran for 62 s in `relay` mode with a timeout of
 
 ## Review of the tests that changed since `be45c7f6`
 
-A model that wrote none of them read each change to an existing test or checker.
+A model that wrote none of them read each change to an existing test or checker, up to `9d68c09a`.
 
 | Change | Result |
 |---|---|
@@ -500,5 +500,6 @@ A model that wrote none of them read each change to an existing test or checker.
 | Routers' drains, holds and rollouts | Both at once, the other router's death, and a balancer's outage of 6 s during SIGTERM | No loss. A held router that stood in for a dead one failed `/ready` one check before the balancer used the restarted one |
 | Rollouts | A foreign CA, a paused router, and 3 s without the service address | Only the foreign CA stopped it. No loss |
 | `connection find` and `close` | Continuous drains, a paused owner | [KB804](bugs/kb804-search-omits-silent-nodes.md), fixed. [KB806](bugs/kb806-search-misses-moving-connections.md) |
-| A site of 0.1.1 rolls forward, gains a node and a router by `join`, loses a node by `remove`, and rolls back and forward again | 400 clients, once with echoes and once in 91 rooms | [KB800](bugs/kb800-rollback-stops-at-the-routers.md). With its fix, no connection, room or datagram was lost |
+| A site of 0.1.1 rolls forward, gains a node and a router by `join`, loses a node by `remove`, and rolls back and forward again | 400 clients, once with echoes and once in 91 rooms | [KB800](bugs/kb800-rollback-stops-at-the-routers.md). With its fix, and again on `9d68c09a`, no connection, room or datagram was lost |
+| 2 runs of 130 s with 100 members of rooms, 1 with replication | 40 joins and 39 removals, each beside a pause or an isolation of a random member for up to 2.5 s | Every command succeeded, and each join took one use of the token. No connection or room lost |
 | `direct` mode behind ECMP, in network namespaces | Outages of 3 and 10 s during a node's SIGTERM, with the old route for 8 s more. Then a join, a rollout and a removal | The node waited, and no connection was lost |
