@@ -236,3 +236,36 @@ left 7 of 40. The test's clients took 96 to 101% of the target's core, and not t
 ## A full room
 
 4,200 clients of three nodes joined one room, whose limit is 4,096. The other 104 were refused about 18 times each, and asked again after 200 ms. No connection was lost. The time of one refusal was not measured.
+
+## Where the reference drain stands
+
+These are runs of `75d2af1f` with [switches](../experiments/pace-switches.patch), in rotation on a quiet 32-vCPU EPYC machine. The host took at most 0.4 cores, and 1.0 in the first run without a drain. None was discarded.
+
+| Variant | All moved, ms | Safe to stop, ms | Largest freeze, ms | Median stall, ms | Largest stall (the generator's lag), ms |
+|---|---|---|---|---|---|
+| No drain | | | | 3.1, 1.8, 1.8 | 6.6 (3), 3.1 (2), 4.0 (2) |
+| **The product** | 522, 520, 660, 532, 480 | 662, 655, 750, 635, 636 | 4.8, 3.1, 6.7, 4.0, 4.2 | 5.5, 4.7, 7.4, 5.3, 5.6 | 11.9 (4), 12.1 (3), 75.7 (40), 17.6 (13), 14.9 (4) |
+| No yield to client packets | 431, 596, 438 | 639, 677, 579 | 4.1, 3.4, 4.4 | 6.9, 5.9, 4.9 | 19.9 (7), 10.7 (7), 14.6 (2) |
+| Two thirds of the pace | 739, 617, 647 | 844, 680, 724 | 5.4, 2.5, 3.4 | 7.0, 2.9, 2.3 | 18.3 (5), 8.1 (3), 14.9 (5) |
+
+The freeze meets its 10 ms. **Safe to stop misses 0.6 s, and the stall misses its 5 ms above no drain.** The yield's effect is within the noise here. The run with 75.7 ms already had 40 ms before its drain.
+
+| Phase | Time | What it waits for |
+|---|---|---|
+| Links and the announcement | 10 to 20 ms, in traces of half the load | TLS handshakes |
+| Until the request for a bypass | About 0.11 to 0.14 s: what the rest leaves | The listing, the first confirmations, and a rate that predicts an end within the lag. The source has 40% of idle time at first |
+| The routing lag | 0.5 s | The moves end within it |
+| The tunnel's quiet period | 23 ms, in those traces | Packets in flight |
+
+An earlier request would reach 0.6 s, but a wrong prediction then sends active clients through lookups. **The first 80 ms had a delay of 8 to 18 ms in every drain, at any pace**, so the pace does not cause it.
+The listing and the control thread's handshakes fall in that time, and were not separated. That is the thing to measure next.
+
+| The same machine | Result |
+|---|---|
+| The gateway with its fixed pace of 1.5 s: safe to stop; largest stall | 1.97, 1.90 s; 160, 150 ms |
+| Without it | 1.35, 1.46 s; 158, 173 ms |
+| A room of 2,000 with three speakers: freeze | 26 and 56 ms, while the host withheld about 6 cores |
+| A gateway node at a reported 94%, to an identical empty one, in that period | Refused after 6 s, with 1,523 of 1,800 moved. Its clients waited up to 534 ms before the drain |
+
+The gateway's clients waited 56 to 74 ms before these drains, and the generator lagged by 33 to 39 ms, so the runs do not show what the fixed pace protects. It stays until a machine with room for that load shows it.
+Nothing was changed for rooms, whose freeze is still [linear in their size](groups.md#the-freeze-of-a-large-group).
