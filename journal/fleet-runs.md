@@ -152,6 +152,33 @@ A source moves 7,000 connections a second with its thread 55% busy, and five rul
 
 None of them does: all five together cost 13%, which is about the noise. This build already yields to the work of waiting packets and not to their delay, and its first rollout took 42 s. What remains is the CPU time of a handoff and of its packets in the tunnels.
 
+## Runs 10 to 13: `aaebdfa6`
+
+Does that hold at the full size, with faults, and with the slow start? The release build, unchanged. Runs 10 and 11 shared one site, and runs 12 and 13 a new one on the same machines.
+
+| Measure | Run 10 | Run 12 | Run 11: faults | Run 13: up to 200 at once |
+|---|---|---|---|---|
+| The command. The limit is 27 s, and the target 54 s | **47.9 s** | 56.0 s | 125 s, the last 63 of them waiting for the dead nodes | 23.8 s |
+| Nodes patched: half, 90%, last | 24, 41, 47 s | 27, 48, 55 s | 29, 54, 62 s | 16, 20, 23 s |
+| One drain: median, slowest; over 10 s | 1.8, 8.1 s; 0 | 2.1, 23.4 s; 4 | 2.7, 15.7 s; 3 | 4.0, 10.1 s; 1 |
+| Median turn: checks, moves, until safe to stop, down, join, checks | 0.09, 1.57, 0.19, 1.33, 0.63, 0.09 s | 0.19, 1.62, 0.27, 1.33, 0.70, 0.18 s | Moves 1.74, until safe to stop 0.86 s | Moves 2.97, until safe to stop 0.83 s |
+| Node machines: idle, stolen, nodes, the rest | 42, 10, 20, 28% | 40, 13, 20, 27% | 40, 11, 21, 28% | 29, 10, 31, 31% |
+| A request's mean delay, and in the 25 s before | 7.8, 11.7 ms | 22.6, 8.2 ms | | |
+| Largest delay of the median (worst) generator, and before | 291 (1,400), 202 (3,215) ms | 4,138 (9,860), 208 (1,076) ms | 12 s, for the paused and isolated nodes' clients | 479 (8,088) ms |
+| The same for the generators' lag, during | 19 (176) ms | 23 (657) ms | | |
+| Lost | 0 | 0 | **73,275, exactly what the dead machine last reported** | 0 |
+
+The rollout's machine has no router, so it tried no client on the patched nodes.
+
+**What stands in the way.**
+
+- Run 12's four slow drains were on two machines with 60 to 66% of their time stolen. Their clients waited for seconds. The rollout's own machine lost 37%, which doubled the checks.
+- Of run 10's median turn of 3.9 s, 1.3 s are the prescribed restart and 0.5 s the routing lag after it. The moves are at 10,500 a second, where the limit assumes 16,700.
+- While a machine is dead, a drained node passes that machine's clients' packets on, 64 for each round trip. That took 1.0 s in 283 of run 11's drains. A window would probably remove it.
+  Run 11's slowest drain was that of a paused node, and the other two had over half of their time stolen.
+
+The changes were measured only together.
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.
