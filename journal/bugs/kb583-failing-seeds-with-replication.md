@@ -17,3 +17,6 @@ About 1% of the seeds of `simulate --replication` lost clients with rooms or mat
 | `probe` 1978 | A router that restarted after a takeover never got its fence, and passed the old owner's replies | A successor fences each new router for 30 s |
 | Read | A standby that joined an open log could become eligible with a part of the connections, while its owner took all for copied | It needs a whole copy |
 | Read | A connection that joined or left a group during a copy was skipped | It is queued again |
+
+**Open.** On `fbb615d9`, 2 of 8,000 seeds failed, and their causes are unknown. `rooms` 2078 sends a packet that no key decrypts (P6), and `matches` 2205 has a reply that is 329 ms late.
+`probe` 10156, which dropped the successor's replies, and `matches` 743, which starved the successor, stopped failing without a fix of their own.
