@@ -29,7 +29,7 @@ from history import History, find_overlapping
 from plan import NODES
 
 # These may have missed a drain, and then return with the IDs of a node that has stopped.
-SILENT_WORKLOADS = ("idle", "unreachable")
+SILENT_WORKLOADS = ("idle", "unreachable", "dormant")
 LOSS_FIELDS = ("lost", "unrecovered", "lost_groups", "has_unknown_losses")
 MAX_RESET_DELAY_US = 1_000_000
 JOIN_TIMEOUT_US = 5_000_000
@@ -86,7 +86,10 @@ def check_reports(history: History, counts: Counts) -> Iterator[str]:
             and drain["start_us"] <= later["first_us"] <= drain["end_us"]
             for _, earlier, later in handoffs
         )
-        if history.captures and report["confirmed"] > visible_count:
+        if (
+            history.captures
+            and report["confirmed"] > visible_count + history.filler_count
+        ):
             yield f"targets had sent for only {visible_count} connections: {drain}"
         for mute in history.select_events("mute"):
             is_covered = (

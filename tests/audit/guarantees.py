@@ -38,6 +38,7 @@ TIMED_WORKLOADS = (
     "shared-socket",
     "short-lived",
     "idle",
+    "dormant",
     "realtime",
     "busy",
     "rooms",

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from events import Record
+from settings import FILLER_COUNT
 from site_traffic import list_network_losses
 
 
@@ -28,6 +29,8 @@ class History:
     has_replication: bool
     has_mixed_releases: bool
     is_peak: bool
+    # The connections that have no record.
+    filler_count: int
 
     def select_events(self, *kinds: str) -> list[Record]:
         return [event for event in self.events if event["kind"] in kinds]
@@ -86,6 +89,7 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
         clock_uncertainty_us=clock_uncertainty_us,
         has_replication=any(each["has_replication"] for each in settings),
         has_mixed_releases=any(len(each["binaries"]) > 1 for each in settings),
+        filler_count=sum(each["load"] == "compact" for each in settings) * FILLER_COUNT,
         is_peak=any(each["load"].startswith("peak") for each in settings),
     )
 

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 from balancer import run_balancer
@@ -17,6 +17,8 @@ from plan import NODES, ROUTERS, generate_plan
 from settings import (
     BACKEND_PORT,
     CONNECTOR_PORT,
+    FILLER_COUNT,
+    FILLER_WORKLOAD,
     SERVICE_PORT,
     TOOL,
     load_settings,
@@ -144,6 +146,23 @@ class Machine:
             self.is_finished.wait()
             process.terminate()
 
+    def run_filler(self) -> AbstractContextManager[None]:
+        """Keeps `FILLER_COUNT` silent connections open."""
+        return run_in_background(
+            [
+                self.settings.binaries[-1],
+                "load",
+                f"--address={self.settings.service_ips[self.index]}:{SERVICE_PORT}",
+                f"--ca-certificate={self.directory}/site/ca.pem",
+                f"--workload={FILLER_WORKLOAD}",
+                f"--connections={FILLER_COUNT}",
+                f"--duration={self.settings.duration_s + CLIENT_GRACE_S}s",
+                "--handshake-rate=3000",
+                "--threads=2",
+            ],
+            self.directory / "filler.log",
+        )
+
     def run_clients(self) -> None:
         settings = self.settings
         arguments = [
@@ -170,6 +189,8 @@ class Machine:
                     pool.submit(run_balancer, settings, events, self.is_finished).result
                 )
             sleep_until(self.start_time + CLIENT_START_S)
+            if settings.load == "compact":
+                stack.enter_context(self.run_filler())
             with subprocess.Popen([TOOL, "client", *arguments]) as process:
                 # The backend has too many threads to sample, and the clients record their own lag.
                 pids = [] if settings.has_gateway else [process.pid]

@@ -144,6 +144,7 @@ class Member:
         if load := status.get("load"):
             with self.events.record_period("load", self.name) as event:
                 event["connection_count"] = status["connections"]
+                event["compaction_count"] = status["counters"].get("compactions", 0)
                 standbys = status.get("standbys", [])
                 event["standbys"] = [f"node-{number}" for number in standbys]
                 event["percent"] = 100 * load["used"]["cpu"] / load["total"]["cpu"]
@@ -188,12 +189,15 @@ class Member:
                     self.stop_process("power-off", signal.SIGKILL)
                 else:
                     self.run_command("undrain")
-            case "drain-to-peer":
+            case "drain-to-peer" | "drain-to-peer-kill":
                 target_option = f"--target={step.argument.removeprefix('node-')}"
-                self.run_command(
+                drain = self.run_command(
                     "drain", "--json", target_option, targets=[step.argument]
                 )
-                self.run_command("undrain")
+                if drain["exit_status"] == 0 and step.action == "drain-to-peer-kill":
+                    self.stop_process("power-off", signal.SIGKILL)
+                else:
+                    self.run_command("undrain")
             case "upgrade":
                 self.upgrade_process()
                 if step.argument:  # The interim node now drains to the new one.

@@ -317,6 +317,17 @@ def generate_paused_sources(
         yield Step(pause_time_s, source, "repeated-pause", MAX_SHORT_OUTAGE_S)
 
 
+def generate_whole_node_moves(generator: random.Random, _: float) -> Iterator[Step]:
+    """Gathers all connections on one node, and after 30 s passes them from node to node. It needs 126 s."""
+    for index, node in enumerate(NODES[1:]):
+        yield Step(32 + 3 * index, node, "drain-to-peer", argument=NODES[0])
+    for index, (source, target) in enumerate(itertools.pairwise(NODES)):
+        yield Step(70 + 14 * index, source, "drain-to-peer-kill", argument=target)
+    yield Step(98 + generator.uniform(0.5, 1.5), NODES[-1], "pause", 1)
+    yield Step(112, NODES[-1], "drain-kill")
+    yield Step(112 + generator.uniform(0.5, 1.5), generator.choice(NODES), "crash")
+
+
 def generate_release_change(
     generator: random.Random, duration_s: float
 ) -> Iterator[Step]:
@@ -343,5 +354,6 @@ PLANS = {
     "takeovers": generate_takeovers,
     "random": generate_random_faults,
     "repeated-outages": generate_repeated_outages,
+    "whole-node-moves": generate_whole_node_moves,
     "maintenance": generate_maintenance,
 }

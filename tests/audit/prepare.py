@@ -56,7 +56,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=int, default=100)
     parser.add_argument("--mtu", type=int, default=1500, help="between the members")
     parser.add_argument(
-        "--workers", type=int, help="of each node: by default 2, or 1 at a peak load"
+        "--workers",
+        type=int,
+        help="of each node: by default 2, or 1 with a peak load or `compact`",
     )
     parser.add_argument("--connector-workers", type=int, default=4)
     parser.add_argument("--retry-threshold", type=int, help="of each node")
@@ -129,18 +131,23 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
             text = text.replace(
                 "[site]", f'[site]\neviction_timeout = "{EVICTION_TIMEOUT_S}s"'
             )
+        if settings.load == "compact":
+            text += '\n[transport]\nidle_timeout = "180s"\n'
         probe_settings = ""
         if options.event_cost_us:
             probe_settings += f"event_cost_us = {options.event_cost_us}\n"
         # A member's wait for a core can look like a slow path. Release 0.1.1 lacks this key.
-        if settings.load in ("small", "large") and len(settings.binaries) == 1:
+        if (
+            settings.load in ("small", "large", "compact")
+            and len(settings.binaries) == 1
+        ):
             probe_settings += "disables_datagram_expiry = true\n"
         if probe_settings:
             text += f"\n[application.settings]\n{probe_settings}"
         if settings.has_replication:
             text += "\n[replication]\nenabled = true\n"
         path.write_text(text)
-    if settings.is_peak or options.workers:
+    if settings.is_peak or settings.load == "compact" or options.workers:
         set_value(site_directory.glob("*/node.toml"), "workers", options.workers or 1)
     for path in site_directory.glob("*/router.toml"):
         index = int(path.parent.name.removeprefix("router-")) - 1

@@ -12,12 +12,19 @@ CONNECTOR_PORT = 9001
 METRICS_PORT = 7199
 # Router N serves its metrics on this loopback port plus N.
 ROUTER_METRICS_PORT = 9100
+# A worker compacts idle connections once it has 40,000. The checker does not examine these.
+FILLER_COUNT = 46_000
+FILLER_WORKLOAD = (
+    Path(__file__).resolve().parents[2] / "workloads/hard-cases/very-idle.toml"
+)
 # The concurrent connections of each workload in `src/workloads.rs`.
 LOADS = {
     "small": "interactive=40 shared-socket=500 short-lived=20 upload=1 slow-reader=2 "
     "slow-handshake=30 many-streams=1 idle=50 unreachable=50 realtime=150 migrating=20",
     "large": "interactive=100 shared-socket=2000 short-lived=60 upload=2 slow-reader=4 "
     "slow-handshake=60 many-streams=3 idle=200 unreachable=200 realtime=150 migrating=50",
+    # This load also has `FILLER_COUNT` connections of the binary's own `load` command.
+    "compact": "--ramp-s=10 interactive=20 realtime=20 dormant=3000",
     # A peak load also has `busy_count` connections of the workload `busy`, `rooms` or `gateway`.
     "peak": "interactive=100 short-lived=30 slow-handshake=60 upload=1 slow-reader=10 "
     "many-streams=1 idle=100 unreachable=100 realtime=100 migrating=30",

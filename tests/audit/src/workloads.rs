@@ -36,6 +36,9 @@ pub enum Workload {
     ManyStreams,
     /// 10 to 20 s of silence between echoes, without keep-alive packets
     Idle,
+    /// 28 to 70 s of silence, so that a node stores it compactly. It then sends a datagram, an echo
+    /// and sometimes a key update, and sometimes from a new port
+    Dormant,
     /// Unreachable for up to 20 s, and then back on a new port with an old connection ID
     Unreachable,
     /// Small echoes at about 20 Hz, and a new port about every 3 s
@@ -58,7 +61,7 @@ impl Workload {
         }
     }
 
-    /// quinn's defaults, except for two idle timeouts and a keep-alive interval.
+    /// quinn's defaults, except for three idle timeouts and a keep-alive interval.
     pub fn build_transport_config(self) -> TransportConfig {
         let mut config = TransportConfig::default();
         if self == Self::Rooms {
@@ -68,6 +71,7 @@ impl Workload {
         let idle_timeout_ms = match self {
             // Retransmission backoff can double the time for which the client was unreachable.
             Self::Unreachable | Self::Migrating => 60_000,
+            Self::Dormant => 180_000,
             // These are few, so they must reconnect soon after their owner's crash.
             Self::Upload | Self::SlowReader | Self::ManyStreams | Self::ShortLived => 15_000,
             _ => return config,
@@ -80,7 +84,7 @@ impl Workload {
         match self {
             Self::Gateway => gateway::exchange_stream(session).await,
             Self::Rooms => rooms::visit_rooms(session).await,
-            Self::Busy => tokio::select! {
+            Self::Busy | Self::Dormant => tokio::select! {
                 result = self.repeat_step(session) => result,
                 result = probe::count_datagram_replies(session) => result,
             },
@@ -140,6 +144,19 @@ impl Workload {
             Self::SlowReader => read_slowly(session).await?,
             Self::ManyStreams => exchange_on_many_streams(session).await?,
             Self::Idle => sleep(long_delay).await,
+            Self::Dormant => {
+                // The last requests are spread over 8 s, and do not all arrive at the deadline.
+                let max_delay =
+                    session.get_remaining_time() + Duration::from_millis(random_range(0..8000));
+                sleep(Duration::from_millis(random_range(28_000..70_000)).min(max_delay)).await;
+                if rand::random_ratio(1, 3) {
+                    session.rebind_socket()?;
+                }
+                if rand::random_ratio(1, 3) {
+                    session.update_keys();
+                }
+                probe::send_datagram(session)?;
+            }
             Self::Unreachable => {
                 let socket = session.rebind_socket()?;
                 exchange_slowly(session.clone(), 9, 9, 0).await?;
