@@ -318,14 +318,16 @@ def generate_paused_sources(
 
 
 def generate_whole_node_moves(generator: random.Random, _: float) -> Iterator[Step]:
-    """Gathers all connections on one node, and after 30 s passes them from node to node. It needs 126 s."""
+    """Gathers all connections on one node, and after 30 s passes them from node to node. It needs 126 s.
+
+    Nothing crashes, because the checker infers owners from packets, and idle connections move without one.
+    """
     for index, node in enumerate(NODES[1:]):
         yield Step(32 + 3 * index, node, "drain-to-peer", argument=NODES[0])
     for index, (source, target) in enumerate(itertools.pairwise(NODES)):
         yield Step(70 + 14 * index, source, "drain-to-peer-kill", argument=target)
     yield Step(98 + generator.uniform(0.5, 1.5), NODES[-1], "pause", 1)
     yield Step(112, NODES[-1], "drain-kill")
-    yield Step(112 + generator.uniform(0.5, 1.5), generator.choice(NODES), "crash")
 
 
 def generate_release_change(
