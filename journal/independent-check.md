@@ -527,7 +527,7 @@ Runs with much lag time few echoes or none, and say nothing about P5. No run had
 | | `whole-node-moves` with a crash, `direct` | 8164 | 25 | 43,918, 174 ms | **745**, see below |
 | | `whole-node-moves`, `relay` | 8169 | 106 | 31,309, 30 ms | 0. Four drains of about 49,000 took 4.9 to 9.5 s, and each source was killed at once |
 
-In the last `direct` run, a drain whose source was isolated for 1.4 s took 21 s. Later crashes exempted it, and its cause was not examined.
+In the second `direct` run of seed 8152, a drain whose source was isolated for 1.4 s took 21 s. That is [KB817](bugs/kb817-replaced-source-waits-for-its-batch.md).
 The repeated seeds had more cores, so their better results show no fix. The partition of KB774 split no room in 6 runs on `52579394`.
 On these records the checker caught an altered CRC, a repeated packet number and a second sender, with and without replication.
 
@@ -538,4 +538,4 @@ Of those clients, 545 got no reset: [KB816](bugs/kb816-no-reset-after-a-refused-
 **A failed first design.** With 45,000 quinn clients at 3,000 handshakes a second on starved cores, only about 4,000 connected, and decrypting shared sockets took minutes. The binary's own generator now fills the nodes.
 
 **Regression scripts.** Of 139 scripts for earlier bugs, 136 passed on `9f00fc00`. The four for systemd did not run. One shows KB129. One, with an authorization callback in the clients' own process, passed when the machine was less busy.
-One counts a drain's losses, and failed in 4 of 6 runs that finished. In both that were examined, its clients were still connecting when the drain began, and the excess was half of those that never reached the source.
+One counts a drain's losses, and failed in 4 of 7 runs that finished. In both that were examined, its clients were still connecting when the drain began, and the excess was half of those that never reached the source.
