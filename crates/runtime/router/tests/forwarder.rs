@@ -12,7 +12,7 @@ use quic_handoff_routing::{
 use quic_handoff_types::{ConnectionKey, Ecn, Instant, Random, ServerId, WorkerId};
 use rand::{RngExt, SeedableRng};
 
-const NODE_COUNT: u16 = 400;
+const SITE_SIZE: u16 = 400;
 
 struct Fixture {
     forwarder: Forwarder,
@@ -36,7 +36,7 @@ impl Fixture {
             0,
             &mut random,
         );
-        forwarder.set_table(create_table(1..=NODE_COUNT));
+        forwarder.set_table(create_table(1..=SITE_SIZE));
         Self {
             forwarder,
             keyring,
@@ -86,7 +86,7 @@ fn backlog_of_a_large_site_is_sent_in_full_datagrams() {
         let mut fixture = Fixture::new();
         for _ in 0..70 {
             for _ in 0..512 {
-                let server_id = fixture.random.random_range(1..=NODE_COUNT);
+                let server_id = fixture.random.random_range(1..=SITE_SIZE);
                 fixture.receive_client_packet(server_id);
             }
             if !(may_delay && fixture.forwarder.should_delay_flush(fixture.now)) {
@@ -123,7 +123,7 @@ fn overloaded_router_sheds_only_datagrams_without_an_id_of_the_site() {
 #[test]
 fn copy_does_not_circulate_while_nodes_keep_failing() {
     let mut fixture = Fixture::new();
-    fixture.receive_client_packet(NODE_COUNT + 1);
+    fixture.receive_client_packet(SITE_SIZE + 1);
     for server_id in 1..100 {
         fixture.forwarder.set_table(create_table([server_id]));
         fixture.now += Duration::from_millis(100);

@@ -38,7 +38,7 @@ const FIELD_MASK: u32 = (1 << FIELD_BITS) - 1;
 const FALLBACK_FLAG: u32 = 1 << (FIELD_BITS - 1);
 /// The path indexes of the control probes for this worker and for a third node.
 const CONTROL_INDEX: u32 = FALLBACK_FLAG - 1;
-const THIRD_NODE_INDEX: u32 = FALLBACK_FLAG - 2;
+const THIRD_PEER_INDEX: u32 = FALLBACK_FLAG - 2;
 
 /// The payload of [`RecordKind::ProbeRequest`].
 pub(crate) struct ProbeRequest {
@@ -370,7 +370,7 @@ impl Series {
                 .filter(|node| node.state == MemberState::Serving && node.is_reachable);
             let third_node = third_nodes.cycle().nth(round as usize % MAX_PATH_COUNT);
             probes
-                .extend(third_node.map(|it| (create_worker(it.server_id, 0), THIRD_NODE_INDEX, 0)));
+                .extend(third_node.map(|it| (create_worker(it.server_id, 0), THIRD_PEER_INDEX, 0)));
         }
         let is_unheard = matches!(self.relay, ProbeRelay::UnheardRouter(_));
         for (worker, index, number) in probes {
