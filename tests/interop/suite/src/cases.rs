@@ -240,7 +240,7 @@ pub static CASES: [Case; 23] = [
             node.replication.enabled = true;
             node.transport.key_update_interval = Some(100);
         },
-        script: takeovers::replace_paused_owner,
+        script: run_takeover_in_key_updates,
         check_capture: check_key_updates,
         ..BASE
     },
@@ -322,6 +322,14 @@ fn request_client_update(scenario: &Scenario) -> Result<bool> {
     scenario.driver.send_command(Message::UpdateKeys);
     std::thread::sleep(KEY_UPDATE_DELAY);
     Ok(scenario.inspect_transport()?["keys"]["generation"] != before["keys"]["generation"])
+}
+
+/// An update waits for three probe timeouts, which the takeover's stall lengthens by a varying amount.
+fn run_takeover_in_key_updates(scenario: &mut Scenario) -> Result<()> {
+    takeovers::replace_paused_owner(scenario)?;
+    scenario.wait_for_transport("the client has answered enough key updates", |transport| {
+        transport["keys"]["generation"].as_u64() > Some(HANDOFF_COUNT as u64)
+    })
 }
 
 fn is_server_update_unanswered(scenario: &Scenario) -> Result<bool> {
