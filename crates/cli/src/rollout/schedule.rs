@@ -73,7 +73,8 @@ pub enum Completion {
 }
 
 /// Moves the nodes with under a third of the median `spare_cpu` forward, because their drains take
-/// longest. They are spaced out, so that they do not reduce the concurrency.
+/// longest. They are spaced out, so that a wave has few of them, and they stay in the first half of
+/// `queue`, because the first wave drains to its end.
 pub fn advance_slow_nodes(queue: &mut Vec<ServerId>, spare_cpu: &BTreeMap<ServerId, u64>) {
     let mut values: Vec<_> = spare_cpu.values().copied().collect();
     values.sort_unstable();
@@ -81,9 +82,10 @@ pub fn advance_slow_nodes(queue: &mut Vec<ServerId>, spare_cpu: &BTreeMap<Server
     let is_slow = |id: &mut ServerId| spare_cpu.get(id).is_some_and(|&it| it < threshold);
     let mut slow_nodes: Vec<_> = queue.extract_if(.., is_slow).collect();
     slow_nodes.sort_by_key(|id| spare_cpu[id]);
+    let max_spacing = (queue.len() + slow_nodes.len()) / 2 / slow_nodes.len().max(1);
+    let spacing = max_spacing.clamp(1, TROUBLED_DRAIN_DIVISOR + 1);
     for (rank, server_id) in slow_nodes.into_iter().enumerate() {
-        let index = rank * (TROUBLED_DRAIN_DIVISOR + 1);
-        queue.insert(index.min(queue.len()), server_id);
+        queue.insert((rank * spacing).min(queue.len()), server_id);
     }
 }
 
@@ -315,7 +317,7 @@ mod tests {
         };
         let spare_cpu = queue.iter().map(|&id| (id, get_spare_cpu(id))).collect();
         advance_slow_nodes(&mut queue, &spare_cpu);
-        assert_eq!(queue, [12, 1, 2, 3, 4, 11, 5, 6, 7, 8, 9, 10].map(ServerId));
+        assert_eq!(queue, [12, 1, 2, 11, 3, 4, 5, 6, 7, 8, 9, 10].map(ServerId));
     }
 
     #[test]

@@ -231,14 +231,18 @@ mod tests {
             }
             host.0
         };
-        let mut now = Instant::default() + 3 * timing::DIRECTORY_RENEWAL_INTERVAL + FIRST_INTERVAL;
+        let start_time = Instant::default() + 3 * timing::DIRECTORY_RENEWAL_INTERVAL;
+        let mut now = (start_time + FIRST_INTERVAL).round_up(GRANULARITY);
         list_destinations(&mut locator, now);
 
-        for (incarnation, expected) in [(1, &[][..]), (1000, &[ServerId(1)])] {
-            locator.set_table(now, create_table(incarnation));
-            now += FIRST_INTERVAL + GRANULARITY;
-            assert_eq!(list_destinations(&mut locator, now), expected);
-        }
+        let renewal_time = locator.next_registration_time();
+        locator.set_table(now, create_table(1));
+        assert_eq!(locator.next_registration_time(), renewal_time);
+
+        locator.set_table(now, create_table(1000));
+        now += FIRST_INTERVAL;
+        assert_eq!(locator.next_registration_time(), now);
+        assert_eq!(list_destinations(&mut locator, now), [ServerId(1)]);
         let mut renewed = list_destinations(&mut locator, now + timing::DIRECTORY_RENEWAL_INTERVAL);
         renewed.sort();
         renewed.dedup();

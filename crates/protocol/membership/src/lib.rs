@@ -380,8 +380,9 @@ impl Membership {
     /// their socket buffer, or learn it from a member that reaches both.
     pub fn is_state_delivered_to_nodes(&self) -> bool {
         let start_tick = self.announcement_tick.max(self.unapplied_tick);
-        // Each publisher sends its feed once in a tick, and repeats it without the local node.
-        let tick_count = match self.local.is_follower() && !self.notifies_followers {
+        // Each publisher sends its feed once in a tick, and repeats it after a drained node has stopped.
+        let is_fed = self.local.is_follower() && !self.notifies_followers;
+        let tick_count = match is_fed && self.local.state == MemberState::Drained {
             true => 1,
             false => ANNOUNCEMENT_REPEAT_TICKS,
         };
