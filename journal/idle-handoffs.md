@@ -72,3 +72,8 @@ The quiet machine has not run the final combination, which is the last row with 
 | 12 µs for an idle connection | 26 to 36 µs | No single cause. On a busy machine the source had 6.9 µs of planning, 6.0 of freezing, 5.0 of committing and 2.8 for DONE. The target had 5.4 for the check, 2.4 for the activation, 2.3 of page faults and 1.9 of registrations |
 | 40 µs for any other | 79 to 90 µs, unchanged | The exchange of IDs, of which no packet is needless |
 | No table's growth in a freeze | Largest freeze of 250,000: 5.3 ms, from 49 | The key index, redirects, owners, reset tokens and the ledger have 64 shards. Timers, quotas and registrations grow in chunks |
+
+## With the threshold at 40,000 and compaction after 25 s
+
+On `1d008585`, on 16 cores of a quiet host beside another benchmark, `many-idle` was safe to stop after 2.8, 2.0 and 1.9 s, at 59, 45 and 41 µs for a handoff.
+`million-idle` did not reach its drain in two runs: 924,000 clients had connected when the benchmark's 120 s for that ended.

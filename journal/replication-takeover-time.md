@@ -91,3 +91,8 @@ So the difference is larger on workers with less load. With only stream messages
   inherits, and a router can fence only a whole worker.
 - **Restoring during the detection.** It would hide about a third of the promotion, and waste that work in each pause of an owner.
 - **Shorter timeouts.** They would turn the first pause of 60 to 80 ms into a takeover.
+
+## `demo --crash` on a quiet host
+
+A busy host does not explain KB711. On `1d008585`, with at most 0.03 cores stolen and a generator lag of at most 14 ms, one of four runs passed, with a stall of 262 ms. One stalled the peers' clients for 370 ms.
+Two had 2 and 4 handshakes refused with "server is not accepting connections", one of them before the kill. The cause is unknown, and a regression is likely.
