@@ -3,7 +3,7 @@
 //! Waiting for that owner would let the clients of a crashed node block every drain. The serving node
 //! treats them as any forwarded packet: it looks their owner up, and holds them until that returns.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quic_handoff_application::Application;
@@ -16,8 +16,10 @@ use crate::connections::Core;
 use crate::packet::HeldPacket;
 use crate::transfer::Protocols;
 
-/// The packets that are in flight at once, so that they overflow no receive buffer.
-const BATCH_SIZE: usize = 64;
+/// The packets that are in flight to one worker, so that they do not overflow its receive buffer.
+const MAX_DESTINATION_PACKET_COUNT: usize = 64;
+/// The same for all workers. In a large site, each batch waits for the slowest of many.
+const MAX_BATCH_PACKET_COUNT: usize = 1_024;
 /// After this long the remaining packets keep the node from stopping no more.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -99,8 +101,8 @@ impl UndeliveredPackets {
     }
 
     fn send_batch(&mut self, core: &mut Core<impl Application>, now: Instant) {
-        let mut sent_count = 0;
-        while sent_count < BATCH_SIZE
+        let (mut sent_count, mut destination_counts) = (0, BTreeMap::new());
+        while sent_count < MAX_BATCH_PACKET_COUNT
             && let Some((mut held, excluded_id)) = self.queue.pop_front()
         {
             let packet = held.as_packet(now);
@@ -117,6 +119,11 @@ impl UndeliveredPackets {
                 Some(worker) => {
                     core.forward_packet(now, worker, Route::Direct, packet);
                     sent_count += 1;
+                    let destination_count = destination_counts.entry(worker).or_insert(0);
+                    *destination_count += 1;
+                    if *destination_count == MAX_DESTINATION_PACKET_COUNT {
+                        return;
+                    }
                 }
                 None => core.counters.forward_timeouts += 1,
             }
