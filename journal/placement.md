@@ -226,6 +226,20 @@ After each recall the target announced spare capacity again.
 | No recall after the second | Not built. The target's own clients would stay overloaded after the source has gone |
 | **A backoff from the second overload on, of 2 s doubling to 8 s** | Chosen. It leaves about 5 such cycles in 30 s instead of 14, by calculation, and shortens no stall. Only a controller test covers it |
 
+## A connection that fills its worker (KB940)
+
+A client that sends as fast as it is answered uses all of any worker. Its cost was capped at 77% of the source's core so that it would fit an idle worker, but an idle worker
+that waits for its core 3% of the time reports a total of 77%, and a spare of 65%. So the drain of one such connection to two empty nodes was refused, at once and without naming a
+resource, because their spare was enough in total. The interoperability suite met that once, on a busy host.
+
+| Option | Result |
+|---|---|
+| Count the reserve of 95% in the plan | Not built. It moves the limit from 1% of waiting to 2.4% |
+| A lower cap on a connection's cost | Not built. It would understate real hot connections beside other clients |
+| **A worker without connections takes any one** | Chosen. No other client can suffer, and if the worker is too slow for that one, the source takes it back |
+
+A shortage that comes from divided spare capacity now waits 0.5 s like any other, and says so.
+
 ## The rules in 0.2.0
 
 | Resource | A connection's cost | A node's total |

@@ -30,9 +30,12 @@ impl Demand {
         self.mean_cost.scale(connection_count as f64)
     }
 
-    /// How many of these connections a node with `load` can carry.
-    pub(crate) fn count_fitting(&self, load: Option<NodeLoad>) -> u64 {
-        let spare = get_spare(load).to_array();
+    /// How many of these connections a node with `load` can carry. Each of its `empty_worker_count`
+    /// workers has the CPU time for one, as in its credit.
+    pub(crate) fn count_fitting(&self, load: Option<NodeLoad>, empty_worker_count: u64) -> u64 {
+        let mut spare = get_spare(load);
+        spare.cpu = spare.cpu.max(self.mean_cost.cpu * empty_worker_count);
+        let spare = spare.to_array();
         let pairs = spare.into_iter().zip(self.mean_cost.to_array());
         let counts = pairs.filter_map(|(spare, cost)| spare.checked_div(cost));
         counts.min().unwrap_or(u64::MAX)

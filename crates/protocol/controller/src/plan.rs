@@ -19,6 +19,8 @@ pub(crate) struct Candidate {
     /// How many more connections its limit admits.
     pub(crate) free_count: u64,
     pub(crate) load: Option<NodeLoad>,
+    /// At least this many of its workers have no connection.
+    pub(crate) empty_worker_count: u64,
     /// Why it cannot be a target, if it cannot.
     pub(crate) rejection_reason: Option<String>,
     /// Whether the drain already uses it.
@@ -76,7 +78,7 @@ pub(crate) fn choose_targets(
         free_count += candidate.free_count;
         match candidate
             .free_count
-            .min(demand.count_fitting(candidate.load))
+            .min(demand.count_fitting(candidate.load, candidate.empty_worker_count))
         {
             0 => reject(candidate.server_id, RejectedTarget::FULL_REASON.into()),
             free_capacity => eligible.push(Target {
@@ -152,6 +154,12 @@ pub(crate) fn choose_targets(
             plan.missing = plan.cost.saturating_sub(spare);
             plan.reasons
                 .extend(demand.describe_shortage(plan.cost, spare));
+            if plan.missing == Cost::default() {
+                plan.missing = demand.compute_cost(connection_count - free_capacity);
+                plan.reasons.push(
+                    "the targets' spare capacity is so divided that none can carry another connection".into(),
+                );
+            }
         }
         describe_rejections(&mut plan);
     }
@@ -239,6 +247,7 @@ mod tests {
                 server_id: ServerId(id),
                 free_count: free_capacity,
                 load: None,
+                empty_worker_count: 0,
                 rejection_reason: None,
                 is_current_target: false,
                 is_remote: false,

@@ -117,6 +117,8 @@ pub(crate) fn plan_targets(
             load: (node.measured_load)
                 .filter(|_| !site.is_replacement(server_id))
                 .map(|load| add_reserve(server_id, load)),
+            empty_worker_count: u64::from(node.endpoint.worker_count)
+                .saturating_sub(node.load.into()),
             rejection_reason: (site.membership.table().get_node(server_id))
                 .and_then(|entry| health.get_exclusion_reason(now, entry))
                 .or_else(|| find_rejection_reason(site, now, server_id, node, allows_partial)),

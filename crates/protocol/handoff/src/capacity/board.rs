@@ -152,6 +152,16 @@ impl Board {
         self.sum_node_load().spare.cpu.saturating_sub(reserved_cpu)
     }
 
+    /// Whether a connection on worker `index` would take CPU time from no other. A quota is shared by all workers.
+    pub fn is_worker_vacant(&self, index: usize) -> bool {
+        let sharing_workers = match self.machine.cpu_quota {
+            Some(_) => &self.workers,
+            None => &self.workers[index..=index],
+        };
+        (sharing_workers.iter())
+            .all(|it| it.connection_count == 0 && it.reserved.cpu == 0 && !it.is_closed)
+    }
+
     /// The most CPU time that one worker has to spare, before its margin for estimates.
     pub fn find_max_spare_cpu(&self) -> u64 {
         let spares = self

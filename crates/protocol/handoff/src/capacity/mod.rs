@@ -31,7 +31,7 @@ const RELIEF_UTILIZATION: f64 = MAX_UTILIZATION.midpoint(SATURATED_UTILIZATION);
 const MAX_RECOVERY_RATIO: f64 = 0.9;
 /// With this load, one sample in which the worker is behind shows an overload.
 const SATURATED_UTILIZATION: f64 = 0.95;
-/// The most of a core that one connection counts for, so that any connection fits an idle worker.
+/// The most of a core that one connection counts for, so that any connection fits a nearly idle worker.
 pub const MAX_CONNECTION_UTILIZATION: f64 = 0.9 * MAX_UTILIZATION;
 /// The most of a core or link that counts for bulk transfers. They take whatever is left, and
 /// yield to other traffic, so their share of a saturated resource says nothing about their need.
@@ -424,10 +424,14 @@ impl Capacity {
             && cost.cpu as f64 > RESERVE_CORES * self.core_capacity as f64
             && cost.cpu <= board.sum_grantable_cpu()
             && (request.is_directed || cost.cpu > board.find_max_spare_cpu());
-        let grantable = match request.needs_reserve || is_hot {
+        let mut grantable = match request.needs_reserve || is_hot {
             true => board.compute_grantable_reserve(self.worker_index),
             false => board.compute_grantable(self.worker_index),
         };
+        // A client that sends as fast as it is answered fills any worker, so a slower one would never fit it.
+        if count == 1.0 && !request.is_directed && board.is_worker_vacant(self.worker_index) {
+            grantable.cpu = grantable.cpu.max(cost.cpu);
+        }
         drop(board);
         let fitting_count = count / cost.compute_fraction_of(grantable).max(1.0);
         if request.is_directed || cost.cpu == 0 {

@@ -71,6 +71,8 @@ impl LoadedSite {
                 }
             }
             for (id, process) in &mut self.network.processes {
+                let connection_count =
+                    process.worker.entries.len() + usize::from(self.base_cores[id] > 0.0);
                 process
                     .stack
                     .handoff
@@ -79,6 +81,7 @@ impl LoadedSite {
                         duration: SAMPLE_INTERVAL,
                         cpu_time: cpu_times[id],
                         withheld_fraction: self.withheld_fraction,
+                        connection_count,
                         ..LoadSample::default()
                     });
             }
@@ -285,6 +288,18 @@ fn hot_connection_uses_a_reserve_only_if_no_worker_has_room_and_the_node_has() {
         let loads = Vec::from_iter(loads.map(|cores| (cores * 100.0).round() / 100.0));
         assert_eq!(loads, expected_loads);
     }
+}
+
+#[test]
+fn connection_that_fills_a_worker_moves_to_a_slower_one_only_if_that_is_empty() {
+    let mut site = LoadedSite::new(&[&[0.0], &[0.0], &[0.05]]);
+    site.withheld_fraction = 0.3;
+    site.add_connections(0, 2, 0.7, 0.7);
+    site.drain_for(&[0], &[1, 2], milliseconds(1_000));
+    assert_eq!(
+        [0, 1, 2].map(|node| site.network.count_running(node)),
+        [1, 1, 0]
+    );
 }
 
 #[test]

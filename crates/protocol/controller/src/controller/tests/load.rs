@@ -62,6 +62,42 @@ fn full_site_is_refused_within_a_second_with_the_missing_capacity() {
     assert!(plan.missing.cpu.abs_diff(Cost::CORE / 2) < 1_000);
 }
 
+/// The first node's only connection fills its worker. Each of two slower peers has `peer_connection_count`.
+fn start_site_with_hot_connection(peer_connection_count: usize) -> Site {
+    let counts = [1, peer_connection_count, peer_connection_count];
+    let mut site = Site::start(&counts, |_, _| {});
+    for (node, load) in (site.nodes.iter_mut()).zip([(0.9, 1.0), (0.0, 0.6), (0.0, 0.6)]) {
+        node.status.node_load = Some(create_load(load.0, load.1));
+    }
+    site.run_for(Duration::from_secs(1));
+    site
+}
+
+#[test]
+fn hot_connection_fits_a_slower_peer_that_is_empty() {
+    let mut site = start_site_with_hot_connection(0);
+    let progress = site.run_drain(DrainOptions::default());
+    assert_eq!(
+        progress.phase,
+        DrainPhase::SafeToStop,
+        "{:?}",
+        progress.reasons
+    );
+}
+
+#[test]
+fn divided_spare_capacity_is_named_and_refuses_only_if_it_lasts() {
+    let mut site = start_site_with_hot_connection(100);
+    let progress = site.run_drain(DrainOptions::default());
+    assert_eq!(progress.phase, DrainPhase::Refused);
+    assert!(
+        progress.reasons[1].contains("divided"),
+        "{:?}",
+        progress.reasons
+    );
+    assert!(progress.elapsed_ms >= 500.0);
+}
+
 #[test]
 fn faster_peer_holds_what_an_equal_one_cannot() {
     for (speed, expected) in [(1.0, DrainPhase::Refused), (2.0, DrainPhase::SafeToStop)] {
