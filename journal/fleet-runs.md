@@ -179,6 +179,11 @@ The rollout's machine has no router, so it tried no client on the patched nodes.
 
 The changes were measured only together.
 
+## Runs 14 and 15: with the rollout's own client
+
+No run so far tried a client on the patched nodes, which a rollout does by default. Does that slow 400 patches, or stop the rollout falsely when machines fail?
+Does a window for each destination remove the 1.0 s that a dead machine added to most drains? Both depend on the site's size.
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.

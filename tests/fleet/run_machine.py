@@ -176,7 +176,7 @@ class Machine:
             )
             self.wait_until(options.connect_at)
             load_thread = start_thread(self.run_load)
-        if options.index == 0 and options.action:
+        if options.index == node_machine_count and options.action:
             self.wait_until(options.action_at)
             config_option = f"--config={options.site}/admin.toml"
             threads.append(
@@ -265,7 +265,7 @@ def main() -> None:
         "action",
         nargs="*",
         metavar="ACTION",
-        help="the quic-handoff command that machine 0 runs",
+        help="the quic-handoff command that the first router's machine runs",
     )
     options = parser.parse_args()
     options.output.mkdir(parents=True)
