@@ -58,6 +58,8 @@ impl<'a> Executor<'a> {
             let spare_cpu = loads.filter_map(|it| Some((it.server_id?, it.load?.spare.cpu)));
             advance_slow_nodes(&mut pending_nodes, &spare_cpu.collect());
         }
+        let get_host = |&id: &ServerId| (id, state.nodes[&id].address.ip());
+        let hosts = pending_nodes.iter().map(get_host).collect();
         // Nodes that may be down come first, because they count as unavailable.
         let queue: Vec<_> = (state.list_nodes_at(Stage::Started))
             .chain(pending_nodes)
@@ -66,7 +68,8 @@ impl<'a> Executor<'a> {
         let settled = (state.nodes.keys().copied())
             .filter(|server_id| !queue.contains(server_id))
             .collect();
-        let schedule = Schedule::new(queue.clone(), settled, arguments.max_unavailable.into());
+        let mut schedule = Schedule::new(queue.clone(), settled, arguments.max_unavailable.into());
+        schedule.hosts = hosts;
         Self {
             arguments,
             site,

@@ -4,6 +4,7 @@
 //! unless it was on one of the first nodes, and the load stays even.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 
 use quic_handoff_types::ServerId;
 
@@ -29,6 +30,8 @@ pub struct Schedule {
     empty_targets: VecDeque<ServerId>,
     slow_targets: BTreeSet<ServerId>,
     attempt_counts: BTreeMap<ServerId, u32>,
+    /// The machine of each node that needs a drain.
+    pub hosts: BTreeMap<ServerId, IpAddr>,
     max_unavailable: usize,
     /// How many nodes may be in progress now. It halves when the site struggles, and grows by one
     /// with each drain that goes well.
@@ -102,6 +105,7 @@ impl Schedule {
             empty_targets: VecDeque::new(),
             slow_targets: BTreeSet::new(),
             attempt_counts: BTreeMap::new(),
+            hosts: BTreeMap::new(),
             max_unavailable,
             concurrency: max_unavailable.min(initial_concurrency),
             recent_outcomes: VecDeque::new(),
@@ -120,7 +124,7 @@ impl Schedule {
         if self.active.len() >= limit {
             return Step::Wait;
         }
-        let Some(server_id) = self.queue.pop_front() else {
+        let Some(server_id) = self.take_next_node() else {
             return Step::Wait;
         };
         let empty_target = self.empty_targets.pop_front();
@@ -140,6 +144,20 @@ impl Schedule {
         self.start_count += 1;
         self.active.insert(server_id);
         Step::Patch(assignment)
+    }
+
+    /// Drains on one machine compete for its CPU time, so this takes the first node of the next wave
+    /// whose machine has the fewest in progress. A repeated drain keeps its position.
+    fn take_next_node(&mut self) -> Option<ServerId> {
+        let count_competitors = |id: &ServerId| match self.hosts.get(id) {
+            Some(host) if !self.attempt_counts.contains_key(id) => (self.active.iter())
+                .filter(|&other| self.hosts.get(other) == Some(host))
+                .count(),
+            _ => 0,
+        };
+        let wave = self.queue.iter().take(self.concurrency).enumerate();
+        let (index, _) = wave.min_by_key(|(_, id)| count_competitors(id))?;
+        self.queue.remove(index)
     }
 
     /// Prefers nodes that will not be drained, if there is one for each simultaneous drain, and else
@@ -272,6 +290,23 @@ mod tests {
         }
         finish_wave(&mut schedule, &previous, true);
         assert!(matches!(schedule.take_step(|_| true), Step::Finish));
+    }
+
+    #[test]
+    fn nodes_of_one_machine_take_turns() {
+        // The first five share a machine, as after `advance_slow_nodes`.
+        let mut schedule = create_schedule(100, 10);
+        let get_host = |id: u8| IpAddr::from([10, 0, 0, id.max(5)]);
+        schedule.hosts = (1..=100)
+            .map(|id| (ServerId(id.into()), get_host(id)))
+            .collect();
+        for expected_id in 1..=5 {
+            let wave = start_wave(&mut schedule);
+            let ids = wave.iter().map(|it| it.server_id.0);
+            assert_eq!(wave.len(), 10);
+            assert_eq!(Vec::from_iter(ids.filter(|&id| id <= 5)), [expected_id]);
+            finish_wave(&mut schedule, &wave, true);
+        }
     }
 
     #[test]
