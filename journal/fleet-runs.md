@@ -184,6 +184,17 @@ The changes were measured only together.
 No run so far tried a client on the patched nodes, which a rollout does by default. Does that slow 400 patches, or stop the rollout falsely when machines fail?
 Does a window for each destination remove the 1.0 s that a dead machine added to most drains? Both depend on the site's size.
 
+`e073275b`, on one site. **Both rollouts stopped**, after 227 and 197 nodes, and the trial client was not the cause: it raised no false alarm. The first had no fault.
+
+| Bug | What happened | Change |
+|---|---|---|
+| KB941 | Moving slow nodes forward put all five nodes of the slowest machine into the first waves. It was 22% idle before, and with up to four drains at once it dropped up to 39,000 datagrams a second. Three drains timed out after 30 s. In run 15, three at once on another machine took up to 19 s | Of the next wave, the node whose machine has the fewest drains goes first |
+| KB942 | During one of those 30 s, the rollout patched one of that drain's targets. The starved source missed its drain, and took it for crashed, which stopped the rollout | A target that the rollout itself has drained meanwhile is excused |
+| KB943 | A source chose a target 1 s before that one's isolation ended, and failed it as unreachable for one router. That stopped the rollout, although the node was not patched yet | A cut path stops it only on a patched node that a second check rejects too |
+| KB944 | 2,124 connections were reported lost on an isolated target that came back, because the final check met the process that had replaced it | The uptime at its own drain counts |
+
+80,696 connections were lost in all. The dead machine last reported 90,978, in the middle of a drain. We had guessed that slow nodes first could only shorten the tail, and merged that without a run.
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.

@@ -6,12 +6,14 @@ use anyhow::{Result, bail, ensure};
 use quic_handoff_admin::{
     DrainOptions, DrainPhase, DrainProgress, NodeState, NodeStatus, RejectedTarget,
 };
+use quic_handoff_types::ServerId;
 
 use super::hold::{Withdrawal, identify_finished_drain, is_held};
 use super::patch::{NodePatch, Outcome, POLL_INTERVAL};
 use super::report::describe_losses;
 use super::schedule::Schedule;
 use super::session::{Probe, Session};
+use super::state::Stage;
 use crate::output::print_progress;
 
 /// How long a node may take to learn that its preferred target has restarted.
@@ -73,6 +75,8 @@ impl NodePatch<'_> {
                 status.state == NodeState::Drained,
                 "another command has ended the drain"
             );
+            let uptime = Duration::from_millis(status.uptime_ms);
+            (self.executor.machine_failures).record_drained_process(self.node.server_id, uptime);
             return Ok(None);
         }
         ensure!(self.is_worth_repeating(&drain), "drain {drain}");
@@ -143,12 +147,29 @@ impl NodePatch<'_> {
         for target in &mut drain.failed_targets {
             let server_id = target.server_id;
             executor.lock_schedule().avoid_target(server_id);
-            if !target.is_absent() || !self.excuse_absent_target(target, drain.elapsed_ms) {
+            let is_excused = match target.is_absent() {
+                true => self.excuse_absent_target(target, drain.elapsed_ms),
+                false => target.is_unreachable() && self.excuse_unreachable_target(server_id),
+            };
+            if !is_excused {
                 let reason = &target.reason;
                 (executor.ledger)
                     .record_failure(format!("node {server_id} failed as a target: {reason}"));
             }
         }
+    }
+
+    /// A cut path suggests a bad patch only on a patched node, and only if it lasts.
+    fn excuse_unreachable_target(&self, server_id: ServerId) -> bool {
+        let is_pending = (self
+            .executor
+            .ledger
+            .lock_entries()
+            .state
+            .nodes
+            .get(&server_id))
+        .is_some_and(|record| record.stage != Stage::Patched);
+        is_pending || self.start_target_check(server_id).is_some()
     }
 
     fn excuse_absent_target(&self, target: &mut RejectedTarget, drain_ms: f64) -> bool {
@@ -158,10 +179,15 @@ impl NodePatch<'_> {
         }
         let has_machine_failed =
             || (executor.machine_failures).excuse_lost_process(executor, target.server_id, false);
+        let drain_duration = Duration::from_secs_f64(drain_ms / 1e3);
+        let was_patched =
+            (executor.machine_failures).was_drained_within(target.server_id, drain_duration);
         target.reason = match self.probe_node(executor.ledger.get_node(target.server_id)) {
             Probe::Answering(_, status) if status.uptime_ms as f64 > drain_ms => {
                 "it was silent for a time, and answers again"
             }
+            // The monitor notices if the new process has crashed since.
+            Probe::Answering(..) if was_patched => "the rollout has drained and restarted it",
             Probe::Answering(..) if !has_machine_failed() => return false,
             Probe::Answering(..) => "its machine has restarted",
             _ if executor.monitor.has_stopped(executor, target.server_id) => {

@@ -3,9 +3,10 @@
 //! A crash suggests a bad release, and stops the rollout. One machine of a large site may fail at any
 //! time, so that is only reported. A second one suggests a bad patch of the machines themselves.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Mutex, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quic_handoff_admin::DrainProgress;
 use quic_handoff_types::ServerId;
@@ -19,6 +20,8 @@ use crate::output::{format_list, print_progress};
 pub struct MachineFailures {
     failed_host: OnceLock<IpAddr>,
     unresolved_drains: Mutex<Vec<UnresolvedDrain>>,
+    /// When the rollout emptied each node, and the uptime of its process then.
+    drained_processes: Mutex<BTreeMap<ServerId, (Instant, Duration)>>,
 }
 
 /// A drain that has left connections on silent targets, whose processes may still run.
@@ -60,6 +63,31 @@ impl MachineFailures {
         self.failed_host.get() == Some(&host)
     }
 
+    /// Notes that the process of `server_id`, which has run for `uptime`, is now safe to stop.
+    pub fn record_drained_process(&self, server_id: ServerId, uptime: Duration) {
+        lock_mutex(&self.drained_processes).insert(server_id, (Instant::now(), uptime));
+    }
+
+    /// Whether the rollout emptied node `server_id` during the last `duration`.
+    pub fn was_drained_within(&self, server_id: ServerId, duration: Duration) -> bool {
+        (lock_mutex(&self.drained_processes).get(&server_id))
+            .is_some_and(|(drain_time, _)| drain_time.elapsed() < duration)
+    }
+
+    /// Whether the process that the rollout emptied had run throughout the `duration` before `end_time`.
+    fn has_drained_process_outlasted(
+        &self,
+        server_id: ServerId,
+        end_time: Instant,
+        duration: Duration,
+    ) -> bool {
+        (lock_mutex(&self.drained_processes).get(&server_id)).is_some_and(
+            |&(drain_time, uptime)| {
+                drain_time >= end_time && uptime > drain_time - end_time + duration
+            },
+        )
+    }
+
     pub fn add_unresolved_drain(&self, source: ServerId, drain: DrainProgress) {
         lock_mutex(&self.unresolved_drains).push(UnresolvedDrain {
             source,
@@ -73,7 +101,8 @@ impl MachineFailures {
         lock_mutex(&self.unresolved_drains).retain(|it| it.source != source);
     }
 
-    /// Takes connections out of the report's losses if the processes that hold them answer again.
+    /// Takes connections out of the report's losses if the processes that held them answer again, or
+    /// have handed them on in their own turn.
     pub fn resolve_drains(&self, executor: &Executor) {
         for UnresolvedDrain {
             source,
@@ -81,11 +110,14 @@ impl MachineFailures {
             drain,
         } in lock_mutex(&self.unresolved_drains).drain(..)
         {
-            let min_uptime_ms = drain.elapsed_ms + end_time.elapsed().as_secs_f64() * 1e3;
+            let duration = Duration::from_secs_f64(drain.elapsed_ms / 1e3);
+            let min_uptime = duration + end_time.elapsed();
             let targets = || drain.failed_targets.iter().map(|target| target.server_id);
             let has_survived = |server_id| {
-                (executor.site.connect(executor.ledger.get_node(server_id)))
-                    .is_ok_and(|(_, status)| status.uptime_ms as f64 > min_uptime_ms)
+                self.has_drained_process_outlasted(server_id, end_time, duration)
+                    || (executor.site.connect(executor.ledger.get_node(server_id))).is_ok_and(
+                        |(_, status)| Duration::from_millis(status.uptime_ms) > min_uptime,
+                    )
             };
             if targets().all(has_survived) {
                 print_progress(format_args!(
@@ -98,5 +130,24 @@ impl MachineFailures {
                 (report.failures).retain(|failure| *failure != describe_losses(source, &drain));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patched_target_outlasts_a_drain_only_if_its_old_process_ran_throughout() {
+        let (failures, server_id) = (MachineFailures::default(), ServerId(1));
+        let (earlier_time, hour) = (Instant::now(), Duration::from_secs(3600));
+        assert!(!failures.was_drained_within(server_id, hour));
+        failures.record_drained_process(server_id, 2 * hour);
+        assert!(failures.was_drained_within(server_id, hour));
+        assert!(!failures.was_drained_within(server_id, Duration::ZERO));
+        assert!(failures.has_drained_process_outlasted(server_id, earlier_time, hour));
+        assert!(!failures.has_drained_process_outlasted(server_id, earlier_time, 3 * hour));
+        // The target of a later drain was the new process.
+        assert!(!failures.has_drained_process_outlasted(server_id, earlier_time + hour, hour));
     }
 }

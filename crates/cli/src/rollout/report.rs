@@ -49,7 +49,12 @@ impl Report {
 
 pub fn describe_losses(source: ServerId, drain: &DrainProgress) -> String {
     let lost_count = drain.lost + drain.unrecovered;
-    format!("node {source}: {lost_count} connections were lost in the drain")
+    match drain.has_unknown_losses {
+        true => format!(
+            "node {source}: {lost_count} connections were lost in the drain, and perhaps more"
+        ),
+        false => format!("node {source}: {lost_count} connections were lost in the drain"),
+    }
 }
 
 impl fmt::Display for Report {
