@@ -188,7 +188,7 @@ Does a window for each destination remove the 1.0 s that a dead machine added to
 
 | Bug | What happened | Change |
 |---|---|---|
-| KB941 | Moving slow nodes forward put all five nodes of the slowest machine into the first waves. It was 22% idle before, and with up to four drains at once it dropped up to 39,000 datagrams a second. Three drains timed out after 30 s. In run 15, three at once on another machine took up to 19 s | Of the next wave, the node whose machine has the fewest drains goes first |
+| KB941 | Moving slow nodes forward put all five nodes of the slowest machine into the first waves. It was 22% idle before, and with up to four drains at once it dropped up to 39,000 datagrams a second. Three drains timed out after 30 s. In run 15, three at once on another machine took up to 19 s | Of the next wave, the node whose machine has the fewest drains goes first. A slow node is no preferred target, even once it is empty |
 | KB942 | During one of those 30 s, the rollout patched one of that drain's targets. The starved source missed its drain, and took it for crashed, which stopped the rollout | A target that the rollout itself has drained meanwhile is excused |
 | KB943 | A source chose a target 1 s before that one's isolation ended, and failed it as unreachable for one router. That stopped the rollout, although the node was not patched yet | A cut path stops it only on a patched node that a second check rejects too |
 | KB944 | 2,124 connections were reported lost on an isolated target that came back, because the final check met the process that had replaced it | The uptime at its own drain counts |

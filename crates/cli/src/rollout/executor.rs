@@ -52,11 +52,12 @@ impl<'a> Executor<'a> {
         roots: Roots,
     ) -> Self {
         let mut pending_nodes: Vec<_> = state.list_nodes_at(Stage::Pending).collect();
+        let mut slow_nodes = Default::default();
         // With fewer at once, one slow node would halve the concurrency.
         if usize::from(arguments.max_unavailable) > TROUBLED_DRAIN_DIVISOR {
             let loads = members.iter();
             let spare_cpu = loads.filter_map(|it| Some((it.server_id?, it.load?.spare.cpu)));
-            advance_slow_nodes(&mut pending_nodes, &spare_cpu.collect());
+            slow_nodes = advance_slow_nodes(&mut pending_nodes, &spare_cpu.collect());
         }
         let get_host = |&id: &ServerId| (id, state.nodes[&id].address.ip());
         let hosts = pending_nodes.iter().map(get_host).collect();
@@ -69,7 +70,7 @@ impl<'a> Executor<'a> {
             .filter(|server_id| !queue.contains(server_id))
             .collect();
         let mut schedule = Schedule::new(queue.clone(), settled, arguments.max_unavailable.into());
-        schedule.hosts = hosts;
+        (schedule.hosts, schedule.slow_nodes) = (hosts, slow_nodes);
         Self {
             arguments,
             site,

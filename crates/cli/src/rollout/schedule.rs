@@ -32,6 +32,8 @@ pub struct Schedule {
     attempt_counts: BTreeMap<ServerId, u32>,
     /// The machine of each node that needs a drain.
     pub hosts: BTreeMap<ServerId, IpAddr>,
+    /// No drain prefers these, even after their patch. Their machines need that time for the next drain.
+    pub slow_nodes: BTreeSet<ServerId>,
     max_unavailable: usize,
     /// How many nodes may be in progress now. It halves when the site struggles, and grows by one
     /// with each drain that goes well.
@@ -77,8 +79,11 @@ pub enum Completion {
 
 /// Moves the nodes with under a third of the median `spare_cpu` forward, because their drains take
 /// longest. They are spaced out, so that a wave has few of them, and they stay in the first half of
-/// `queue`, because the first wave drains to its end.
-pub fn advance_slow_nodes(queue: &mut Vec<ServerId>, spare_cpu: &BTreeMap<ServerId, u64>) {
+/// `queue`, because the first wave drains to its end. Returns them.
+pub fn advance_slow_nodes(
+    queue: &mut Vec<ServerId>,
+    spare_cpu: &BTreeMap<ServerId, u64>,
+) -> BTreeSet<ServerId> {
     let mut values: Vec<_> = spare_cpu.values().copied().collect();
     values.sort_unstable();
     let threshold = values.get(values.len() / 2).map_or(0, |median| median / 3);
@@ -87,9 +92,10 @@ pub fn advance_slow_nodes(queue: &mut Vec<ServerId>, spare_cpu: &BTreeMap<Server
     slow_nodes.sort_by_key(|id| spare_cpu[id]);
     let max_spacing = (queue.len() + slow_nodes.len()) / 2 / slow_nodes.len().max(1);
     let spacing = max_spacing.clamp(1, TROUBLED_DRAIN_DIVISOR + 1);
-    for (rank, server_id) in slow_nodes.into_iter().enumerate() {
+    for (rank, &server_id) in slow_nodes.iter().enumerate() {
         queue.insert((rank * spacing).min(queue.len()), server_id);
     }
+    slow_nodes.into_iter().collect()
 }
 
 impl Schedule {
@@ -106,6 +112,7 @@ impl Schedule {
             slow_targets: BTreeSet::new(),
             attempt_counts: BTreeMap::new(),
             hosts: BTreeMap::new(),
+            slow_nodes: BTreeSet::new(),
             max_unavailable,
             concurrency: max_unavailable.min(initial_concurrency),
             recent_outcomes: VecDeque::new(),
@@ -163,7 +170,9 @@ impl Schedule {
     /// Prefers nodes that will not be drained, if there is one for each simultaneous drain, and else
     /// those that are drained last. Simultaneous drains get different ones.
     fn select_loaded_targets(&self, is_serving: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
-        let is_usable = |id: &&ServerId| is_serving(**id) && !self.slow_targets.contains(id);
+        let is_usable = |id: &&ServerId| {
+            is_serving(**id) && !self.slow_targets.contains(id) && !self.slow_nodes.contains(id)
+        };
         let mut targets: Vec<_> = self.settled.iter().filter(is_usable).copied().collect();
         if targets.len() >= self.concurrency {
             return targets;
@@ -224,6 +233,7 @@ impl Schedule {
         let server_id = assignment.server_id;
         self.active.remove(&server_id);
         match completion {
+            Completion::Emptied if self.slow_nodes.contains(&server_id) => {}
             Completion::Emptied => {
                 self.slow_targets.remove(&server_id);
                 self.settled.push(server_id);
@@ -305,6 +315,20 @@ mod tests {
             let ids = wave.iter().map(|it| it.server_id.0);
             assert_eq!(wave.len(), 10);
             assert_eq!(Vec::from_iter(ids.filter(|&id| id <= 5)), [expected_id]);
+            finish_wave(&mut schedule, &wave, true);
+        }
+    }
+
+    #[test]
+    fn slow_nodes_are_no_preferred_targets_before_or_after_their_patch() {
+        let mut schedule = create_schedule(100, 10);
+        let slow_nodes = [1, 25].map(ServerId);
+        schedule.slow_nodes = slow_nodes.into();
+        for _ in 0..10 {
+            let wave = start_wave(&mut schedule);
+            for targets in wave.iter().map(|it| &it.preferred_targets) {
+                assert!(!targets.is_empty() && !targets.iter().any(|id| slow_nodes.contains(id)));
+            }
             finish_wave(&mut schedule, &wave, true);
         }
     }
