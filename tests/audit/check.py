@@ -24,6 +24,7 @@ CHECKS: dict[str, Callable[[History, Counts], Iterator[str]]] = {
     "P2": guarantees.check_packet_numbers,
     "P3": guarantees.check_single_sender,
     "P4": guarantees.check_survival,
+    "survivors": guarantees.check_remaining_connections,
     "P5": guarantees.check_stall,
     "P6": guarantees.check_forwarding,
     "takeovers": takeovers.check_takeovers,

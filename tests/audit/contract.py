@@ -26,10 +26,10 @@ DURATION_S = 60
 
 
 class Site:
-    def __init__(self, binary: Path) -> None:
+    def __init__(self, binary: Path, size_options: str) -> None:
         self.binary = binary
         self.events = EventLog(Path("driver-events.jsonl"))
-        options = "--dir site --nodes 4 --routers 1 --workers 4 --router-workers 4 --routing-lag-ms 500 --application probe"
+        options = f"--dir site {size_options} --routers 1 --routing-lag-ms 500 --application probe"
         self.process = subprocess.Popen(
             [binary, "cluster", "up", *options.split()], stdout=subprocess.DEVNULL
         )
@@ -70,6 +70,24 @@ class Site:
             return "unreachable", 0
         self.expect_value("server_id", report["server_id"], server_id)
         return report["state"], report["connections"]
+
+    def count_connections(self) -> int:
+        return sum(self.get_status(server_id)[1] for server_id in self.configs)
+
+    def start_clients(
+        self, connection_count: int, duration_s: int
+    ) -> subprocess.Popen[bytes]:
+        options = {
+            "--server": self.manifest["service_address"],
+            "--ca-certificate": self.manifest["ca_certificate"],
+            "--output-directory": ".",
+            "--duration-s": duration_s,
+            "interactive": INTERACTIVE_COUNT,
+            "shared-socket": connection_count - INTERACTIVE_COUNT,
+        }
+        return subprocess.Popen(
+            [TOOL, "client", *(f"{name}={value}" for name, value in options.items())]
+        )
 
     def drain_node(self, server_id: int, connection_count: int) -> None:
         report = self.run_command("drain", server_id, "--json")["report"]
@@ -131,24 +149,25 @@ class Site:
         os.close(descriptor)
         self.start_node(server_id)
 
-    def run_rollout(self) -> None:
+    def run_rollout(self, *options: str) -> None:
         cases = "".join(
             f"{server_id}) config={shlex.quote(str(config))};; "
             for server_id, config in self.configs.items()
         )
         command = (
             f"case $QUIC_HANDOFF_SERVER_ID in {cases}esac; pid_file=$QUIC_HANDOFF_SERVER_ID.pid; "
+            "echo start $QUIC_HANDOFF_SERVER_ID >>patches.log; "
             f"kill -KILL $(cat $pid_file); sleep 0.3; {shlex.quote(str(self.binary))} node "
-            '--config "$config" >/dev/null 2>&1 & echo $! >$pid_file'
+            '--config "$config" >/dev/null 2>&1 & echo $! >$pid_file; echo end >>patches.log'
         )
-        result = self.run_command("rollout", 1, "--exec", command)
+        result = self.run_command("rollout", 1, "--exec", command, *options)
         self.expect_value(
             f"the exit status of rollout {result['stderr']}", result["exit_status"], 0
         )
 
 
 def run_contract(binary: Path, connection_count: int) -> None:
-    site = Site(binary)
+    site = Site(binary, "--nodes 4 --workers 4 --router-workers 4")
     for server_id in (2, 3, 4):
         site.drain_node(server_id, 0)
     refusal = subprocess.run(
@@ -158,17 +177,7 @@ def run_contract(binary: Path, connection_count: int) -> None:
         "the exit status for the last serving node", refusal.returncode, 3
     )
 
-    options = {
-        "--server": site.manifest["service_address"],
-        "--ca-certificate": site.manifest["ca_certificate"],
-        "--output-directory": ".",
-        "--duration-s": DURATION_S,
-        "interactive": INTERACTIVE_COUNT,
-        "shared-socket": connection_count - INTERACTIVE_COUNT,
-    }
-    clients = subprocess.Popen(
-        [TOOL, "client", *(f"{name}={value}" for name, value in options.items())]
-    )
+    clients = site.start_clients(connection_count, DURATION_S)
     wait_until(
         "every connection", lambda: site.get_status(1) == ("serving", connection_count)
     )
@@ -213,8 +222,9 @@ def run_contract(binary: Path, connection_count: int) -> None:
     for server_id in (3, 4):
         site.run_command("undrain", server_id)
     site.run_rollout()
-    total = sum(site.get_status(server_id)[1] for server_id in site.configs)
-    site.expect_value("the connection count after rollout", total, connection_count)
+    site.expect_value(
+        "the connection count after rollout", site.count_connections(), connection_count
+    )
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(site.restart_node, site.configs))

@@ -70,7 +70,7 @@ class EventLog:
     ) -> Record:
         """Runs `binary name --config config`, and records its exit status and JSON output."""
         with self.record_period(kind or name, member) as event:
-            arguments = [str(binary), name, "--config", str(config), *options]
+            arguments = [str(binary), *name.split(), "--config", str(config), *options]
             result = subprocess.run(
                 arguments, capture_output=True, text=True, check=False
             )

@@ -2,14 +2,14 @@
 
 from collections.abc import Iterator
 
-from exemptions import list_permitted_overloads
+from exemptions import (
+    EVICTION_TIMEOUT_US,
+    MIN_EVICTION_SILENCE_US,
+    list_permitted_overloads,
+)
 from guarantees import ACTIVE_WORKLOADS, Counts, describe_connection
 from history import History, find_overlapping
-from plan import EVICTION_TIMEOUT_S
 
-EVICTION_TIMEOUT_US = EVICTION_TIMEOUT_S * 1_000_000
-# The timeout counts from the node's latest renewal of its lease.
-RENEWAL_INTERVAL_US = 500_000
 MAX_RESET_DELAY_US = 2_000_000
 
 
@@ -21,7 +21,7 @@ def check_evictions(history: History, counts: Counts) -> Iterator[str]:
         counts["evictions"] += 1
         if eviction["exit_status"] in (None, 0):
             yield f"{member} did not exit with an error after its eviction: {eviction}"
-        earliest_us = start_us + EVICTION_TIMEOUT_US - RENEWAL_INTERVAL_US
+        earliest_us = start_us + MIN_EVICTION_SILENCE_US
         latest_us = start_us + EVICTION_TIMEOUT_US + MAX_RESET_DELAY_US
         process_start_us = max(
             event["start_us"]

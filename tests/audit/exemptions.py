@@ -6,7 +6,7 @@ from itertools import compress, pairwise
 
 from events import Record
 from history import History, find_overlapping
-from plan import NODES
+from plan import EVICTION_TIMEOUT_S, NODES
 
 OUTAGES = ("crash", "pause", "isolate", "mute")
 LINK_FAULTS = ("cut-link", "one-way-cut", "lossy-link")
@@ -29,6 +29,9 @@ SHUTDOWN_TIMEOUT_US = 30_000_000
 MIN_FULL_PERCENT = 70
 # At the end of a SIGTERM, placement fills 95%. A target that never reaches this share has room.
 MIN_SHUTDOWN_PERCENT = 85
+EVICTION_TIMEOUT_US = EVICTION_TIMEOUT_S * 1_000_000
+# The timeout counts from the node's latest renewal of its lease, which is up to 500 ms old.
+MIN_EVICTION_SILENCE_US = EVICTION_TIMEOUT_US - 500_000
 # With replication, connections are protected again within this time after a failure.
 PROTECTION_US = 1_000_000
 # A successor continues above the packet numbers that the owner had reserved. A handoff skips none.

@@ -10,6 +10,7 @@ from exemptions import (
     FAULTS,
     MIN_FULL_PERCENT,
     OUTAGES,
+    can_be_target,
     extend_by_recovery,
     get_time_slots,
     list_exempt_slots,
@@ -27,10 +28,13 @@ from guarantees import (
 )
 from history import History, find_overlapping
 from plan import NODES
+from silent_moves import list_owner_crashes, may_move_silently
 
 # These may have missed a drain, and then return with the IDs of a node that has stopped.
 SILENT_WORKLOADS = ("idle", "unreachable", "dormant")
 LOSS_FIELDS = ("lost", "unrecovered", "lost_groups", "has_unknown_losses")
+# A client confirms its target by acknowledging a packet of this length.
+CONFIRMATION_LENGTH = 1200
 MAX_RESET_DELAY_US = 1_000_000
 JOIN_TIMEOUT_US = 5_000_000
 # A client sends a frame every 40 to 60 ms, and its thread can be late.
@@ -86,10 +90,9 @@ def check_reports(history: History, counts: Counts) -> Iterator[str]:
             and drain["start_us"] <= later["first_us"] <= drain["end_us"]
             for _, earlier, later in handoffs
         )
-        if (
-            history.captures
-            and report["confirmed"] > visible_count + history.filler_count
-        ):
+        if history.has_filler:
+            visible_count += count_filler_confirmation_requests(history, drain)
+        if history.captures and report["confirmed"] > visible_count:
             yield f"targets had sent for only {visible_count} connections: {drain}"
         for mute in history.select_events("mute"):
             is_covered = (
@@ -113,6 +116,17 @@ def check_reports(history: History, counts: Counts) -> Iterator[str]:
                     and connection["workload"] in ACTIVE_WORKLOADS
                 ):
                     yield f"{describe_connection(connection)} was left on the muted {mute['member']} by {drain}"
+
+
+def count_filler_confirmation_requests(history: History, drain: Record) -> int:
+    """The full-size packets that possible targets sent to the filler, whose keys are not recorded."""
+    return sum(
+        length >= CONFIRMATION_LENGTH
+        and drain["start_us"] <= time_us <= drain["end_us"]
+        for member, capture in history.captures.items()
+        if can_be_target(member, drain)
+        for time_us, _, length in capture["undecryptable"]
+    )
 
 
 def check_capacity(history: History, counts: Counts) -> Iterator[str]:
@@ -185,7 +199,12 @@ def check_resets(history: History, counts: Counts) -> Iterator[str]:
                 connection["outcome"] == "completed"
                 or not connection["exchanges"]
                 or not ranges
-                or ranges[-1]["member"] != crash["member"]
+            ):
+                continue
+            if not (
+                crash in list_owner_crashes(history, connection)
+                if may_move_silently(history, connection)
+                else ranges[-1]["member"] == crash["member"]
             ):
                 continue
             if (

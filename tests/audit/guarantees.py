@@ -10,6 +10,7 @@ from exemptions import (
     DRAINS,
     FAULTS,
     LINK_FAULTS,
+    MIN_EVICTION_SILENCE_US,
     OUTAGES,
     SHUTDOWN_TIMEOUT_US,
     can_be_target,
@@ -30,6 +31,7 @@ from exemptions import (
 )
 from history import History, find_overlapping
 from member import CANARY_COUNT
+from silent_moves import list_owner_crashes, may_move_silently
 
 Counts = Counter[str]
 
@@ -103,7 +105,7 @@ def check_single_sender(history: History, counts: Counts) -> Iterator[str]:
         counts["handoffs_on_wire"] += sum(
             earlier["member"] != later["member"] for earlier, later in pairwise(ranges)
         )
-        if history.relayed_ranges is not None and ranges[0]["space"] == "application":
+        if history.relayed_ranges is not None:
             yield from check_fence(history, ranges, history.relayed_ranges, counts)
             continue
         for current in ranges:
@@ -140,7 +142,8 @@ def check_fence(
             if (delay_us := first_us + offset_us - deadline_us) <= 0:
                 continue
             if any(
-                each["first_number"] <= number <= each["last_number"]
+                each["space"] == current["space"]
+                and each["first_number"] <= number <= each["last_number"]
                 for each in relayed_ranges[current["id"]]
             ):
                 yield f"a router sent packet {number} of connection {current['id']}, which left {sender} {delay_us} us after its successor's first, at {deadline_us}"
@@ -152,7 +155,7 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
     """Only a crash, an eviction, or the timeout of a SIGTERM in a full site, may end an established connection."""
     crashes = [
         event
-        for event in history.select_events("crash", "eviction")
+        for event in history.select_events("crash")
         if event["member"].startswith("node")
     ]
     # An upgrade in place leaves its connections with the same member.
@@ -180,9 +183,12 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
         is_answered = connection["outcome"] == "closed" or history.list_ranges(
             connection
         )
+        # A standby has each handshake whose Handshake packets have left its node.
+        is_protected = history.has_replication and history.list_ranges(connection)
         if (
             is_answered
             and not has_reply
+            and not is_protected
             and find_overlapping(
                 list_handshake_outages(history, connection),
                 opened_us,
@@ -191,15 +197,25 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
         ):
             counts["handshakes_lost_to_faults"] += 1
             continue
+        if is_protected:
+            if limit := explain_replicated_loss(history, connection):
+                counts[f"lost_with_{limit}"] += 1
+            else:
+                last = history.list_ranges(connection)[-1]
+                yield f"{description}, although it had a standby; {last['member']} sent last, at {last['last_us']}"
+            continue
         if not ranges:
             yield description
             continue
         last_sender, last_us = ranges[-1]["member"], ranges[-1]["last_us"]
-        if history.has_replication:
-            if limit := explain_replicated_loss(history, connection):
-                counts[f"lost_with_{limit}"] += 1
+        if is_ended_by_eviction(history, connection):
+            counts["lost_with_evicted_node"] += 1
+            continue
+        if may_move_silently(history, connection):
+            if list_owner_crashes(history, connection):
+                counts["lost_with_crashed_owner"] += 1
             else:
-                yield f"{description}, although it had a standby; {last_sender} sent last, at {last_us}"
+                yield f"{description}, and no possible owner crashed; {last_sender} sent last, at {last_us}"
             continue
         causes = find_overlapping(
             crashes, last_us - history.clock_uncertainty_us, connection["ended_us"]
@@ -263,9 +279,46 @@ def check_survival(history: History, counts: Counts) -> Iterator[str]:
             yield f"the crash of a target at {time_us} lost {count} connections of a source"
 
 
+def is_ended_by_eviction(history: History, connection: Record) -> bool:
+    """Whether the connection outlived the eviction's timeout on the silent node, or was joining a room as that fell silent."""
+    last_range = history.ranges[connection["id"]][-1]
+    return any(
+        connection["ended_us"] >= eviction["start_us"] + MIN_EVICTION_SILENCE_US
+        and last_range["last_us"] <= eviction["end_us"]
+        and (
+            last_range["member"] == eviction["member"]
+            or any(
+                join["answered_us"] is None
+                and abs(join["requested_us"] - eviction["start_us"]) <= MAX_STALL_US
+                for join in connection["memberships"]
+            )
+        )
+        for eviction in history.select_events("eviction")
+    )
+
+
+def check_remaining_connections(history: History, counts: Counts) -> Iterator[str]:
+    """A connection that a node still holds at the end has not died with a crashed one."""
+    holders = {
+        int(each["client_address"].split(":")[-1]): each["server_id"]
+        for search in history.select_events("search")
+        for each in (search["report"] or {}).get("connections", [])
+    }
+    counts["found_connections"] = len(holders)
+    use_counts = Counter(port for ports in history.ports.values() for port in ports)
+    for connection in history.connections:
+        for port in history.ports[connection["id"]]:
+            if (
+                port in holders
+                and use_counts[port] == 1
+                and connection["outcome"] != "completed"
+            ):
+                yield f"{describe_connection(connection)} ended as {connection['outcome']}, although node-{holders[port]} held it after the last crash"
+
+
 def explain_replicated_loss(history: History, connection: Record) -> str | None:
     """Names the limit that applied in a node's outage, if one can have silenced the connection."""
-    last_us = history.ranges[connection["id"]][-1]["last_us"]
+    last_us = max(each["last_us"] for each in history.list_ranges(connection))
     is_active = connection["workload"] in ACTIVE_WORKLOADS
     for outage in find_overlapping(
         extend_by_recovery(history.select_events(*OUTAGES)),
@@ -399,12 +452,14 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
                     history, connection, sent_us, due_us
                 ):
                     continue
-                if is_owner_replaced_in_overload(history, connection, sent_us):
+                if is_shed(history, connection, sent_us):
+                    counts["shed_datagrams"] += 1
+                elif is_owner_replaced_in_overload(history, connection, sent_us):
                     counts["lost_with_descheduled_owner"] += 1
                 else:
                     yield f"{describe_connection(connection)}: no reply to the datagram sent at {sent_us}; {describe_drops(history, sent_us, due_us)}"
     for member, capture in history.captures.items():
-        for time_us, port in capture["undecryptable"]:
+        for time_us, port, _ in capture["undecryptable"]:
             counts["undecryptable_packets"] += 1
             periods = live_periods[port]
             is_live = periods and find_overlapping(periods, time_us, time_us) == periods
@@ -412,12 +467,34 @@ def check_forwarding(history: History, counts: Counts) -> Iterator[str]:
                 yield f"{member} sent live port {port} a reset or an undecryptable packet at {time_us}"
 
 
+def is_shed(history: History, connection: Record, sent_us: int) -> bool:
+    """An overloaded worker drops and counts datagrams of the connections that use the most CPU time."""
+    if connection["workload"] != "hot":
+        return False
+    period = {"start_us": sent_us, "end_us": sent_us + DETECTION_US}
+    names = {
+        f"{owner} dropped_packets.overload"
+        for owner in list_owners(history, connection, period)
+    }
+    drops = find_overlapping(history.select_events("member-drop"), **period)
+    return any(drop["log"] in names for drop in drops)
+
+
 def is_owner_replaced_in_overload(
     history: History, connection: Record, sent_us: int
 ) -> bool:
     """An owner that waits for a core until its standby takes over has had a pause."""
+    # The pause begins after the last echo that the owner answered. The successor's first round trip ends it.
+    exchanges = connection["exchanges"]
     return history.has_replication and any(
         abs(time_us - sent_us) < DETECTION_US
+        and not any(
+            sent_us < request_us
+            and reply_us < time_us
+            or time_us < request_us
+            and reply_us < sent_us
+            for request_us, reply_us, *_ in exchanges
+        )
         and not list_descheduled_nodes(
             history, time_us - DETECTION_US, time_us
         ).isdisjoint(
@@ -492,7 +569,8 @@ def check_commands(history: History, counts: Counts) -> Iterator[str]:
         ):
             expected.add(1)
         # The plan kills a node when an earlier drain ends, which this command may have joined.
-        if any(
+        # A command that has printed its report had not lost its node.
+        if not report and any(
             event["member"] == drain["member"]
             for event in find_overlapping(
                 history.select_events("power-off"), start_us, end_us - 1
@@ -574,7 +652,10 @@ def check_evidence(history: History, counts: Counts) -> Iterator[str]:
         if (
             relayed_ranges is not None
             and connection["verified_bytes"]
-            and not relayed_ranges[connection["id"]]
+            and all(
+                each["space"] != "application"
+                for each in relayed_ranges[connection["id"]]
+            )
         ):
             yield f"{describe_connection(connection)}: no packet of a router was decrypted"
         spaces = (

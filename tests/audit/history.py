@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from events import Record
-from settings import FILLER_COUNT
 from site_traffic import list_network_losses
 
 
@@ -23,14 +22,14 @@ class History:
     handshake_ranges: dict[tuple[int, str], list[Record]]
     # For each capture, the output of `decrypt` and the capture's `drop_count`.
     captures: dict[str, Record]
-    # If routers fence replaced owners: for each connection `id`, the 1-RTT ranges that have left them.
+    # If routers fence replaced owners: for each connection `id`, the ranges of every space that have left them.
     relayed_ranges: dict[int, list[Record]] | None
     clock_uncertainty_us: int
     has_replication: bool
     has_mixed_releases: bool
     is_peak: bool
-    # The connections that have no record.
-    filler_count: int
+    # Whether enough connections without a record make a drain move idle ones silently.
+    has_filler: bool
 
     def select_events(self, *kinds: str) -> list[Record]:
         return [event for event in self.events if event["kind"] in kinds]
@@ -57,8 +56,7 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
         for packet_range in capture.pop("ranges"):
             packet_range["member"] = path.stem
             if path.stem.startswith("routers"):
-                if packet_range["space"] == "application":
-                    relayed_ranges[packet_range["id"]].append(packet_range)
+                relayed_ranges[packet_range["id"]].append(packet_range)
             elif packet_range["space"] == "application":
                 ranges[packet_range["id"]].append(packet_range)
             else:
@@ -89,7 +87,7 @@ def load_history(directory: Path, clock_uncertainty_us: int) -> History:
         clock_uncertainty_us=clock_uncertainty_us,
         has_replication=any(each["has_replication"] for each in settings),
         has_mixed_releases=any(len(each["binaries"]) > 1 for each in settings),
-        filler_count=sum(each["load"] == "compact" for each in settings) * FILLER_COUNT,
+        has_filler=any(each["load"] == "compact" for each in settings),
         is_peak=any(each["load"].startswith("peak") for each in settings),
     )
 

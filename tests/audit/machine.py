@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from balancer import run_balancer
@@ -146,9 +146,12 @@ class Machine:
             self.is_finished.wait()
             process.terminate()
 
-    def run_filler(self) -> AbstractContextManager[None]:
-        """Keeps `FILLER_COUNT` silent connections open."""
-        return run_in_background(
+    def run_filler(self) -> None:
+        """With the load `compact`, keeps `FILLER_COUNT` silent connections open."""
+        if self.settings.load != "compact":
+            return
+        sleep_until(self.start_time + CLIENT_START_S)
+        with run_in_background(
             [
                 self.settings.binaries[-1],
                 "load",
@@ -161,7 +164,8 @@ class Machine:
                 "--threads=2",
             ],
             self.directory / "filler.log",
-        )
+        ):
+            self.is_finished.wait()
 
     def run_clients(self) -> None:
         settings = self.settings
@@ -189,8 +193,6 @@ class Machine:
                     pool.submit(run_balancer, settings, events, self.is_finished).result
                 )
             sleep_until(self.start_time + CLIENT_START_S)
-            if settings.load == "compact":
-                stack.enter_context(self.run_filler())
             with subprocess.Popen([TOOL, "client", *arguments]) as process:
                 # The backend has too many threads to sample, and the clients record their own lag.
                 pids = [] if settings.has_gateway else [process.pid]
@@ -203,7 +205,7 @@ class Machine:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("role", choices=["clients", "routers", *NODES])
+    parser.add_argument("role", choices=["clients", "filler", "routers", *NODES])
     parser.add_argument("--interface", required=True)
     parser.add_argument(
         "--start-time",
@@ -229,6 +231,8 @@ def main() -> None:
     )
     if options.role == "clients":
         return machine.run_clients()
+    if options.role == "filler":
+        return machine.run_filler()
     with count_site_traffic(
         machine.directory / f"{options.role}-{options.index}-traffic.json",
         options.start_time,

@@ -20,7 +20,7 @@ from tempfile import TemporaryDirectory
 
 from events import EventLog, Record, read_clock_us, sleep_until
 from plan import LONG_OUTAGE_S, Step
-from settings import ROUTER_METRICS_PORT, SERVICE_PORT
+from settings import ROUTER_METRICS_PORT, SERVICE_PORT, load_settings
 
 RESTART_DELAY_S = 0.7
 UPGRADE_TIMEOUT_S = 20
@@ -205,6 +205,8 @@ class Member:
                     self.apply_step(Step(step.time_s, self.name, step.argument))
             case "mute":
                 self.drop_traffic(step, ["output"], f"udp sport {SERVICE_PORT}")
+            case "drain":
+                self.run_command("drain", "--json")
             case "undrain":
                 self.run_command("undrain")
             case "sigterm":
@@ -248,6 +250,8 @@ class Member:
                 self.run_command("cordon")
                 time.sleep(step.duration_s)
                 self.run_command("undrain")
+            case "search":
+                self.search_connections()
             case "inspect":
                 self.inspect_connection()
             case "load-keys":
@@ -294,6 +298,20 @@ class Member:
                 self.events.record_problem(self.name, f"{command} failed")
                 return
             time.sleep(0.1)
+
+    def search_connections(self) -> None:
+        """Records the connections of the clients' address on every node."""
+        client_ip = load_settings(self.site_directory.parent).client_ip
+        self.events.record_command(
+            self.name,
+            self.binary,
+            "connection find",
+            self.site_directory / "admin.toml",
+            "--json",
+            f"--address={client_ip}",
+            "--limit=10000",
+            kind="search",
+        )
 
     def inspect_connection(self) -> None:
         """Inspects and traces one connection, and saves the output where the scanner looks."""

@@ -7,8 +7,7 @@ from pathlib import Path
 
 from check import CHECKS
 from events import Record
-from evictions import EVICTION_TIMEOUT_US
-from exemptions import DETECTION_US, FAULTS, SHUTDOWN_TIMEOUT_US
+from exemptions import DETECTION_US, EVICTION_TIMEOUT_US, FAULTS, SHUTDOWN_TIMEOUT_US
 from features import MAX_HANDSHAKE_US, MAX_VOICE_INTERVAL_US
 from guarantees import MAX_DRAIN_US
 from history import History, load_history
@@ -96,7 +95,7 @@ def send_reset(history: History) -> None:
     connection = find_connection(history, "interactive")
     history.connections = [connection]
     history.captures["node-1"]["undecryptable"].append(
-        [connection["ended_us"], history.ports[connection["id"]][0]]
+        [connection["ended_us"], history.ports[connection["id"]][0], 40]
     )
 
 
@@ -126,6 +125,11 @@ def overstate_confirmed(history: History) -> None:
         drain["report"] for drain in history.select_events("drain") if drain["report"]
     )
     report["confirmed"] = sum(map(len, history.ranges.values())) + 1
+
+
+def overstate_confirmed_beside_filler(history: History) -> None:
+    overstate_confirmed(history)
+    history.has_filler = True
 
 
 def hide_muted_target(history: History) -> None:
@@ -195,6 +199,32 @@ def evict_late(history: History) -> None:
 
 def keep_evicted_process(history: History) -> None:
     add_eviction(history, EVICTION_TIMEOUT_US, None)
+
+
+def lose_connection_in_eviction_of_other_node(history: History) -> None:
+    add_eviction(history, EVICTION_TIMEOUT_US, 1)
+    eviction = history.events[-1] | {"member": "node-5"}
+    join = {"requested_us": eviction["end_us"], "answered_us": None}
+    history.connections[0]["memberships"] = [join]
+    history.events = [eviction]
+
+
+def reset_surviving_connection(history: History) -> None:
+    connection = find_connection(history, "interactive")
+    connection["outcome"] = "stateless_reset"
+    history.connections = [connection]
+    history.ports = {connection["id"]: [1]}
+    report = {"connections": [{"client_address": "10.1.0.1:1", "server_id": 1}]}
+    history.events = [{"kind": "search", "report": report}]
+
+
+def lose_idle_connection_with_drained_source(history: History) -> None:
+    """The connection has moved to node 5 without a packet, and its former owner crashes."""
+    lose_connection_in_drain(history, "node-5", 2)
+    drain, crash = history.events
+    drain.update(exit_status=0, end_us=crash["start_us"] - 1)
+    crash["member"] = drain["member"]
+    history.has_filler, history.connections[0]["workload"] = True, "dormant"
 
 
 def close_beside_idle_peers(history: History) -> None:
@@ -269,6 +299,12 @@ def fail_drain_during_router_outage(history: History) -> None:
 def fail_sigterm_during_router_outage(history: History) -> None:
     fail_drain_during_router_outage(history)
     history.events[0] |= {"kind": "sigterm", "exit_status": 1, "report": None}
+
+
+def fail_reported_drain_before_power_off(history: History) -> None:
+    drain = next(each for each in history.select_events("drain") if each["report"])
+    power_off = create_outage("power-off", drain["member"], drain["start_us"])
+    history.events = [drain | {"exit_status": 1}, power_off]
 
 
 def prolong_drain_during_router_outage(history: History) -> None:
@@ -350,10 +386,27 @@ def expire_datagram(history: History) -> None:
     history.events = [create_outage("member-drop", owner, sent_us) | expiry]
 
 
+def shed_datagram_of_light_connection(history: History) -> None:
+    expire_datagram(history)
+    drop = history.events[0]
+    drop["log"] = f"{drop['member']} dropped_packets.overload"
+
+
 def relay_packet_of_replaced_owner(history: History) -> None:
     source, target = find_handoff(history)
     source["last_us"] = target["first_us"] + 1
     source["offsets_us"][-1] = source["last_us"] - source["first_us"]
+    assert history.relayed_ranges is not None
+    history.relayed_ranges[source["id"]].append(source)
+
+
+def relay_handshake_packet_of_replaced_owner(history: History) -> None:
+    connection = find_connection(history, "interactive")
+    ranges = history.handshake_ranges[connection["id"], "handshake"]
+    source = ranges[-1]
+    number, time_us = source["last_number"] + 1, source["first_us"] - 1
+    successor = {"member": "node-5", "first_number": number, "last_number": number}
+    ranges.append(source | successor | {"first_us": time_us, "last_us": time_us})
     assert history.relayed_ranges is not None
     history.relayed_ranges[source["id"]].append(source)
 
@@ -398,6 +451,27 @@ def lose_connection_in_crashes_of_other_nodes(history: History) -> None:
     ]
 
 
+def lose_protected_handshake_in_crash(history: History) -> None:
+    lose_connection_in_outage(history, "crash")
+    crash_us = history.events[0]["start_us"]
+    history.connections[0].update(exchanges=[], verified_bytes=0, connected_us=crash_us)
+
+
+def drop_datagram_after_takeover(history: History) -> None:
+    """The client has completed a round trip with the successor before it sends the datagram."""
+    connection = find_connection(history, "realtime")
+    first = history.ranges[connection["id"]][0]
+    takeover_us = first["last_us"] + 1
+    successor = {"member": "node-5", "first_number": 1 << 30, "first_us": takeover_us}
+    history.ranges = {connection["id"]: [first, first | successor]}
+    connection["exchanges"][0][:2] = takeover_us + 1, takeover_us + 2
+    connection["datagrams"] = [[takeover_us + 3, 0]]
+    connection["ended_us"] = takeover_us + 2 * DETECTION_US
+    history.connections = [connection]
+    wait = create_outage("cpu-wait", first["member"], takeover_us)
+    history.events = [wait | {"log": first["member"]}]
+
+
 def stall_until_pause_ends(history: History) -> None:
     connection = find_connection(history, "interactive")
     exchange = connection["exchanges"][0]
@@ -408,13 +482,15 @@ def stall_until_pause_ends(history: History) -> None:
 REPLICATION_MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "P1": [alter_crc],
     "P2": [reuse_packet_number],
-    "P3": [relay_packet_of_replaced_owner],
+    "P3": [relay_packet_of_replaced_owner, relay_handshake_packet_of_replaced_owner],
     "P4": [
         lose_replicated_connection_in_crash,
         lose_unprotected_connection_in_pause,
         lose_connection_while_unrelated_node_waits_for_a_core,
         lose_connection_in_crashes_of_other_nodes,
+        lose_protected_handshake_in_crash,
     ],
+    "P6": [drop_datagram_after_takeover],
     "takeovers": [stall_until_pause_ends],
     "evidence": [omit_capture],
 }
@@ -430,15 +506,28 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
         lose_connection_with_node_that_was_no_target,
         lose_connection_long_before_target_crash,
         fail_handshake_during_unrelated_crash,
+        evict_early,
+        lose_connection_in_eviction_of_other_node,
+        lose_idle_connection_with_drained_source,
     ],
+    "survivors": [reset_surviving_connection],
     "P5": [
         delay_echo,
         delay_echo_during_unrelated_crash,
         delay_echo_while_node_waits_for_a_core,
         prolong_drain_during_router_outage,
     ],
-    "P6": [drop_datagram, expire_datagram, send_reset],
-    "reports": [overstate_confirmed, hide_muted_target],
+    "P6": [
+        drop_datagram,
+        expire_datagram,
+        shed_datagram_of_light_connection,
+        send_reset,
+    ],
+    "reports": [
+        overstate_confirmed,
+        overstate_confirmed_beside_filler,
+        hide_muted_target,
+    ],
     "capacity": [refuse_idle_site],
     "resets": [omit_reset],
     "evictions": [evict_early, evict_late, keep_evicted_process],
@@ -454,6 +543,7 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
         leave_connection,
         fail_drain_during_router_outage,
         fail_sigterm_during_router_outage,
+        fail_reported_drain_before_power_off,
     ],
     "gateway": [truncate_backend_stream, reopen_backend_socket],
     "evidence": [omit_capture],

@@ -2,8 +2,9 @@
 
 import itertools
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
 NODES = [f"node-{server_id}" for server_id in range(1, 5)]
 ROUTERS = ["router-1", "router-2"]
@@ -318,16 +319,42 @@ def generate_paused_sources(
 
 
 def generate_whole_node_moves(generator: random.Random, _: float) -> Iterator[Step]:
-    """Gathers all connections on one node, and after 30 s passes them from node to node. It needs 126 s.
-
-    Nothing crashes, because the checker infers owners from packets, and idle connections move without one.
-    """
+    """Gathers all connections on one node, and after 30 s passes them from node to node. It needs 126 s."""
     for index, node in enumerate(NODES[1:]):
         yield Step(32 + 3 * index, node, "drain-to-peer", argument=NODES[0])
     for index, (source, target) in enumerate(itertools.pairwise(NODES)):
         yield Step(70 + 14 * index, source, "drain-to-peer-kill", argument=target)
     yield Step(98 + generator.uniform(0.5, 1.5), NODES[-1], "pause", 1)
     yield Step(112, NODES[-1], "drain-kill")
+
+
+def generate_idle_crash(
+    victim: str, delay_s: float, generator: random.Random, _: float
+) -> Iterator[Step]:
+    """Gathers all connections on node 1, and passes them to nodes 2 and 3. `victim` crashes about `delay_s` into the last drain. It needs 80 s."""
+    for index, node in enumerate(NODES[1:]):
+        yield Step(20 + 6 * index, node, "drain-to-peer", argument=NODES[0])
+    yield Step(56, NODES[0], "drain-to-peer-kill", argument=NODES[1])
+    yield Step(66, NODES[1], "drain-to-peer-kill", argument=NODES[2])
+    yield Step(66 + delay_s * generator.uniform(0.9, 1.1), victim, "crash")
+    yield Step(79, NODES[3], "search")
+
+
+def generate_saturated_source(
+    generator: random.Random, duration_s: float
+) -> Iterator[Step]:
+    """Node 1 gets all connections and drains. Then a drain every 6 s, every second one with a short pause or partition."""
+    for node in NODES[1:]:
+        yield from (Step(0, node, "drain"), Step(FIRST_DRAIN_S, node, "undrain"))
+    yield Step(11, NODES[0], "drain-kill")
+    sources = [*NODES[1:], NODES[0]]
+    for index, time_s in enumerate(range(20, int(duration_s) - 3, 6)):
+        source, peer = choose_nodes(generator, sources)
+        yield Step(time_s, source, generator.choice(["drain-kill", "sigterm"]))
+        if index % 2:
+            fault = generator.choice(["pause", "isolate"])
+            victim = choose_victim(generator, fault, source, peer)
+            yield Step(time_s + choose_fault_delay_s(generator), victim, fault, 1)
 
 
 def generate_release_change(
@@ -344,7 +371,10 @@ def generate_release_change(
         yield Step(FIRST_DRAIN_S + index * period_s, member, generator.choice(actions))
 
 
-PLANS = {
+PLANS: dict[str, Callable[[random.Random, float], Iterator[Step]]] = {
+    "idle-source-crash": partial(generate_idle_crash, NODES[1], 2),
+    "idle-target-crash": partial(generate_idle_crash, NODES[2], 2),
+    "idle-owner-crash": partial(generate_idle_crash, NODES[2], 8),
     "crashes": generate_crashes,
     "evictions": generate_evictions,
     "release-change": generate_release_change,
@@ -352,6 +382,7 @@ PLANS = {
     "shutdowns": generate_shutdowns,
     "full-shutdown": generate_full_shutdown,
     "paused-sources": generate_paused_sources,
+    "saturated-source": generate_saturated_source,
     "single-faults": generate_single_faults,
     "takeovers": generate_takeovers,
     "random": generate_random_faults,

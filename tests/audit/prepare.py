@@ -138,7 +138,7 @@ def create_site(settings: Settings, options: argparse.Namespace) -> None:
             probe_settings += f"event_cost_us = {options.event_cost_us}\n"
         # A member's wait for a core can look like a slow path. Release 0.1.1 lacks this key.
         if (
-            settings.load in ("small", "large", "compact")
+            settings.load in ("small", "large", "compact", "handshakes")
             and len(settings.binaries) == 1
         ):
             probe_settings += "disables_datagram_expiry = true\n"

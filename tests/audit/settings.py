@@ -25,6 +25,10 @@ LOADS = {
     "slow-handshake=60 many-streams=3 idle=200 unreachable=200 realtime=150 migrating=50",
     # This load also has `FILLER_COUNT` connections of the binary's own `load` command.
     "compact": "--ramp-s=10 interactive=20 realtime=20 dormant=3000",
+    # With `--workers 1 --event-cost-us 150`, it needs about one and a half nodes.
+    "saturating": "interactive=40 realtime=10 short-lived=10 migrating=10 download=8 hot=6",
+    # Many open handshakes, for takeovers.
+    "handshakes": "interactive=40 realtime=40 slow-handshake=300 short-lived=100",
     # A peak load also has `busy_count` connections of the workload `busy`, `rooms` or `gateway`.
     "peak": "interactive=100 short-lived=30 slow-handshake=60 upload=1 slow-reader=10 "
     "many-streams=1 idle=100 unreachable=100 realtime=100 migrating=30",

@@ -22,6 +22,15 @@ def check_takeovers(history: History, counts: Counts) -> Iterator[str]:
     counts["takeovers_on_wire"] = sum(
         len(list_takeover_times(history, each)) for each in history.connections
     )
+    counts["handshakes_open_in_crashes"] = sum(
+        ranges[0]["member"] == crash["member"]
+        and ranges[0]["first_us"]
+        < crash["start_us"]
+        < (connection["connected_us"] or 0)
+        for crash in history.select_events("crash")
+        for connection in history.connections
+        if (ranges := history.list_ranges(connection))
+    )
     outages = [
         each
         for each in history.select_events("crash", "pause", "isolate")

@@ -27,8 +27,8 @@ pub struct Options {
 #[derive(Default, Serialize)]
 struct Summary {
     ranges: Vec<PacketRange>,
-    /// The time and client port of each short header packet that no key decrypts.
-    undecryptable: Vec<(u64, u16)>,
+    /// The time, client port and datagram length of each short header packet that no key decrypts.
+    undecryptable: Vec<(u64, u16, usize)>,
     /// The time of each Retry packet, and its connection's `id`.
     retries: Vec<(u64, u64)>,
     leaks: Vec<String>,
@@ -92,7 +92,7 @@ pub fn summarize_capture(options: &Options) -> Result<()> {
                 let result = decryptor.record_packet(client_port, &packet, time_us);
                 // If two nodes answer one client, it learns the Handshake keys of only one.
                 if result.is_none() && packet.space == Space::Application {
-                    summary.undecryptable.push((time_us, client_port));
+                    (summary.undecryptable).push((time_us, client_port, datagram.len()));
                 }
             }
         }

@@ -32,6 +32,10 @@ pub enum Workload {
     Upload,
     /// Responses of 2 to 3 MB, read slowly enough to exhaust flow control
     SlowReader,
+    /// Responses of 1 to 4 MB, read at about 8 MB/s
+    Download,
+    /// About 1,000 datagrams a second, and echoes at up to 50 Hz
+    Hot,
     /// 200 streams at once, which is over the server's limit. A fifth are reset
     ManyStreams,
     /// 10 to 20 s of silence between echoes, without keep-alive packets
@@ -84,7 +88,7 @@ impl Workload {
         match self {
             Self::Gateway => gateway::exchange_stream(session).await,
             Self::Rooms => rooms::visit_rooms(session).await,
-            Self::Busy | Self::Dormant => tokio::select! {
+            Self::Busy | Self::Dormant | Self::Hot => tokio::select! {
                 result = self.repeat_step(session) => result,
                 result = probe::count_datagram_replies(session) => result,
             },
@@ -141,6 +145,15 @@ impl Workload {
             Self::Upload => {
                 exchange_slowly(session.clone(), random_range(1 << 20..16 << 20), 9, 3).await?
             }
+            Self::Download => {
+                exchange_slowly(session.clone(), 9, random_range(1 << 20..4 << 20), 1).await?
+            }
+            Self::Hot => {
+                for _ in 0..10 {
+                    (0..2).try_for_each(|_| probe::send_datagram(session))?;
+                    sleep(Duration::from_millis(1)).await;
+                }
+            }
             Self::SlowReader => read_slowly(session).await?,
             Self::ManyStreams => exchange_on_many_streams(session).await?,
             Self::Idle => sleep(long_delay).await,
@@ -148,8 +161,12 @@ impl Workload {
                 // The last requests are spread over 8 s, and do not all arrive at the deadline.
                 let max_delay =
                     session.get_remaining_time() + Duration::from_millis(random_range(0..8000));
+                let socket = rand::random_ratio(1, 3).then(|| session.rebind_socket());
                 sleep(Duration::from_millis(random_range(28_000..70_000)).min(max_delay)).await;
-                if rand::random_ratio(1, 3) {
+                if let Some(socket) = socket.transpose()? {
+                    // quinn panics if it gets a reset and a new socket in one iteration.
+                    socket.connect((Ipv4Addr::LOCALHOST, socket.local_addr()?.port()))?;
+                    sleep(Duration::from_millis(500)).await;
                     session.rebind_socket()?;
                 }
                 if rand::random_ratio(1, 3) {
