@@ -41,7 +41,7 @@ fn manual_lists_every_metric_and_dashboard_uses_only_those() {
     let site = TestSite::generate(1);
     let _node = site.start_node(0, "idle");
     let page = get_page(&site, "/metrics");
-    let manual = include_str!("../../../../../docs/observability.md");
+    let manual = include_str!("../../../../../docs/metrics.md");
     let names: Vec<_> = page
         .lines()
         .filter_map(|line| line.strip_prefix("# TYPE quic_handoff_")?.split(' ').next())
