@@ -267,7 +267,7 @@ carry a third more than the median. The separate machines were four nodes and fo
 CI's five runs with their 23 mutations passed, as did the contract with 15,000 connections, random faults on the fast path, and a gateway's `release-change`.
 Random faults behind ECMP had one violation: a drain confirmed 165 connections, and the wire showed 162. Exactly three open handshakes went from another draining
 node to that drain's only target meanwhile, which fits a passage through the source without a packet. The rule now counts such handshakes, and the same record passes.
-A second reviewer accepted that as slightly wider.
+A second model accepted that as slightly wider.
 
 ### The check of `a0ae419`
 
@@ -316,7 +316,7 @@ The plans `shutdowns`, `full-shutdown` and `paused-sources` are new. The record 
 | SIGTERM may close connections after 30 s, if every peer reports over 70% | Wider, for the new plan. It is the documented behaviour |
 | A voice gap that ends within 100 ms of the member's JOINED is permitted | Wider. Three members that joined during their rooms' handoff got one late frame of each speaker, but not its successor. No other member missed a frame |
 
-A second reviewer accepted both wider rules. The checker of `chaos` and the simulator did not change, and its exemptions were not measured again.
+A second model accepted both wider rules. The checker of `chaos` and the simulator did not change, and its exemptions were not measured again.
 Two tests became weaker, and follow the design: a state reaches a large site without routers in 105 ms, not 5 (`f3df4ec`), and the load that moves no connection
 between workers is lower (`6b484ce`). `restart_proves_the_interim_node_dead` kills during the move again. The other changed tests are as strict as before.
 

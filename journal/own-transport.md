@@ -76,7 +76,7 @@ Keys are those of a node's [configuration file](../docs/configuration.md).
 | Connection IDs | 2 are active. The first packet after a handoff replaces both | |
 | Timeouts | 60 s idle, or the client's lower value. 10 s for a handshake, or 30 s while Handshake or 1-RTT packets arrive | `transport.idle_timeout`, `transport.handshake_timeout` |
 | Keep-alive | Off, except [before the idle timeout](../docs/transport.md#silent-clients), each second while the client's Finished is missing, and at a third of the idle timeout while flow control blocks a writer | `transport.keep_alive_interval` |
-| qlog | For one connection, with [`connection qlog`](../docs/commands.md#connection) | |
+| qlog | For one connection, with [`connection qlog`](../docs/observability.md#following-one-connection) | |
 
 ## New connection IDs in a full window
 

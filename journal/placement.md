@@ -93,7 +93,7 @@ The first peak run on one machine stalled 28 ms against 6.5 without a drain, and
 samples of thread utilization show why: in some 100 ms of the peak drain the source was 98% busy and a peer 100%. In the reference
 drain, the load generator's own lag rose from 6 to 19 ms, because it answers every connection's new IDs.
 
-[A patch](../experiments/pace-switches.patch) tried three changes in the peak run on separate machines, one run each. The table has
+[A patch](../experiments/peak-pace.patch) tried three changes in the peak run on separate machines, one run each. The table has
 the source's clients' largest delay while connections moved. The hosts decide much of it, so it also has the source's load.
 
 | change | source's load | delay, ms | all moved, s |
@@ -257,7 +257,7 @@ A shortage that comes from divided spare capacity now waits 0.5 s like any other
 - Work in other threads or processes, such as a gateway's backend, is not measured.
 
 `status --site` shows each node's `LOAD` and `SPARE` for its scarcest resource. The JSON and the
-[metrics](../docs/observability.md#capacity) have all three.
+[metrics](../docs/metrics.md#node) have all three.
 
 ### How it is used
 

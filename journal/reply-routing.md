@@ -63,5 +63,5 @@ While a router's socket overflows, each worker passes 20,000 datagrams a second 
 | Signal | Effect |
 |---|---|
 | SIGHUP | Reloads the keyring. On an error the old keys stay in use |
-| SIGTERM, SIGINT | [Drains](../docs/commands.md#routers) it. It forwards while [a balancer still uses it](../docs/operations.md#other-supervisors-and-balancers), and otherwise exits within 2 s |
+| SIGTERM, SIGINT | [Drains](../docs/drains.md#routers) it. It forwards while [a balancer still uses it](../docs/operations.md#other-supervisors-and-balancers), and otherwise exits within 2 s |
 | SIGKILL | Nodes reply through another router with its service address within 300 ms |

@@ -53,7 +53,7 @@ address) and `QUIC_HANDOFF_ADDRESS` (with the port).
 
 Each node drains to one that has just been patched, and is empty. So connections of the first `N` nodes move twice, all others
 once, and the last `N` nodes end up empty. `--timeout` and `--on-timeout` apply to each drain. With `--in-place` nothing is drained,
-and `COMMAND` [upgrades the node in place](../docs/upgrades.md). `--router-exec` then does the same for each [router](../docs/commands.md#routers), one at a time, and waits until its balancer uses it again.
+and `COMMAND` [upgrades the node in place](../docs/upgrades.md). `--router-exec` then does the same for each [router](../docs/drains.md#routers), one at a time, and waits until its balancer uses it again.
 
 | event | result |
 |---|---|
@@ -65,7 +65,7 @@ and `COMMAND` [upgrades the node in place](../docs/upgrades.md). `--router-exec`
 | A quarter of the latest drains fail or harm clients, or overload spreads | Half as many nodes are patched at once, and one more after each good drain |
 | A target falls silent | Later drains avoid it. A patched one counts as unavailable. With `N` of those, or two such machines, the rollout waits, and stops after 60 s |
 | One machine fails: its nodes fall silent, or several stop at once | The others are patched, and the losses are reported. A second machine stops the rollout |
-| New clients could not connect to a patched node [as before](../docs/commands.md#new-clients) | It is cordoned, and the rollout stops |
+| New clients could not connect to a patched node [as before](../docs/drains.md#rollouts) | It is cordoned, and the rollout stops |
 | A drain loses connections for another reason, or a target fails its clients | The rollout stops |
 | `COMMAND` fails, or the node is not ready within `--restart-timeout` (10 minutes) | The rollout stops. A process that has not restarted stays drained, because `reboot` returns before it takes effect. `--no-restart` undrains it |
 | A patched node dies, restarts, or is no longer a target for 10 s | The rollout stops. With `--on-timeout close` it need not be a target |

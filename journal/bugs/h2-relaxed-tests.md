@@ -6,7 +6,7 @@
 |---|---|---|
 | 8b5e9e8 | `chaos --peak` reached its load with 40 µs for each event, and so with far fewer packets | The default is 0 again. `--event-cost-us 40` gives the lighter trial |
 | 0abda96 | It lowered the load of scenarios that starve a node or leave only two | The default is the full load again. `--fit-load` gives the lighter trial |
-| 0abda96 | It let two simultaneous drains at peak be refused | Kept. The site carries 2.55 nodes' capacity and two nodes remain, so the earlier test demanded the impossible. The brief allows the refusal |
+| 0abda96 | It let two simultaneous drains at peak be refused | Kept. The site carries 2.55 nodes' capacity and two nodes remain, so the earlier test demanded the impossible. The guarantees allow the refusal |
 | 96db0ef | The flood test no longer requires that exactly the initial count of connections moves | Kept. The workload opens and closes connections, so that count is not the source's at the drain. The test requires that none remains, is lost or is closed, and that every client passes |
 | 2e57701 | The large site's rollout ran at a quarter of the rate, with twice the router workers | `rollout_patches_a_large_site_at_the_reference_rate` has the earlier values |
 | e094c5f | A simulated drain may be refused, and its actions need not fire | Strict again for cuts under 500 ms. With the earlier assertion, the first failure is the cut of 620 ms: the node has reached no target for the documented 0.5 s, and refuses |

@@ -15,7 +15,7 @@ An upgrade with a fault must end within 10 s of that fault's end, or its trial f
 **Not repaired.** In `chaos`, any fault permits a drain to fail in the random scenario and at peak load.
 In the other scenarios that permit a failure, the fault hits the source or its only target.
 
-**Found.** The first rule also rejected two refusals among 49,000 seeds. Both followed a fault and lost nothing, which the brief allows, so the rule now permits them.
+**Found.** The first rule also rejected two refusals among 49,000 seeds. Both followed a fault and lost nothing, which the guarantees allow, so the rule now permits them.
 The product's reason is misleading in each:
 
 | seed | fault | the refusal says |
@@ -23,7 +23,7 @@ The product's reason is misleading in each:
 | 30623 | Behind ECMP, the target of all three connections pauses for 4.4 s | That the other nodes may not receive on the service address |
 | 2764, with rooms | The source restarts while the only other seed is paused, and is drained 270 ms later | That no serving node would remain, although one serves |
 
-**Second check.** A model that wrote neither rule found the product within the brief, but both exemptions wider than their causes.
+**Second check.** A model that wrote neither rule found the product within its guarantees, but both exemptions wider than their causes.
 
 | excused | now | test |
 |---|---|---|

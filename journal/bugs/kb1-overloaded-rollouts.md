@@ -39,7 +39,7 @@ The 400 machines also had lossy links. In the simulator, a drain to a node whose
 
 With real processes, 200 clients and random drops by nftables, `drain` exited with 0 and lost 106 at 50% and 197 at 60% in `relay` mode, and 54 at 70% in `direct` mode. Without a drain, 60% lost none.
 
-**Fix.** A [loss check](../../docs/targets.md#the-rule) numbers its probes, which tells loss from lateness, and compares the target's link with the source's. Those three drains are now refused, and lose nothing.
+**Fix.** A [loss check](../../docs/targets.md#judging-a-target) numbers its probes, which tells loss from lateness, and compares the target's link with the source's. Those three drains are now refused, and lose nothing.
 With a third node the drain uses that one, also if the router and the targets run an earlier release. In 600 simulated drains with 30 to 85% of loss, no connection was lost.
 
 **Attempt, which was not kept.** A check of every target before its first handoff, and every 500 ms after, delayed each healthy drain, and its probes took CPU time from overloaded nodes. Eight existing tests changed their result.

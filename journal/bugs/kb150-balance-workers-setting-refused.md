@@ -6,7 +6,7 @@
 
 **Cause.** Balancing had become the default, and its key was removed.
 
-**Fix.** The key is back, and balancing is off by default, as in f22cd66. Testers had found six other bugs in it within an hour (KB144 to
+**Fix.** The key is back, and balancing is off by default, as in f22cd66. Outside tests had found six other bugs in it within an hour (KB144 to
 KB146, KB152, KB153 and KB155), and all that it gains is CPU time.
 
 **Test.** `node_file::balance_workers_is_a_valid_key`.

@@ -1,6 +1,6 @@
 # KB76: a duplicate server ID joined during a pause, and stayed
 
-**Found by** a model following up other testers' leads.
+**Found by** a model following up the results of other tests.
 
 **Symptom.** A copy of node 1 started while node 1 was paused for 1.5 s. Both stayed ready, and 33 to 59 connections timed out.
 
