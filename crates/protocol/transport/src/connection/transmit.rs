@@ -91,10 +91,19 @@ impl Connection {
             (self.datagrams).drop_expired(now, self.recovery.get_round_trip(), context.buffers);
         }
 
-        let (permission, size_limit) = match self.paths.active.is_validated() {
-            true => self.check_congestion(now),
-            false => self.check_allowance(now)?,
+        let limits = match self.paths.active.is_validated() {
+            true => Some(self.check_congestion(now)),
+            false => self.check_allowance(now),
         };
+        if self.datagrams.has_pending_frames()
+            && limits.is_none_or(|(permission, size_limit)| {
+                permission < Permission::Data || size_limit < self.recovery.get_max_packet_size()
+            })
+        {
+            let rtt = self.recovery.get_round_trip();
+            (self.datagrams).handle_blocked_path(now, rtt, context.buffers);
+        }
+        let (permission, size_limit) = limits?;
         if permission == Permission::AckOnly && !self.recovery.is_ack_due(SPACE, now) {
             return self.write_mtu_probe(context, buffer);
         }

@@ -17,6 +17,8 @@ const BURST_ROUND_TRIP_COUNT: u32 = 8;
 const MIN_QUEUING_DELAY: Duration = Duration::from_millis(20);
 /// The bound of each duration, about 35 years. Sums of them cannot overflow.
 const MAX_MICROS: i64 = 1 << 50;
+/// The start of a backlog while the path has blocked no datagram.
+const NO_BACKLOG: i64 = i64::MAX;
 
 /// The estimates of the round-trip time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,7 +63,8 @@ impl Cutoff {
 pub(super) struct Expiry {
     /// The queue's clock minus the node's.
     clock_offset: i64,
-    /// Since when datagrams wait without a break. Freezes do not count.
+    /// Since when datagrams wait without a break, from the first time that the path blocked one of
+    /// them, or [`NO_BACKLOG`]. Freezes do not count.
     backlog_start: i64,
     /// The backlog has no break before this time, even if expiry has emptied the queue.
     slow_until: i64,
@@ -88,7 +91,7 @@ impl Expiry {
     ) -> Stamp {
         let time = self.read_clock(now);
         if is_queue_empty && !self.has_recent_expiry(now) {
-            self.backlog_start = time;
+            self.backlog_start = NO_BACKLOG;
         }
         Stamp(match expiry {
             DatagramExpiry::OnSlowPath { age } => 2 * (time - convert_to_micros(age)),
@@ -102,11 +105,18 @@ impl Expiry {
         self.read_clock(now) < self.slow_until
     }
 
+    /// Notes that the path accepts no datagram at `now`.
+    #[inline]
+    pub fn record_block(&mut self, now: Instant) {
+        self.backlog_start = self.backlog_start.min(self.read_clock(now));
+    }
+
     /// A backlog is the path's fault once it has lasted a lifetime and the congestion window has had
     /// the time to grow. A queue in the path shows that sooner, unless the round trip alone exceeds
     /// the age limit: expiry then cannot meet it, and the delay may have another cause.
+    /// Unless the path `is_blocked`, the datagrams have only waited for the worker.
     #[inline]
-    pub fn compute_cutoff(&self, now: Instant, rtt: RoundTrip) -> Cutoff {
+    pub fn compute_cutoff(&self, now: Instant, rtt: RoundTrip, is_blocked: bool) -> Cutoff {
         let now = self.read_clock(now);
         let remaining_age = MAX_AGE_MICROS - convert_to_micros(rtt.current);
         let lifetime = remaining_age.max(MIN_LIFETIME_MICROS);
@@ -118,12 +128,18 @@ impl Expiry {
             rtt.minimum * BURST_ROUND_TRIP_COUNT
         };
         let is_slow = now < self.slow_until
-            || now - self.backlog_start > lifetime.max(convert_to_micros(growth_time))
+            || is_blocked
+                && self.measure_backlog(now) > lifetime.max(convert_to_micros(growth_time))
                 && !rtt.is_uncertain;
         Cutoff {
             now,
             min_creation_time: if is_slow { now - lifetime } else { i64::MIN },
         }
+    }
+
+    #[inline]
+    fn measure_backlog(&self, now: i64) -> i64 {
+        now - self.backlog_start.min(now)
     }
 
     /// Whether the datagram with `stamp` has expired. If so, it is counted.
@@ -149,7 +165,7 @@ impl Expiry {
     pub fn resume(&mut self, base: Instant, now: Instant, frozen_for: Duration) {
         let frozen_micros = convert_to_micros(frozen_for);
         self.clock_offset += frozen_micros - convert_to_micros(now - base);
-        self.backlog_start += frozen_micros;
+        self.backlog_start = self.backlog_start.saturating_add(frozen_micros);
         self.slow_until += frozen_micros;
     }
 
@@ -161,7 +177,7 @@ impl Expiry {
     ) -> snapshot::Datagrams {
         let &Self {
             clock_offset: _,
-            backlog_start,
+            backlog_start: _,
             slow_until,
             expired_count,
         } = self;
@@ -174,7 +190,7 @@ impl Expiry {
             unsent: Vec::new(),
             unsent_stamps,
             backlog_micros: if has_backlog {
-                (now - backlog_start).max(0) as u64
+                self.measure_backlog(now) as u64
             } else {
                 0
             },
@@ -198,7 +214,10 @@ impl Expiry {
         require(longest < 1 << 60, "datagrams times", longest, "below 2^60")?;
         Ok(Self {
             clock_offset: -(base.as_micros() as i64),
-            backlog_start: -(backlog_micros as i64),
+            backlog_start: match backlog_micros {
+                0 => NO_BACKLOG,
+                _ => -(backlog_micros as i64),
+            },
             slow_until: slow_micros as i64,
             expired_count,
         })

@@ -10,7 +10,7 @@ use quic_handoff_snapshot::{self as snapshot, InvalidField};
 use quic_handoff_types::{DatagramExpiry, Instant, PathStatistics};
 
 pub use self::expiry::RoundTrip;
-use self::expiry::{Expiry, Stamp};
+use self::expiry::{Cutoff, Expiry, Stamp};
 use self::queue::Queue;
 use crate::buffer::BufferPool;
 use crate::codec::Writer;
@@ -100,7 +100,18 @@ impl Datagrams {
     /// Drops the expired datagrams at the front of the queue.
     #[inline]
     pub fn drop_expired(&mut self, now: Instant, rtt: RoundTrip, pool: &mut BufferPool) {
-        let cutoff = self.expiry.compute_cutoff(now, rtt);
+        self.drop_before(self.expiry.compute_cutoff(now, rtt, false), pool);
+    }
+
+    /// Like [`Self::drop_expired`], when the path accepts no datagram. Only this finds it too slow.
+    #[inline]
+    pub fn handle_blocked_path(&mut self, now: Instant, rtt: RoundTrip, pool: &mut BufferPool) {
+        self.expiry.record_block(now);
+        self.drop_before(self.expiry.compute_cutoff(now, rtt, true), pool);
+    }
+
+    #[inline]
+    fn drop_before(&mut self, cutoff: Cutoff, pool: &mut BufferPool) {
         while let Some(tag) = self.unsent.peek_tag()
             && self
                 .expiry
@@ -184,7 +195,7 @@ impl Datagrams {
         statistics.queued_datagram_bytes = self.unsent.count_payload_bytes();
         statistics.expired_datagram_count = self.expiry.expired_count;
         statistics.is_too_slow = self.expiry.has_recent_expiry(now)
-            || self.has_pending_frames() && self.expiry.compute_cutoff(now, rtt).is_path_too_slow();
+            || self.has_pending_frames() && self.expiry.compute_cutoff(now, rtt, true).is_path_too_slow();
     }
 
     /// The number of bytes in the queue of received datagrams.

@@ -106,6 +106,18 @@ fn burst_on_a_fast_path_loses_nothing_whatever_the_round_trip_or_the_freeze() {
 }
 
 #[test]
+fn pause_of_the_server_on_a_fast_path_loses_nothing() {
+    // The larger burst exceeds the congestion window.
+    for burst_count in [1, 60] {
+        let mut sender = Sender::connect(Path::new(100.0, 2).with_queue(100));
+        sender.send_burst(burst_count, DatagramExpiry::default());
+        sender.pair.elapsed += 500 * MILLISECOND;
+        sender.run_at_rate(0.0, 1000);
+        assert_eq!(sender.ages.len(), burst_count);
+    }
+}
+
+#[test]
 fn sudden_rise_of_the_round_trip_loses_nothing() {
     let mut sender = Sender::connect(Path::new(100.0, 20));
     sender.run_at_rate(0.4, 2000);
