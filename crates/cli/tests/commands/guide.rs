@@ -7,7 +7,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 
-use quic_handoff_admin::{Client, SiteTls};
+use quic_handoff_admin::{Client, NodeState, SiteTls};
 use quic_handoff_cluster::{ClusterDescription, run_in_new_namespace};
 use quic_handoff_config::AdminConfig;
 use quic_handoff_load::Generator;
@@ -121,11 +121,15 @@ impl Workstation {
         })
     }
 
-    /// The state and the connection count of each member at `ips` that node 3 hears.
-    fn list_members(&self, ips: &[Ipv4Addr]) -> Vec<(String, u64)> {
+    fn connect_admin(&self, ip: Ipv4Addr) -> Result<Client, quic_handoff_admin::Error> {
         let config = AdminConfig::load(&self.get_path("site/admin.toml")).unwrap();
         let tls = SiteTls::new(&config.load_credentials().unwrap());
-        let mut client = Client::connect(&tls, (ZONE_B[1], 7000).into()).unwrap();
+        Client::connect(&tls, (ip, 7000).into())
+    }
+
+    /// The state and the connection count of each member at `ips` that node 3 hears.
+    fn list_members(&self, ips: &[Ipv4Addr]) -> Vec<(String, u64)> {
+        let mut client = self.connect_admin(ZONE_B[1]).unwrap();
         (client.list_members().unwrap().iter())
             .filter(|it| ips.iter().any(|&ip| it.address.ip() == ip))
             .map(|it| (it.state.to_string(), it.connections))
@@ -159,6 +163,13 @@ impl Workstation {
         for &ip in ips {
             self.network.set_power(ip, true);
             self.run_script(&format!("ssh root@{ip} systemctl boot"));
+        }
+        // Until the new process announces itself, a member can list its predecessor, which was drained too.
+        for &ip in ips.iter().filter(|ip| !ROUTER_IPS.contains(ip)) {
+            wait_until(&format!("{ip} has restarted"), || {
+                let status = self.connect_admin(ip).and_then(|mut it| it.get_status());
+                status.is_ok_and(|it| it.state == NodeState::Drained)
+            });
         }
         self.wait_for_members(ips, "drained", 0);
     }

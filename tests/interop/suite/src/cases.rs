@@ -448,13 +448,8 @@ fn run_with_kills(scenario: &mut Scenario) -> Result<()> {
 /// The connection moves right after its handshake, before it has carried any request.
 fn run_idle_connection(scenario: &mut Scenario) -> Result<()> {
     scenario.driver.connect()?;
-    let mut indices = (0..scenario.cluster.nodes.len()).cycle();
     for _ in 0..HANDOFF_COUNT {
-        let mut index = 0;
-        wait_until("a node has the connection", || {
-            index = indices.next().expect("the cycle never ends");
-            Ok(scenario.cluster.get_status(index)?.connections == 1)
-        })?;
+        let index = scenario.find_serving_index()?;
         scenario.drain_node(index)?;
         scenario.cluster.restart_node(index)?;
     }

@@ -26,6 +26,10 @@ pub struct Scenario {
     case: &'static Case,
     /// The server IDs of the connection's owners so far.
     owners: Vec<u32>,
+    /// The drains of this connection that reported taking it back from a target.
+    return_count: usize,
+    /// The last target of the latest drain, if the client may also have heard an earlier one.
+    final_target: Option<u32>,
 }
 
 /// Runs `case`, and leaves its logs and its capture in `directory`.
@@ -97,11 +101,14 @@ impl Scenario {
             silent_handoff_count: 0,
             case,
             owners: Vec::new(),
+            return_count: 0,
+            final_target: None,
         })
     }
 
     pub fn connect(&mut self) -> Result<()> {
         self.owners.clear();
+        self.return_count = 0;
         self.driver.connect()?;
         self.driver.start_traffic();
         self.wait_for_new_owner()
@@ -117,7 +124,14 @@ impl Scenario {
         if self.cluster.layout.nodes[0].replication.enabled {
             return traffic.check_owner_order(&self.owners);
         }
-        traffic.check_owners(&self.owners, self.silent_handoff_count)
+        // A process that stalls for 150 ms causes one return. A client that confirms no target causes more.
+        ensure!(
+            self.return_count <= self.silent_handoff_count + 1,
+            "{} drains took the connection back, but the client was silent in only {}",
+            self.return_count,
+            self.silent_handoff_count
+        );
+        traffic.check_owners(&self.owners, self.return_count)
     }
 
     /// Moves the connection `count` times.
@@ -136,7 +150,21 @@ impl Scenario {
         let index = self.get_owner_index();
         // A node that becomes the owner again must serve its quota again.
         (self.driver.lock_state().traffic.tallies).retain(|id, _| Some(id) == self.owners.last());
-        self.drain_node(index)?;
+        if self.drain_node(index)? > 0 {
+            self.return_count += 1;
+            self.final_target = Some(self.find_serving_index()? as u32 + 1);
+        }
+        Ok(index)
+    }
+
+    /// Waits until a node reports the connection, and returns its index.
+    pub fn find_serving_index(&self) -> Result<usize> {
+        let mut indices = (0..self.cluster.nodes.len()).cycle();
+        let mut index = 0;
+        wait_until("a node has the connection", || {
+            index = indices.next().expect("the cycle never ends");
+            Ok((self.cluster.get_status(index)).is_ok_and(|status| status.connections == 1))
+        })?;
         Ok(index)
     }
 
@@ -146,24 +174,26 @@ impl Scenario {
         Ok(index)
     }
 
-    /// Fails unless the node hands off exactly one connection.
-    pub fn drain_node(&self, index: usize) -> Result<()> {
+    /// Fails unless the node hands off exactly one connection. Returns how often it took it back.
+    pub fn drain_node(&self, index: usize) -> Result<u64> {
         let progress = self.cluster.drain(index)?;
         self.driver.check_traffic()?;
         ensure!(
             progress.moved == 1,
             "expected one moved connection: {progress:?}"
         );
-        Ok(())
+        Ok(progress.returned)
     }
 
     /// Waits until another node has served the case's quota of each kind of traffic.
     pub fn wait_for_new_owner(&mut self) -> Result<()> {
+        let final_target = self.final_target.take();
         let find_owner = |state: &State| {
             let mut tallies = state.traffic.tallies.iter();
             tallies.find_map(|(id, tally)| {
-                (Some(id) != self.owners.last() && tally.is_at_least(&self.case.quota))
-                    .then_some(*id)
+                let is_expected = final_target.is_none_or(|target| target == *id);
+                let is_new = Some(id) != self.owners.last();
+                (is_expected && is_new && tally.is_at_least(&self.case.quota)).then_some(*id)
             })
         };
         let condition = format!("a node follows the owners {:?}", self.owners);

@@ -182,21 +182,23 @@ impl Traffic {
         Ok(())
     }
 
-    /// Fails unless responses and ticks came from `owners`, in order. In each of `silent_count`
-    /// handoffs the client could not answer, so the source may have taken the connection back once.
-    pub fn check_owners(&self, owners: &[u32], silent_count: usize) -> Result<()> {
+    /// Fails unless responses and ticks came from `owners`, in order. In `return_count`
+    /// handoffs the source has taken the connection back once.
+    pub fn check_owners(&self, owners: &[u32], return_count: usize) -> Result<()> {
         let [responders, tick_senders] = self.list_senders();
         ensure!(
-            has_only_returns(&tick_senders, owners, silent_count),
-            "ticks came from nodes {tick_senders:?}, expected {owners:?} and at most {silent_count} returns"
+            has_only_returns(&tick_senders, owners, return_count),
+            "ticks came from nodes {tick_senders:?}, expected {owners:?} and at most {return_count} returns"
         );
         ensure!(
-            is_subsequence(owners, &responders) && is_subsequence(&responders, &tick_senders),
-            "responses came from nodes {responders:?}, but ticks from {tick_senders:?}"
+            has_only_returns(&responders, owners, return_count),
+            "responses came from nodes {responders:?}, expected {owners:?} and at most {return_count} returns"
         );
+        // A node can return the connection before its first tick.
+        let other_count = (self.tallies.keys().filter(|id| !owners.contains(id))).count();
         ensure!(
-            self.tallies.keys().all(|id| tick_senders.contains(id)),
-            "a datagram came from none of the nodes {tick_senders:?}"
+            other_count <= return_count,
+            "a datagram came from none of the nodes {owners:?}"
         );
         Ok(())
     }
@@ -395,7 +397,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_silent_client_may_return_to_its_source() {
+    fn connection_returns_to_its_source_only_as_often_as_reported() {
         assert!(has_only_returns(&[1, 3, 1, 2], &[1, 2], 1));
         assert!(!has_only_returns(&[1, 3, 1, 2], &[1, 2], 0));
         assert!(has_only_returns(&[1, 3, 2], &[1, 2], 1));
