@@ -327,8 +327,12 @@ fn request_client_update(scenario: &Scenario) -> Result<bool> {
 /// An update waits for three probe timeouts, which the takeover's stall lengthens by a varying amount.
 fn run_takeover_in_key_updates(scenario: &mut Scenario) -> Result<()> {
     takeovers::replace_paused_owner(scenario)?;
-    scenario.wait_for_transport("the client has answered enough key updates", |transport| {
-        transport["keys"]["generation"].as_u64() > Some(HANDOFF_COUNT as u64)
+    // A standby also replaces an owner that has waited long for a core, so any node may have the connection.
+    let mut indices = (0..scenario.cluster.nodes.len()).cycle();
+    wait_until("the client has answered enough key updates", || {
+        let snapshot = scenario.find_snapshot(indices.next().expect("the cycle never ends"))?;
+        let generation = snapshot.and_then(|it| it["transport"]["keys"]["generation"].as_u64());
+        Ok(generation > Some(HANDOFF_COUNT as u64))
     })
 }
 

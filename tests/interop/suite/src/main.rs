@@ -34,7 +34,7 @@ fn main() -> Result<ExitCode> {
     let mut arguments = Arguments::from_iter(std::env::args().filter(|word| word != UPDATE_OPTION));
     // A test runs four server processes and a client.
     let core_count = std::thread::available_parallelism()?.get();
-    arguments.test_threads.get_or_insert(core_count.div_ceil(2));
+    arguments.test_threads.get_or_insert(core_count.div_ceil(3));
     if fast_path::is_requested() {
         fast_path::create_network()?;
         arguments.test_threads = Some(1);

@@ -214,16 +214,18 @@ impl Scenario {
     }
 
     pub fn inspect_snapshot(&self) -> Result<Value> {
+        self.find_snapshot(self.get_owner_index())?
+            .context("the owner has no connection")
+    }
+
+    /// The connection's snapshot, if the node at `index` has the connection.
+    pub fn find_snapshot(&self, index: usize) -> Result<Option<Value>> {
         self.driver.check_traffic()?;
-        let mut admin = self.cluster.connect_admin(self.get_owner_index())?;
-        let key = admin
-            .list_connections(1)?
-            .pop()
-            .context("the owner has no connection")?;
-        let mut description = admin
-            .inspect_connection(key)?
-            .context("the connection is gone")?;
-        Ok(description["snapshot"].take())
+        let mut admin = self.cluster.connect_admin(index)?;
+        let Some(key) = admin.list_connections(1)?.pop() else {
+            return Ok(None);
+        };
+        Ok((admin.inspect_connection(key)?).map(|mut it| it["snapshot"].take()))
     }
 
     /// Polls [`Self::inspect_transport`] until `is_met`.
