@@ -195,7 +195,11 @@ impl Datagrams {
         statistics.queued_datagram_bytes = self.unsent.count_payload_bytes();
         statistics.expired_datagram_count = self.expiry.expired_count;
         statistics.is_too_slow = self.expiry.has_recent_expiry(now)
-            || self.has_pending_frames() && self.expiry.compute_cutoff(now, rtt, true).is_path_too_slow();
+            || self.has_pending_frames()
+                && self
+                    .expiry
+                    .compute_cutoff(now, rtt, true)
+                    .is_path_too_slow();
     }
 
     /// The number of bytes in the queue of received datagrams.
