@@ -195,6 +195,10 @@ Does a window for each destination remove the 1.0 s that a dead machine added to
 
 80,696 connections were lost in all. The dead machine last reported 90,978, in the middle of a drain. We had guessed that slow nodes first could only shorten the tail, and merged that without a run.
 
+## Runs 16 and 17: one drain on each machine
+
+Does a rollout with those changes finish in 54 s on a site that has such machines, and does it continue through faults?
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.
