@@ -199,6 +199,24 @@ Does a window for each destination remove the 1.0 s that a dead machine added to
 
 Does a rollout with those changes finish in 54 s on a site that has such machines, and does it continue through faults?
 
+`db871b84`, on one site of new machines. Yes, and it does.
+
+| Measure | Run 16 | Run 17: faults |
+|---|---|---|
+| The command | **51.0 s** | 124 s, the last 64 of them waiting for the dead nodes |
+| Nodes patched: half, 90%, last | 24, 42, 50 s | 31, 52, 58 s |
+| One drain: median, slowest; over 10 s | 1.9, 8.6 s; 0 | 2.4, 20.2 s; 2 |
+| Median turn: checks, moves, until safe to stop, down, join, checks | 0.10, 1.70, 0.22, 1.32, 0.70, 0.10 s | 0.34, 2.04, 0.27, 1.33, 0.70, 0.12 s |
+| Node machines: idle, stolen, nodes, the rest | 40, 7, 22, 31% | 37, 7, 24, 32% |
+| Lost | 0 | **73,276, exactly what the dead machine's four loaded nodes last reported** |
+
+- The trial client costs nothing visible: the checks took 0.09 to 0.19 s without it.
+- The last ones of run 16 were on machines that lost 42 and 50% of their time only after the rollout had ordered its nodes.
+- Run 17's two slow drains were an isolated node's own, and one that waited for a silent target and then chose four nodes of the machine that died.
+- Held packets delayed 115 drains of run 17, by 0.14 s at the median. In run 11 it was 283, by 1.0 s.
+
+The machines differ between runs, so runs 14 and 16 do not show what the new order gains by itself.
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.
