@@ -162,7 +162,8 @@ impl Exchange<'_, '_> {
         self.finish_with_trailers(&HeaderMap::new());
     }
 
-    /// Ends the response with `trailers`.
+    /// Ends the response with `trailers`. Send them only for a request with `TE: trailers`: Chromium fails a
+    /// response whose trailers arrive after it has read the body.
     pub fn finish_with_trailers(&mut self, trailers: &HeaderMap) {
         self.send_head(StatusCode::OK, &HeaderMap::new());
         if !trailers.is_empty() {

@@ -37,6 +37,9 @@ pub(crate) struct RequestOptions {
     pub has_body: bool,
     /// The request has `Connection: close`.
     pub closes_connection: bool,
+    /// The request has `TE: trailers`. Chromium, which never sends that, fails a response whose trailers
+    /// arrive after it has read the body.
+    pub accepts_trailers: bool,
 }
 
 impl RequestOptions {

@@ -54,11 +54,11 @@ impl ProxiedRequest {
         stream: StreamId,
     ) -> Self {
         let (method, length) = (&request.method, request.content_length);
-        // Such a client sends its body only when the backend has the head.
-        let expects_continue = || request.iter_fields().any(|(name, _)| name == b"expect");
+        let has_field = |expected: &[u8]| request.iter_fields().any(|(name, _)| name == expected);
         let has_body = (length.map(|length| length > 0))
             .or_else(|| peek_has_body(requests, stream))
-            .or_else(|| expects_continue().then_some(true));
+            // Such a client sends its body only when the backend has the head.
+            .or_else(|| has_field(b"expect").then_some(true));
         let options = RequestOptions {
             backend: route.backend,
             response_timeout: route.response_timeout,
@@ -66,6 +66,8 @@ impl ProxiedRequest {
             has_body: false,
             // A server may ignore the body of such a request, and would then parse it as the next one.
             closes_connection: ![Method::POST, Method::PUT, Method::PATCH].contains(method),
+            // HTTP/3 permits no other value.
+            accepts_trailers: has_field(b"te"),
         };
         let client_ip = requests.connection().client_address().ip();
         let head = encode_head(request, client_ip);

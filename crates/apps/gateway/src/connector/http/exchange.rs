@@ -266,9 +266,7 @@ impl Exchange {
                 Ok(length) => {
                     (self.is_repeatable, self.waiting_since) = (false, Instant::NEVER);
                     frames.clear();
-                    let result = self
-                        .parser
-                        .parse(&buffer[..length], options.is_head, frames);
+                    let result = self.parser.parse(&buffer[..length], options, frames);
                     self.pipe.push(frames);
                     result.map_err(Failure::Other)?;
                     // A short read has emptied the socket, which saves the call that would block.

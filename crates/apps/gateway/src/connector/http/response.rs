@@ -4,8 +4,10 @@ use std::mem::MaybeUninit;
 
 use httparse::{Header, ParserConfig, Status};
 use quic_handoff_http3::http::StatusCode;
-use quic_handoff_http3::{append_frame_header, encode_headers, frame_type};
+use quic_handoff_http3::{append_frame_header, encode_headers, frame_type, is_connection_specific};
 use serde::{Deserialize, Serialize};
+
+use crate::protocol::RequestOptions;
 
 /// The limit of the head, of the trailers and of a chunk's size line.
 const MAX_HEAD_SIZE: usize = 64 << 10;
@@ -61,11 +63,11 @@ impl ResponseParser {
         self.is_complete()
     }
 
-    /// Appends the frames for `input` to `output`. `is_head` tells whether the request's method is HEAD.
+    /// Appends the frames for `input` to `output`. `options` are those of the request.
     pub fn parse(
         &mut self,
         input: &[u8],
-        is_head: bool,
+        options: RequestOptions,
         output: &mut Vec<u8>,
     ) -> Result<(), Cause> {
         let mut joined = std::mem::take(&mut self.partial);
@@ -78,7 +80,7 @@ impl ResponseParser {
         };
         while !input.is_empty() {
             let window = &input[..input.len().min(MAX_HEAD_SIZE)];
-            match self.parse_part(window, is_head, output)? {
+            match self.parse_part(window, options, output)? {
                 Status::Complete(length) => input = &input[length..],
                 Status::Partial if window.len() == MAX_HEAD_SIZE => {
                     return Err("its fields exceed 64 KiB");
@@ -96,7 +98,7 @@ impl ResponseParser {
     fn parse_part(
         &mut self,
         input: &[u8],
-        is_head: bool,
+        options: RequestOptions,
         output: &mut Vec<u8>,
     ) -> Result<Status<usize>, Cause> {
         let mut append_data = |max_length: u64| {
@@ -107,7 +109,7 @@ impl ResponseParser {
         };
         let length;
         (length, self.stage) = match self.stage {
-            Stage::Head => return self.parse_head(input, is_head, output),
+            Stage::Head => return self.parse_head(input, options.is_head, output),
             Stage::Length(remaining_length) => match append_data(remaining_length) {
                 (length, 0) => (length, Stage::Complete),
                 (length, rest) => (length, Stage::Length(rest)),
@@ -137,8 +139,8 @@ impl ResponseParser {
                 else {
                     return Ok(Status::Partial);
                 };
-                if !fields.is_empty() {
-                    encode_headers(None, fields.iter().map(|it| (it.name, it.value)), output);
+                if options.accepts_trailers {
+                    encode_trailers(fields, output);
                 }
                 (length, Stage::Complete)
             }
@@ -191,6 +193,18 @@ impl ResponseParser {
             .chain(content_length.map(|value| ("content-length", value)));
         encode_headers(Some(status), fields, output);
         Ok(length)
+    }
+}
+
+/// Omits the fields of the framing, and a section without any other, which lsqpack cannot decode.
+fn encode_trailers(fields: &[Header<'_>], output: &mut Vec<u8>) {
+    let is_forwarded = |field: &&Header<'_>| {
+        let name = field.name.to_ascii_lowercase();
+        name != "content-length" && !is_connection_specific(name.as_bytes())
+    };
+    let mut fields = fields.iter().filter(is_forwarded).peekable();
+    if fields.peek().is_some() {
+        encode_headers(None, fields.map(|it| (it.name, it.value)), output);
     }
 }
 

@@ -118,7 +118,8 @@ fn response_is_translated_whichever_way_its_bytes_arrive() {
         5;name=value\r\nhello\r\n6\r\n world\r\n0\r\nChecksum: 1\r\n\r\n";
     for part_size in [1, 7, bytes.len()] {
         let mut site = Site::start();
-        let stream = site.send_request("GET");
+        let stream = site.start_request("GET", &[("te", "trailers")]);
+        site.finish_request(stream);
         for part in bytes.chunks(part_size) {
             site.get_last_socket().borrow_mut().unread.extend(part);
             site.act(|_| {});
@@ -135,6 +136,30 @@ fn response_is_translated_whichever_way_its_bytes_arrive() {
             (response.body, response.end),
             (b"hello world".into(), FINISHED)
         );
+    }
+}
+
+#[test]
+fn trailers_reach_only_a_client_that_accepts_them_and_have_no_framing_fields() {
+    let te_field = &[("te", "trailers")][..];
+    for (fields, trailers, expected_sections) in [
+        (&[][..], "Checksum: 1", &[][..]),
+        (
+            te_field,
+            "Content-Length: 7\r\nChecksum: 1",
+            &["checksum: 1\n"],
+        ),
+        (te_field, "Connection: close", &[]),
+    ] {
+        let mut site = Site::start();
+        let stream = site.start_request("GET", fields);
+        site.finish_request(stream);
+        let head = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+        let bytes = format!("{head}1\r\na\r\n0\r\n{trailers}\r\n\r\n");
+        site.respond(bytes.as_bytes(), None);
+        let response = site.read_response(stream);
+        assert_eq!(&response.sections[1..], expected_sections, "{trailers}");
+        assert_eq!((response.body, response.end), (b"a".into(), FINISHED));
     }
 }
 
