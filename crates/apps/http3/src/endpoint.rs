@@ -8,7 +8,7 @@ use http::StatusCode;
 use quic_handoff_application::{Connection, Direction, Incoming, Shutdown, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::field_section::{MAX_FIELD_SECTION_SIZE, encode_headers};
+use crate::field_section::{MAX_FIELD_SECTION_SIZE, decode_fields, encode_headers};
 use crate::frame_reader::decode_integer;
 use crate::input::{Input, Message, Role, Violation, frame_type, stream_type};
 use crate::output::{PendingOutput, encode_frame, encode_integers};
@@ -61,7 +61,7 @@ impl Deadlines {
 
 /// What a stream has delivered, for the rest of the layer.
 pub(crate) enum Arrival {
-    /// The client's SETTINGS, for which requests wait.
+    /// The client's SETTINGS, for which the request of a session waits.
     Settings,
     /// The payload of a request's HEADERS frame.
     Request(Vec<u8>),
@@ -263,12 +263,9 @@ impl Endpoint {
     ) -> Result<(bool, Option<Arrival>), Violation> {
         let stream = StreamId(input.id);
         while !self.has_failed || self.is_used() {
+            let has_settings = self.streams.client_accepts_datagrams.is_some();
             match (input.role, session_stream) {
-                (Role::RequestBeforeHeaders, _)
-                    if self.streams.client_accepts_datagrams.is_none() =>
-                {
-                    break;
-                }
+                _ if input.is_deferred && !has_settings => break,
                 (Role::Data { .. }, None) => break,
                 (Role::Data { session_id }, Some(session)) if session_id == session.0 => {
                     let message = SessionMessage::Stream(stream);
@@ -294,6 +291,15 @@ impl Endpoint {
             let available_length = bytes.len();
             let message = input.parse(&mut bytes, syntax)?;
             let length = available_length - bytes.len();
+            let message = match message {
+                Some(Message::Headers(payload))
+                    if !has_settings && syntax.is_some() && is_session_request(&payload) =>
+                {
+                    input.defer_request(payload, length);
+                    break;
+                }
+                message => message,
+            };
             connection.consume(stream, length);
             match message {
                 None => {}
@@ -355,6 +361,11 @@ impl Endpoint {
             }
         }
     }
+}
+
+/// Only such a request depends on the client's SETTINGS, and curl sometimes never sends those.
+fn is_session_request(payload: &[u8]) -> bool {
+    decode_fields(payload).is_ok_and(|fields| fields.iter().any(|it| *it.name == *b":protocol"))
 }
 
 /// Returns whether the client accepts datagrams.

@@ -33,6 +33,17 @@ pub(crate) enum Part<'a> {
 }
 
 impl FrameReader {
+    /// A reader that has `remaining_length` bytes of a payload left, which must be above 0.
+    pub(crate) fn inside_payload(frame_type: u64, remaining_length: u64) -> Self {
+        Self {
+            position: Position::Payload {
+                frame_type,
+                remaining_length,
+            },
+            partial_integer: Vec::new(),
+        }
+    }
+
     /// Whether the last part ended a frame.
     pub(crate) fn is_between_frames(&self) -> bool {
         matches!(self.position, Position::Type) && self.partial_integer.is_empty()

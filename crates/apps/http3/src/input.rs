@@ -37,6 +37,9 @@ pub(crate) struct Input {
     capsules: FrameReader,
     /// The start of a SETTINGS frame, a HEADERS frame or a session's capsule.
     payload: Vec<u8>,
+    /// See [`Self::defer_request`]. After a move, the request is decoded and deferred again.
+    #[serde(skip)]
+    pub(crate) is_deferred: bool,
 }
 
 /// What a stream has turned out to be so far.
@@ -91,6 +94,7 @@ impl Input {
             frames: FrameReader::default(),
             capsules: FrameReader::default(),
             payload: Vec::new(),
+            is_deferred: false,
         }
     }
 
@@ -100,6 +104,13 @@ impl Input {
 
     pub(crate) fn is_between_frames(&self) -> bool {
         self.frames.is_between_frames()
+    }
+
+    /// Takes back the `payload` of [`Message::Headers`], whose last `unread_length` bytes stay in the stream.
+    pub(crate) fn defer_request(&mut self, mut payload: Vec<u8>, unread_length: usize) {
+        payload.truncate(payload.len() - unread_length);
+        self.frames = FrameReader::inside_payload(frame_type::HEADERS, unread_length as u64);
+        (self.role, self.payload, self.is_deferred) = (Role::RequestBeforeHeaders, payload, true);
     }
 
     /// Takes bytes from `bytes`, up to the end of one part of a frame.

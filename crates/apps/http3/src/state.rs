@@ -240,7 +240,7 @@ impl<A: Application, S: Service<A>, E: Session> Http3<A, S, E> {
         }
     }
 
-    /// A request waits for SETTINGS, and a session's stream for the session.
+    /// A session's request waits for SETTINGS, and a session's stream for the session.
     fn read_waiting_streams(
         &mut self,
         state: &mut LayerState<A::State, S::State, E>,

@@ -84,6 +84,25 @@ impl Handler for Delay {
 }
 
 #[test]
+fn only_the_request_of_a_session_waits_for_settings() {
+    let create_application = |_| WebTransport(Probe::default()).with_handler(Delay);
+    let mut client = Session::connect_with_protocol(create_application, Handoffs::EveryStep, b"h3");
+    let [connect, get] = [client.open_stream(), client.open_stream()];
+    client.write(connect, &encode_headers(&CONNECT_FIELDS));
+    let fields = [&[(":method", "GET")], &CONNECT_FIELDS[2..]].concat();
+    client.write(get, &encode_headers(&fields));
+    client.run_for(Duration::from_secs(1));
+    let has_response = |client: &Session<_>, stream| {
+        (client.transcript().streams.get(&stream)).is_some_and(|it| !it.bytes.is_empty())
+    };
+    assert!(has_response(&client, get));
+    assert!(!has_response(&client, connect));
+    let control = client.open_unidirectional_stream();
+    client.write(control, CONTROL_PREFACE);
+    assert_eq!(read_status(&client, connect), "200");
+}
+
+#[test]
 fn session_and_request_each_keep_their_timer() {
     fn check_timers<A: Application>(create_application: impl Fn() -> A) {
         let mut client = send_first_request(create_application, &encode_headers(&CONNECT_FIELDS));

@@ -60,10 +60,10 @@ fn message_to_an_ended_session_is_delivered_only_if_it_is_handled() {
 fn queued_event_of_a_stopped_stream_does_not_reset_its_response() {
     let mut client = connect(b"h3");
     let (control, request) = (client.open_unidirectional_stream(), client.open_stream());
-    client.write(
-        request,
-        &encode_headers(&[&[(":method", "POST")], &crate::CONNECT_FIELDS[2..]].concat()),
-    );
+    // It waits for SETTINGS, and is then refused before the event of its body.
+    let mut fields = crate::CONNECT_FIELDS;
+    fields[1].1 = "websocket";
+    client.write(request, &encode_headers(&fields));
     client.run_in_one_step(|client| {
         client.write(control, CONTROL_PREFACE);
         client.write(request, b"\x00\x04body");
@@ -72,7 +72,7 @@ fn queued_event_of_a_stopped_stream_does_not_reset_its_response() {
         client.transcript().streams[&request].end,
         Some(StreamEnd::Finished)
     );
-    assert_eq!(read_status(&client, request), "404");
+    assert_eq!(read_status(&client, request), "501");
 }
 
 #[test]
