@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quic_handoff::Descriptor;
+use quic_handoff_webtransport::validate_origin;
 
 use crate::bridge::add_webtransport;
 use crate::connection::{Command, Write};
@@ -172,6 +173,18 @@ fn create_descriptor(options: &Options) -> Result<Descriptor> {
     })
 }
 
+fn read_allowed_origins(text: Text) -> Result<String> {
+    let origins = match text.0.is_null() {
+        true => String::new(),
+        false => text.read_string("allowed_origins")?,
+    };
+    if origins != "*" {
+        (origins.split_whitespace().try_for_each(validate_origin))
+            .map_err(|message| ErrorKind::Invalid.with(message))?;
+    }
+    Ok(origins)
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn qh_get_last_error() -> *const c_char {
     LAST_ERROR.with_borrow(|message| message.as_ptr())
@@ -184,10 +197,7 @@ extern "C" fn qh_start_node(options: Option<&Options>, node: Output<'_, Box<Node
         let path = OsStr::from_bytes(options.config_path.read_bytes("config_path")?);
         let (path, descriptor) = (path.into(), create_descriptor(options)?);
         let (uses_groups, takes_over) = (options.uses_groups, options.takes_over);
-        let origins = match options.allowed_origins.0.is_null() {
-            true => String::new(),
-            false => options.allowed_origins.read_string("allowed_origins")?,
-        };
+        let origins = read_allowed_origins(options.allowed_origins)?;
         let add_layer = move |bridge| add_webtransport(bridge, &origins);
         let node = run_with_blocked_signals(|| match options.uses_webtransport {
             true => Node::start(path, descriptor, uses_groups, takes_over, add_layer),
@@ -367,4 +377,37 @@ extern "C" fn qh_save_connection(
 #[unsafe(no_mangle)]
 extern "C" fn qh_save_group(node: Option<&Node>, group: u64, data: Data, length: usize) -> c_int {
     run_save(node, UnitId::Group(group), data, length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_does_not_start_with_an_origin_that_no_browser_sends() {
+        // Valid options get as far as the missing file.
+        for (origins, expected) in [
+            (c"*", ErrorKind::Node),
+            (c"https://a.example http://b.example:8080", ErrorKind::Node),
+            (c"a.example", ErrorKind::Invalid),
+            (c"https://a.example/", ErrorKind::Invalid),
+            (c"https://a.example,https://b.example", ErrorKind::Invalid),
+            (c"* https://a.example", ErrorKind::Invalid),
+        ] {
+            let options = Options {
+                config_path: Text(c"/nonexistent/node.toml".as_ptr()),
+                name: Text(c"test".as_ptr()),
+                protocol: Text(c"test/1".as_ptr()),
+                state_version: 1,
+                min_state_version: 1,
+                max_state_version: 1,
+                uses_groups: false,
+                takes_over: false,
+                uses_webtransport: true,
+                allowed_origins: Text(origins.as_ptr()),
+            };
+            let result = qh_start_node(Some(&options), Some(&mut MaybeUninit::uninit()));
+            assert_eq!(result, expected as c_int, "{origins:?}");
+        }
+    }
 }

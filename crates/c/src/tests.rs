@@ -388,9 +388,8 @@ fn write_that_could_not_arrive_is_refused() {
     assert_eq!(site.session.transcript().streams[&streams[0]].bytes, b"aw");
 }
 
-#[test]
-fn webtransport_session_moves_with_its_streams_and_datagrams() {
-    let mut site = Site::start_with_layer(1, |bridge| add_webtransport(bridge, ""), b"h3");
+/// Returns the client's control stream and its CONNECT stream.
+fn open_webtransport_session<A: Application>(site: &mut Site<A>) -> [StreamId; 2] {
     // The control stream's type, and SETTINGS_H3_DATAGRAM = 1.
     let control = site.session.open_unidirectional_stream();
     site.session.write(control, &[0x00, 0x04, 0x02, 0x33, 0x01]);
@@ -401,9 +400,37 @@ fn webtransport_session_moves_with_its_streams_and_datagrams() {
         (":authority", "localhost"),
         (":path", "/play?token=1"),
     ]);
-    let [connect, echo] = [(); 2].map(|()| site.session.open_stream());
+    let connect = site.session.open_stream();
     let headers = [&[0x01, 0x40, fields.len() as u8][..], &fields].concat();
     site.session.write(connect, &headers);
+    [control, connect]
+}
+
+#[test]
+fn reset_does_not_reach_the_streams_of_http3() {
+    let mut site = Site::start_with_layer(1, |bridge| add_webtransport(bridge, ""), b"h3");
+    let [control, connect] = open_webtransport_session(&mut site);
+    site.run_frames(1);
+    let key = *site.programs[0].connections.keys().next().unwrap();
+    for stream in [control, connect, StreamId(3)] {
+        let command = Command::Write(stream.0, Write::Reset(7));
+        _ = site.programs[0].hub.lock().push_command(key, command);
+    }
+    site.run_frames(2);
+    site.send_datagram(0, b"\0x");
+    site.run_frames(2);
+    let transcript = site.session.transcript();
+    for stream in [connect, StreamId(3)] {
+        assert_eq!(transcript.streams[&stream].end, None);
+    }
+    assert_eq!(transcript.datagrams.len(), 1);
+}
+
+#[test]
+fn webtransport_session_moves_with_its_streams_and_datagrams() {
+    let mut site = Site::start_with_layer(1, |bridge| add_webtransport(bridge, ""), b"h3");
+    let [_, connect] = open_webtransport_session(&mut site);
+    let echo = site.session.open_stream();
     let event = site.programs[0].hub.take_event().unwrap();
     assert_eq!(event.data, "localhost/play?token=1");
     let key = event.connection;

@@ -32,6 +32,7 @@ pub use endpoint::{Endpoint, Streams};
 pub use field_section::{MAX_FIELD_SECTION_SIZE, encode_headers, is_connection_specific};
 pub use h3::error::Code;
 pub use handler::{Exchange, Exchanges, Handler, HandlerState, RequestId};
+pub use origin::validate_origin;
 pub use output::{PendingOutput, append_frame_header, encode_frame, encode_integers};
 pub use request::RequestHead;
 pub use requests::Requests;

@@ -25,6 +25,31 @@ impl AllowedOrigins {
     }
 }
 
+/// Checks an entry of the setting `allowed_origins`. The error says why no browser sends it.
+pub fn validate_origin(origin: &str) -> Result<(), String> {
+    match is_serialized_origin(origin) {
+        true => Ok(()),
+        false => Err(format!(
+            "allowed_origins has {origin:?}, but a browser sends SCHEME://HOST or SCHEME://HOST:PORT, \
+             in lowercase, with no path, wildcard or default port"
+        )),
+    }
+}
+
+/// Whether a browser can send `text` as its Origin header
+/// ([RFC 6454 §6.2](https://www.rfc-editor.org/rfc/rfc6454#section-6.2)).
+fn is_serialized_origin(text: &str) -> bool {
+    let serialize = |uri: Uri| {
+        let (scheme, host) = (uri.scheme_str()?, uri.host()?);
+        Some(match (scheme, uri.port_u16()) {
+            (_, None) | ("http", Some(80)) | ("https", Some(443)) => format!("{scheme}://{host}"),
+            (_, Some(port)) => format!("{scheme}://{host}:{port}"),
+        })
+    };
+    let origin = text.to_lowercase().parse().ok().and_then(serialize);
+    origin.as_deref() == Some(text) && !text.contains('*')
+}
+
 /// Whether `origin` is a secure page of `server_host`, or a page that no remote site can have served.
 fn is_own_origin(origin: &str, server_host: &str) -> bool {
     let is_own_host = |uri: Uri| {

@@ -12,8 +12,8 @@ mod session;
 mod state;
 
 use quic_handoff_application::Application;
-pub use quic_handoff_http3::Http3;
 use quic_handoff_http3::NoRequests;
+pub use quic_handoff_http3::{Http3, validate_origin};
 
 pub use state::WebTransportSession;
 

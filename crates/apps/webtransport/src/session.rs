@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use crate::error_code::{decode_stream_error, encode_stream_error};
 use crate::state::{Admission, SYNTAX, WebTransportSession};
 
+/// It ignores `stop` and `reset` for the layer's own streams, whose end would close the connection.
 pub(crate) struct SessionHandle<'a, 'b> {
     pub(crate) session: &'a mut WebTransportSession,
     pub(crate) endpoint: &'a mut Endpoint,
@@ -139,9 +140,10 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn stop(&mut self, stream: StreamId, error_code: u64) {
-        self.session.data_streams.remove(&stream.0);
-        self.connection
-            .stop(stream, encode_stream_error(error_code));
+        if !self.endpoint.has_stream(stream) {
+            self.session.data_streams.remove(&stream.0);
+            (self.connection).stop(stream, encode_stream_error(error_code));
+        }
     }
 
     fn open_stream(&mut self, direction: Direction) -> Option<StreamId> {
@@ -181,9 +183,10 @@ impl Connection for SessionHandle<'_, '_> {
     }
 
     fn reset(&mut self, stream: StreamId, error_code: u64) {
-        self.endpoint.output.discard(stream);
-        self.connection
-            .reset(stream, encode_stream_error(error_code));
+        if !self.endpoint.has_stream(stream) {
+            self.endpoint.output.discard(stream);
+            (self.connection).reset(stream, encode_stream_error(error_code));
+        }
     }
 
     fn set_priority(&mut self, stream: StreamId, priority: i8) {

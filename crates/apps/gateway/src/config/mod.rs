@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_config::{ApplicationConfig, NodeConfig};
+use quic_handoff_http3::validate_origin;
 use serde::{Deserialize, Serialize};
-use ureq::http::Uri;
 
 pub use authorization::AuthorizationSettings;
 pub use backend_range::BackendRange;
@@ -180,11 +180,7 @@ impl GatewaySettings {
             );
         }
         for origin in self.allowed_origins.iter().flatten() {
-            ensure!(
-                is_serialized_origin(origin),
-                "allowed_origins has {origin:?}, but a browser sends SCHEME://HOST or SCHEME://HOST:PORT, \
-                 in lowercase, with no path, wildcard or default port"
-            );
+            validate_origin(origin).map_err(anyhow::Error::msg)?;
         }
         ensure!(
             !self.allow_any_origin || self.allowed_origins.as_ref().is_none_or(Vec::is_empty),
@@ -270,20 +266,6 @@ impl GatewaySettings {
         }
         Ok(address)
     }
-}
-
-/// Whether a browser can send `text` as its Origin header
-/// ([RFC 6454 §6.2](https://www.rfc-editor.org/rfc/rfc6454#section-6.2)).
-fn is_serialized_origin(text: &str) -> bool {
-    let serialize = |uri: Uri| {
-        let (scheme, host) = (uri.scheme_str()?, uri.host()?);
-        Some(match (scheme, uri.port_u16()) {
-            (_, None) | ("http", Some(80)) | ("https", Some(443)) => format!("{scheme}://{host}"),
-            (_, Some(port)) => format!("{scheme}://{host}:{port}"),
-        })
-    };
-    let origin = text.to_lowercase().parse().ok().and_then(serialize);
-    origin.as_deref() == Some(text) && !text.contains('*')
 }
 
 /// A shorter timeout could end a session in the middle of a handoff.
