@@ -95,4 +95,23 @@ So the difference is larger on workers with less load. With only stream messages
 ## `demo --crash` on a quiet host
 
 A busy host does not explain KB711. On `1d008585`, with at most 0.03 cores stolen and a generator lag of at most 14 ms, one of four runs passed, with a stall of 262 ms. One stalled the peers' clients for 370 ms.
-Two had 2 and 4 handshakes refused with "server is not accepting connections", one of them before the kill. The cause is unknown, and a regression is likely.
+Two had 2 and 4 handshakes refused with "server is not accepting connections", one of them before the kill. It was no regression either: the demo had only four source workers ([KB711](bugs/kb711-crash-demo-had-the-cores-of-a-drain.md)).
+
+## With the intended layout
+
+These are `4c6ebf5e` with a temporary log line for each load sample, before and after that fix. The host took at most 0.4 cores, except for 0.9 in one `kill-standby` run, and the generator was at most 17 ms late.
+The run with 204 ms and 0.88 s had scaled itself down to about 13,700 connections.
+
+| run | largest stall, ms | protected again, s |
+|---|---|---|
+| `demo --crash`, four source workers | **338, 413**; two runs were refused before the kill | **2.0, 2.1** |
+| The same with rooms | All four runs had failed handshakes, three before the kill | **1.13** |
+| `demo --crash` | 204, 204, 209, 228 | 0.88, 0.92, **1.14, 1.31** |
+| The same with rooms | 187, 235, 241, **265** | 0.78, 0.89, 0.91, 0.91 |
+| `kill-standby`, clients that kept their node | 33, 39, 39, **41, 42, 44, 45, 104** | **1.11 to 1.54** |
+
+**A standby's loss.** The earlier 77 to 98 ms were takeovers: the killed node had up to three of the source's clients, which had reconnected. The benchmark now reports the others separately. In the six runs that logged it,
+each owner had the vote 26 ms after the standby's last answer. The rest is one source worker that was also the successor of 7,400 lobby connections. It was saturated for 0.5 to 1 s, and up to 38 ms behind. The 104 ms did not recur.
+
+**What stands in the way of 1 s** is that worker's CPU time, or that of a successor which has lost its own standby too, and copies 10,000 connections at a quarter of the rate. Also, four of the source's six workers change
+their standby when the dead node leaves the member table, and so copy everything again while the peers are busiest. Keeping a healthy standby for some seconds was not tried.

@@ -281,6 +281,13 @@ fn write_failover(
         return Ok(());
     }
     write_scenario(formatter, title, runs)?;
+    // A standby owns connections too, including some of the source's clients that have reconnected.
+    let max_stall = Series::collect(runs, |run| run.merge_clients().stall.stayed.max_ms());
+    write_row!(
+        formatter,
+        "largest stall without takeover, ms",
+        "{max_stall}"
+    )?;
     let reports = runs.iter().filter_map(|run| run.failover.as_ref());
     let time = Series::collect(reports, |it| it.protected_again_ms.unwrap_or(f64::INFINITY));
     write_row!(formatter, "protected again after, ms", "{time:.0}")

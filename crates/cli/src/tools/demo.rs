@@ -89,19 +89,13 @@ fn plan_scenario(arguments: &Arguments) -> Result<Scenario> {
         Some(count) => Scenario::size_for_connections(binary, count as usize),
         None => Scenario::size_for_machine(binary),
     };
-    if arguments.application == "rooms" {
-        scenario.workload = Workload::load_by_name("rooms")?;
-    }
-    scenario.peer_count = arguments.peers.into();
-    scenario.dedicate_cores(count_cores());
+    configure_scenario(&mut scenario, arguments, count_cores())?;
     let cpu_share = (arguments.connections.is_none())
         .then(|| measure_cpu_share(count_cores()))
         .filter(|share| *share < MIN_EXCLUSIVE_CPU_SHARE);
     if let Some(cpu_share) = cpu_share {
         scenario.adapt_to_cpu_share(cpu_share);
     }
-    scenario.crashed_node = arguments.crash.then_some(0);
-    scenario.site.has_replication = arguments.crash;
     let (count, node_count) = (scenario.connection_count, scenario.peer_count + 1);
     let lag = scenario.site.routing_lag;
     print_progress(match arguments.crash {
@@ -127,6 +121,22 @@ fn plan_scenario(arguments: &Arguments) -> Result<Scenario> {
         print_progress("This is a debug build, which may not keep up. Build with --release.");
     }
     Ok(scenario)
+}
+
+/// Applies `arguments` to `scenario`, and then divides `core_count` cores, whose shares depend on them.
+fn configure_scenario(
+    scenario: &mut Scenario,
+    arguments: &Arguments,
+    core_count: usize,
+) -> Result<()> {
+    if arguments.application == "rooms" {
+        scenario.workload = Workload::load_by_name("rooms")?;
+    }
+    scenario.peer_count = arguments.peers.into();
+    scenario.crashed_node = arguments.crash.then_some(0);
+    scenario.site.has_replication = arguments.crash;
+    scenario.dedicate_cores(core_count);
+    Ok(())
 }
 
 /// The kernel ends the child processes when this one exits.
@@ -169,5 +179,28 @@ impl StageDisplay {
         if self.latest.take().is_some() && std::io::stderr().is_terminal() {
             print_progress("");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn crash_gives_each_worker_of_the_source_its_own_successor() {
+        let arguments = Arguments {
+            application: "probe".into(),
+            browser: false,
+            crash: true,
+            connections: None,
+            peers: 3,
+            json: false,
+        };
+        let mut scenario = Scenario::size_for_connections("unused", FULL_CONNECTION_COUNT);
+        // Only threads that outnumber the cores get shares of them.
+        scenario.generator_threads = 100;
+        configure_scenario(&mut scenario, &arguments, 32).unwrap();
+        let site = scenario.site;
+        assert_eq!((site.workers, site.peer_workers), (6, Some(2)));
     }
 }
