@@ -18,5 +18,12 @@ About 1% of the seeds of `simulate --replication` lost clients with rooms or mat
 | Read | A standby that joined an open log could become eligible with a part of the connections, while its owner took all for copied | It needs a whole copy |
 | Read | A connection that joined or left a group during a copy was skipped | It is queued again |
 
-**Open.** On `fbb615d9`, 2 of 8,000 seeds failed, and their causes are unknown. `rooms` 2078 sends a packet that no key decrypts (P6), and `matches` 2205 has a reply that is 329 ms late.
-`probe` 10156, which dropped the successor's replies, and `matches` 743, which starved the successor, stopped failing without a fix of their own.
+On `4c6ebf5e`, 7 of the 12,000 seeds from 3000 on failed, and 2 earlier ones. Seven are [KB830](kb830-replaced-source-repeats-a-datagram.md), [KB831](kb831-large-states-saturate-the-log.md) and
+[KB832](kb832-standby-behind-a-cut-link.md). The other two break no promise, but the checker lacks the evidence for that, and still fails them:
+
+| seed | report | what happened |
+|---|---|---|
+| `rooms` 2078 | P6: packets that no key decrypts | A successor passed a replayed Initial packet to its ID's issuer, which had restarted and began a second handshake. That node was cut off from the router, so the capture has no ServerHello, only three later Handshake probes. The client had long been served elsewhere |
+| `rooms` 4362 | P1: a node got an offset twice | A target that could not send ran its input without a commit, and was replaced. A later handoff gave it the connection and that input again. The checker permits one run on each node, because its records have no epoch |
+
+**Open.** `probe` 10156, which dropped the successor's replies, and `matches` 743, which starved the successor, stopped failing without a fix of their own.

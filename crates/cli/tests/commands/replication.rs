@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quic_handoff_fast_path::EgressDeadline;
-use quic_handoff_io::{SocketOptions, UdpSocket, read_clock};
-use quic_handoff_types::Instant;
+use quic_handoff_io::{SendQueue, SocketOptions, UdpSocket, read_clock};
+use quic_handoff_types::{Ecn, Instant};
 use rustix::process::Signal;
 
 use crate::direct_mode::{
@@ -103,6 +103,47 @@ fn kernel_drops_only_the_datagrams_of_a_worker_whose_deadline_has_passed() {
         assert_eq!(list_senders(), [1, 2]);
         deadlines[0].set_deadline(Instant::NEVER);
         assert_eq!(list_senders(), [0, 1, 2]);
+    });
+}
+
+/// KB726.
+#[test]
+#[ignore = "needs root"]
+fn datagrams_that_miss_the_deadline_stay_queued_and_arrive_once() {
+    const DATAGRAM_COUNT: u16 = 150;
+    run_in_new_namespace(|| {
+        quic_handoff_cluster::run_script("ip link set lo up").unwrap();
+        let receiver = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        receiver
+            .set_read_timeout(Some(Duration::from_secs(30)))
+            .unwrap();
+        let socket =
+            UdpSocket::bind(([127, 0, 0, 1], 0).into(), &SocketOptions::default()).unwrap();
+        let deadline = EgressDeadline::attach(1).unwrap().remove(0);
+        deadline.add_socket(&socket).unwrap();
+        let [mut queue, mut suspended] = [(); 2].map(|()| SendQueue::new(1 << 20));
+        // The first deadline has passed, and most others pass within a system call.
+        for delay_us in (0..200).step_by(10) {
+            for index in 0..DATAGRAM_COUNT {
+                // Messages are GSO batches of up to three datagrams.
+                let ecn = [Ecn::NotEct, Ecn::Ect0][usize::from(index / 3 % 2)];
+                queue.push(receiver.local_addr().unwrap(), ecn, &index.to_be_bytes());
+            }
+            deadline.set_deadline(read_clock() + Duration::from_micros(delay_us));
+            let is_flushed = queue.flush_until_rejection(&socket, || deadline.count_rejections());
+            assert!(!is_flushed || delay_us > 0);
+            suspended.append(&mut queue);
+            deadline.set_deadline(Instant::NEVER);
+            queue.append(&mut suspended);
+            assert!(queue.flush_until_rejection(&socket, || deadline.count_rejections()));
+            let mut indexes = Vec::from_iter((0..DATAGRAM_COUNT).map(|_| {
+                let mut buffer = [0; 2];
+                receiver.recv(&mut buffer).unwrap();
+                u16::from_be_bytes(buffer)
+            }));
+            indexes.sort_unstable();
+            assert_eq!(indexes, Vec::from_iter(0..DATAGRAM_COUNT), "{delay_us} us");
+        }
     });
 }
 

@@ -150,10 +150,11 @@ impl<P, F, R> ProtocolStack<P, F, R> {
         target.release_batches(context, |it| it == source);
     }
 
-    /// Gives up the incoming batches, for which a standby that has replaced this worker now answers.
+    /// Gives up the batches for which a standby that has replaced this worker now answers.
     pub fn disown_batches(&mut self, now: Instant, host: &mut impl Host<P, F, R>) {
         self.handoff.needs_poll = true;
-        let (context, _, target) = &mut self.borrow_handoff(now, host);
+        let (context, source, target) = &mut self.borrow_handoff(now, host);
+        source.disown_batches(now, &*context.host);
         target.disown_batches(context);
     }
 

@@ -31,6 +31,9 @@ pub trait Host: PeerOutput + ControlOutput {
     /// Opens the log if it is closed, and has every connection written to it whole.
     fn start_enrollment(&mut self);
 
+    /// Sets whether a standby that may take over is late, and so may already run the connections.
+    fn set_standby_late(&mut self, is_late: bool);
+
     /// While it is set, new connections wait for [`Self::write_entry`] to enroll them, and so for no standby.
     fn set_enrollment_paused(&mut self, is_paused: bool);
 

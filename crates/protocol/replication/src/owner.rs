@@ -335,6 +335,7 @@ impl Owner {
             }
         }
         self.is_blocked = blocking.is_some();
+        context.host.set_standby_late(self.is_blocked);
         let contested = self.machine.get_contested_ballot();
         (self.vote_request).take_if(|(request, _)| Some(request.ballot) != contested);
         // If both partners are lost, new connections are better off outside the log.

@@ -53,11 +53,19 @@ pub trait Output {
         false
     }
 
-    /// Drops each datagram of [`Self::send_to_client`] that reaches its interface after `deadline`, even
-    /// while the thread is paused. That includes those that are already queued.
+    /// Rejects each datagram of [`Self::send_to_client`] that reaches its interface after `deadline`, even
+    /// while the thread is paused. That includes those that are already queued. A rejected datagram stays
+    /// queued, unless it has waited in the kernel.
     fn set_egress_deadline(&mut self, _deadline: Instant) {}
 
-    /// Drops the datagrams of [`Self::send_to_client`] that the kernel has not taken.
+    /// Stops sending the queued datagrams of [`Self::send_to_client`]. They still count as unsent, and
+    /// later ones pass them.
+    fn suspend_client_datagrams(&mut self) {}
+
+    /// Queues the datagrams of [`Self::suspend_client_datagrams`] again.
+    fn resume_client_datagrams(&mut self) {}
+
+    /// Drops the datagrams of [`Self::send_to_client`] that are queued or suspended.
     fn discard_client_datagrams(&mut self) {}
 
     /// Queues a site datagram on the worker's socket for `channel`.

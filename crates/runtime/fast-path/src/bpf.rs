@@ -93,7 +93,7 @@ impl AsFd for BpfHashMap {
     }
 }
 
-/// An array of 64-bit values in this process's memory, each at the start of its own cache line.
+/// An array of pairs of 64-bit words in this process's memory, each at the start of its own cache line.
 pub(crate) struct BpfCells {
     descriptor: OwnedFd,
     memory: MmapRaw,
@@ -109,12 +109,11 @@ impl BpfCells {
     }
 
     #[inline]
-    pub(crate) fn store(&self, index: u32, value: u64) {
+    pub(crate) fn get_words(&self, index: u32) -> &[AtomicU64; 2] {
         let offset = index as usize * CACHE_LINE_SIZE;
         assert!(offset < self.memory.len());
-        // SAFETY: the cell is aligned and within the mapping, and programs only read it.
-        unsafe { AtomicU64::from_ptr(self.memory.as_mut_ptr().add(offset).cast()) }
-            .store(value, Ordering::Release);
+        // SAFETY: the cell is aligned and within the mapping, and programs access only whole words of it.
+        unsafe { &*self.memory.as_mut_ptr().add(offset).cast() }
     }
 }
 

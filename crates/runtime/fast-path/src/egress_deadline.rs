@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use quic_handoff_io::UdpSocket;
 use quic_handoff_types::Instant;
 
 use crate::assembler::Condition::{Equal, Less};
-use crate::assembler::Register::{R0, R1, R2, R6, R10};
+use crate::assembler::Operation::Add;
+use crate::assembler::Register::{R0, R1, R2, R6, R7, R10};
 use crate::assembler::Size::U64;
 use crate::assembler::{Assembler, Helper};
 use crate::bpf::{BpfCells, BpfHashMap, Hook, attach_program, load_program};
@@ -30,7 +32,7 @@ const TCX_DROP: i32 = 2;
 struct Maps {
     /// The worker index of each socket's cookie.
     sockets: BpfHashMap,
-    /// Each worker's deadline, in nanoseconds of `CLOCK_MONOTONIC`.
+    /// Each worker's deadline, in nanoseconds of `CLOCK_MONOTONIC`, and then the number of its rejected messages.
     deadlines: BpfCells,
 }
 
@@ -79,7 +81,13 @@ impl EgressDeadline {
     #[inline]
     pub fn set_deadline(&self, deadline: Instant) {
         let nanoseconds = deadline.as_micros().saturating_mul(1_000);
-        self.maps.deadlines.store(self.worker_index, nanoseconds);
+        self.maps.deadlines.get_words(self.worker_index)[0].store(nanoseconds, Ordering::Release);
+    }
+
+    /// The messages that the kernel has dropped for the deadline. A GSO batch is one message.
+    #[inline]
+    pub fn count_rejections(&self) -> u64 {
+        self.maps.deadlines.get_words(self.worker_index)[1].load(Ordering::Acquire)
     }
 }
 
@@ -129,9 +137,14 @@ fn generate_program(maps: &Maps) -> Vec<[u8; 8]> {
     assembler.set(R2, R0);
     assembler.call(Helper::MapLookupElem);
     assembler.jump_if(R0, Equal, 0, pass);
-    assembler.load(U64, R6, (R0, 0));
+    assembler.set(R7, R0);
+    assembler.load(U64, R6, (R7, 0));
     assembler.call(Helper::KtimeGetNs);
     assembler.jump_if(R0, Less, R6, pass);
+    let rejection_count = (R7, 8);
+    assembler.load(U64, R1, rejection_count);
+    assembler.apply(Add, R1, 1);
+    assembler.store(U64, rejection_count, R1);
     assembler.set(R0, TCX_DROP);
     assembler.exit();
     assembler.place_label(pass);

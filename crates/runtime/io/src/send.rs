@@ -123,11 +123,27 @@ impl SendQueue {
     /// Sends what the socket accepts. Returns `false` if the
     /// socket's buffer filled first; flush again a little later.
     pub fn flush(&mut self, socket: &UdpSocket) -> bool {
+        self.flush_until_rejection(socket, || 0)
+    }
+
+    /// Like [`Self::flush`], for a socket whose egress filter rejects every message from some time on, which
+    /// the system call does not report. `count_rejections` returns the filter's total. Those messages stay queued.
+    #[inline]
+    pub fn flush_until_rejection(
+        &mut self,
+        socket: &UdpSocket,
+        count_rejections: impl Fn() -> u64,
+    ) -> bool {
         let mut is_complete = true;
         while is_complete && !self.is_empty() {
             let (sender, source) = socket.get_sender();
+            let previous_rejection_count = count_rejections();
             match self.send_batch(sender, source.or(self.source)) {
                 Ok(message_count) => {
+                    let rejection_count =
+                        count_rejections().saturating_sub(previous_rejection_count);
+                    let message_count = message_count.saturating_sub(rejection_count as usize);
+                    is_complete = rejection_count == 0;
                     self.counters.sent_messages += message_count as u64;
                     self.counters.sent_datagrams += self.remove_messages(message_count);
                 }
@@ -145,6 +161,14 @@ impl SendQueue {
     /// Drops every queued datagram, and counts it in [`SendCounters::error_drops`].
     pub fn discard_all(&mut self) {
         self.counters.error_drops += self.remove_messages(self.messages.len());
+    }
+
+    /// Moves every datagram of `other` to the end of this queue, whatever its capacity.
+    pub fn append(&mut self, other: &mut Self) {
+        self.buffer.extend_from_slice(&other.buffer[other.start..]);
+        self.messages.append(&mut other.messages);
+        other.buffer.clear();
+        other.start = 0;
     }
 
     /// The number of queued messages. A GSO batch is one message.

@@ -1,6 +1,6 @@
 //! A worker's sockets for client packets, on which the production [`SocketPool`] runs.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use quic_handoff_types::{ConnectionKey, Instant};
 use quic_handoff_worker::{SendSockets, SocketPool};
@@ -14,6 +14,16 @@ pub(super) struct Sockets {
     pub egress_deadline: Option<Instant>,
     pub pool: SocketPool,
     pub kernel: Kernel,
+    /// Datagrams that are still in user space. Between two passes, the egress deadline has rejected them.
+    pub queued: Vec<QueuedDatagram>,
+    pub suspended: Vec<QueuedDatagram>,
+}
+
+pub(super) struct QueuedDatagram {
+    pub is_handoff: bool,
+    pub key: Option<ConnectionKey>,
+    pub destination: SocketAddr,
+    pub bytes: Vec<u8>,
 }
 
 #[derive(Default)]

@@ -14,7 +14,7 @@ use quic_handoff_types::{ConnectionKey, Ecn, Instant, Purpose, PurposeCounts};
 use quic_handoff_worker::{Output, Worker};
 use quic_handoff_worker_messages::Command;
 
-use super::sockets::Sockets;
+use super::sockets::{QueuedDatagram, Sockets};
 use super::{ControlInput, Machine};
 use crate::events::{Datagram, Event, Timer};
 use crate::gateway::{LinkMessage, NodeApplication, WorkerLink};
@@ -145,7 +145,6 @@ impl WorkerThread {
             index: self.index,
             sockets: &mut self.sockets,
             is_killed: &self.is_killed,
-            unflushed: Vec::new(),
             has_activated: false,
             commit_time: None,
             commit_flush_count: None,
@@ -181,6 +180,8 @@ impl WorkerThread {
         }
         self.input_delay += output.get_local_time() - sample_time;
         self.cpu_time = output.cpu_time;
+        let has_rejected_output =
+            !self.is_killed.load(Ordering::Relaxed) && !output.sockets.queued.is_empty();
 
         let ThreadOutput {
             time,
@@ -222,7 +223,9 @@ impl WorkerThread {
                 .link
                 .as_ref()
                 .is_some_and(|link| link.flush(simulation, time));
-        let wake_time = if wait_time.is_some() || self.client_inputs.is_empty() && !has_link_work {
+        let wake_time = if wait_time.is_some()
+            || self.client_inputs.is_empty() && !has_link_work && !has_rejected_output
+        {
             machine.to_simulation_time(deadline)
         } else {
             time
@@ -295,19 +298,10 @@ struct ThreadOutput<'a, 'w> {
     index: u8,
     sockets: &'a mut Sockets,
     is_killed: &'a AtomicBool,
-    /// Datagrams that are still in user space.
-    unflushed: Vec<QueuedDatagram>,
     has_activated: bool,
     commit_time: Option<Instant>,
     /// While a batch commits, how often the peer messages have been flushed.
     commit_flush_count: Option<usize>,
-}
-
-struct QueuedDatagram {
-    is_handoff: bool,
-    key: Option<ConnectionKey>,
-    destination: SocketAddr,
-    bytes: Vec<u8>,
 }
 
 impl ThreadOutput<'_, '_> {
@@ -334,7 +328,7 @@ impl ThreadOutput<'_, '_> {
         datagram: &[u8],
     ) {
         self.spend_datagram_time(datagram);
-        self.unflushed.push(QueuedDatagram {
+        self.sockets.queued.push(QueuedDatagram {
             is_handoff,
             key,
             destination,
@@ -349,19 +343,18 @@ impl ThreadOutput<'_, '_> {
         }
         let (time, local_time) = (self.time, self.get_local_time());
         self.sockets.advance_time(time, local_time);
+        let is_past_deadline = self.sockets.is_past_deadline(local_time);
+        let mut queued = std::mem::take(&mut self.sockets.queued);
         for QueuedDatagram {
             is_handoff,
             key,
             destination,
             bytes,
-        } in self
-            .unflushed
-            .extract_if(.., |datagram| selects(datagram.is_handoff))
-        {
+        } in queued.extract_if(.., |it| {
+            selects(it.is_handoff) && !(is_past_deadline && it.key.is_some())
+        }) {
             let departure_time = if is_handoff {
                 Some(time)
-            } else if key.is_some() && self.sockets.is_past_deadline(local_time) {
-                None
             } else {
                 (self.sockets).send_datagram(self.machine, key, destination.ip(), bytes.len())
             };
@@ -381,6 +374,7 @@ impl ThreadOutput<'_, '_> {
             };
             self.simulation.queue.schedule(departure_time, event);
         }
+        self.sockets.queued = queued;
     }
 }
 
@@ -424,8 +418,18 @@ impl Output for ThreadOutput<'_, '_> {
         self.sockets.egress_deadline = Some(deadline);
     }
 
+    fn suspend_client_datagrams(&mut self) {
+        let datagrams = self.sockets.queued.extract_if(.., |it| it.key.is_some());
+        self.sockets.suspended.extend(datagrams);
+    }
+
+    fn resume_client_datagrams(&mut self) {
+        self.sockets.queued.append(&mut self.sockets.suspended);
+    }
+
     fn discard_client_datagrams(&mut self) {
-        self.unflushed.retain(|datagram| datagram.key.is_none());
+        self.sockets.suspended.clear();
+        self.sockets.queued.retain(|it| it.key.is_none());
     }
 
     fn send_to_site(&mut self, channel: Channel, destination: SocketAddr, datagram: &[u8]) {
@@ -451,8 +455,18 @@ impl Output for ThreadOutput<'_, '_> {
 
     fn poll_output(&mut self, key: ConnectionKey, mark: u64) -> bool {
         self.flush(|is_handoff| !is_handoff);
-        let Sockets { pool, kernel, .. } = self.sockets;
+        let Sockets {
+            pool,
+            kernel,
+            queued,
+            suspended,
+            ..
+        } = self.sockets;
         pool.poll_output(key, mark, kernel)
+            && queued
+                .iter()
+                .chain(&*suspended)
+                .all(|it| it.key != Some(key))
     }
 
     fn is_output_blocked(&mut self, now: Instant, key: ConnectionKey) -> bool {

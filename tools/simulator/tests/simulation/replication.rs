@@ -563,3 +563,69 @@ fn room_has_one_copy_while_its_standby_can_revive_it() {
         assert!(!outcome.to_string().contains("G1"), "{description}");
     }
 }
+
+fn create_voice_workload() -> Workload {
+    let text =
+        "class = [{ name = 'voice', rtt_ms = 20, datagrams = { rate_hz = 100, bytes = 80 } }]";
+    Workload::parse(text).unwrap()
+}
+
+/// KB726. After some of these pauses, the lease ends between building the replies and sending them.
+#[test]
+fn end_of_a_lease_loses_no_datagram() {
+    let mut scenario = create_site(3);
+    (scenario.workload, scenario.worker_count) = (create_voice_workload(), 1);
+    scenario.ingress = Ingress::Direct;
+    let cost = std::time::Duration::from_micros(100);
+    scenario.add_action(START, Action::SlowDown { node: 1, cost });
+    for index in 0..20 {
+        let action = pause(Member::Node(1), 25 + index);
+        scenario.add_action(at_time(100 + 150 * index), action);
+    }
+    let outcome = run_lossless(&scenario);
+    let lost_counts = outcome.clients.iter().map(|it| it.counters.datagrams_lost);
+    assert_eq!([lost_counts.sum(), outcome.totals.takeover_count], [0, 0]);
+}
+
+/// KB817. The target and its standby are dead, so nobody answers the source when it returns.
+#[test]
+fn replaced_source_does_not_wait_for_its_batch_in_doubt() {
+    for standby in 3..=5 {
+        let mut scenario = create_drain(1, create_echo_workload(), 4);
+        (scenario.node_count, scenario.router_count) = (5, 2);
+        scenario.workload.connection.idle_timeout = millis(20_000);
+        scenario.actions[0].1 = Action::Drain {
+            node: 1,
+            targets: vec![2],
+        };
+        let trigger = at_step(Step::CommitSent);
+        scenario.add_action(trigger, isolate(1, Direction::Both, 1_400));
+        for node in [2, standby] {
+            scenario.add_action(trigger, Action::kill(node).delay_by(millis(1_200)));
+        }
+        scenario.enable_replication();
+        let outcome = run_lossless(&scenario);
+        let progress = &outcome.drains[0].progress;
+        assert!(
+            progress.elapsed_ms < 5_000.0 && !progress.has_losses(),
+            "{progress:?}"
+        );
+    }
+}
+
+/// KB830. The balancer sends packets to the source while it is cut off. It forwards them to its successor,
+/// and later gets RELEASE before it hears of the takeover.
+#[test]
+fn replaced_source_repeats_no_datagram_of_a_released_batch() {
+    for seed in 0..4 {
+        let mut scenario = create_drain(seed, create_voice_workload(), 4);
+        (scenario.node_count, scenario.router_count) = (3, 0);
+        (scenario.ingress, scenario.routing_lag) = (Ingress::Ecmp, millis(1_200));
+        let isolation = isolate(1, Direction::Inbound, 1_300 + 7 * seed);
+        scenario.add_action(at_step(Step::CommitSent), isolation);
+        scenario.enable_gateway();
+        scenario.enable_replication();
+        scenario.has_egress_deadline = true;
+        assert_eq!(run_lossless(&scenario).totals.takeover_count, 4);
+    }
+}

@@ -120,6 +120,13 @@ impl Batch {
         }
     }
 
+    /// Shortens the wait for the outcome if a standby has taken over every unit, and asks the target itself.
+    pub fn limit_deadline_if_replaced(&mut self, now: Instant, host: &impl SourceHost) {
+        if (self.entries.iter()).all(|entry| host.is_replaced(entry.key)) {
+            self.deadline = self.deadline.min(now + ANSWER_TIMEOUT_AFTER_PAUSE);
+        }
+    }
+
     /// Whether a connection's last packets will not leave the machine soon.
     pub fn is_output_blocked(&self, host: &mut impl SourceHost) -> bool {
         (self.entries.iter()).any(|entry| host.is_output_blocked(entry.key))

@@ -122,6 +122,13 @@ impl<F> Source<F> {
         }
     }
 
+    /// Soon stops waiting for the batches that a standby has taken over.
+    pub fn disown_batches(&mut self, now: Instant, host: &impl SourceHost) {
+        for batch in self.machine.list_details() {
+            batch.limit_deadline_if_replaced(now, host);
+        }
+    }
+
     pub fn is_drain_limited(&self) -> bool {
         self.scheduler.queue.drain_limit.is_some()
     }

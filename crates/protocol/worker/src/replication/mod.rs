@@ -44,6 +44,8 @@ pub(crate) struct Log {
     pub(crate) is_handoff_ending: bool,
     /// Their last records, with which the next entry starts.
     pub(crate) frozen_records: SecretBytes,
+    /// Whether the standby is silent, and may have taken over without the worker's knowledge.
+    pub(crate) is_standby_late: bool,
     /// The entry that the last output of each ended or frozen unit waits for.
     removals: FxHashMap<ConnectionKey, EntryNumber>,
     /// The frozen units that the standby may have taken over. They may neither move nor resume.

@@ -257,7 +257,9 @@ impl<A: Application, O> WorkerHost<'_, A, O> {
         metadata.cooldown_end = now + compute_cooldown(frozen_for);
         let context = &mut self.core.transport.build_context(now);
         let mut connection = restored.transport.activate_lazily(context, frozen_for);
-        if self.transfers.is_target_replaced {
+        // A released connection's held packets were forwarded too, and may have reached a successor.
+        let log = &self.core.log;
+        if self.transfers.is_target_replaced || log.is_handoff_ending && log.is_standby_late {
             connection.ignore_earlier_datagrams();
         }
         self.run_connection(metadata, connection, restored.state, true);

@@ -189,6 +189,10 @@ impl<A: Application, O: Output> Host for PairHost<'_, A, O> {
         self.worker.open_log();
     }
 
+    fn set_standby_late(&mut self, is_late: bool) {
+        self.worker.core.log.is_standby_late = is_late;
+    }
+
     fn set_enrollment_paused(&mut self, is_paused: bool) {
         self.worker.core.log.enrollment.is_paused = is_paused;
     }

@@ -22,9 +22,31 @@ pub(super) struct Port {
     discarded_count: u64,
 }
 
+struct Sender {
+    socket: UdpSocket,
+    queue: SendQueue,
+    /// The datagrams of [`Port::suspend_datagrams`].
+    suspended: SendQueue,
+}
+
+impl Sender {
+    fn new(socket: UdpSocket) -> Self {
+        Self {
+            socket,
+            queue: SendQueue::new(QUEUE_CAPACITY),
+            suspended: SendQueue::new(QUEUE_CAPACITY),
+        }
+    }
+
+    fn flush(&mut self, deadline: Option<&EgressDeadline>) -> bool {
+        let count_rejections = || deadline.map_or(0, EgressDeadline::count_rejections);
+        (self.queue).flush_until_rejection(&self.socket, count_rejections)
+    }
+}
+
 pub(super) struct Senders {
     /// The first is bound to the address. The others name it in each datagram.
-    sockets: Vec<(UdpSocket, SendQueue)>,
+    sockets: Vec<Sender>,
     /// One further socket, opened in advance, so that a drain works at the descriptor limit.
     spare: Option<UdpSocket>,
     options: SocketOptions,
@@ -43,7 +65,7 @@ impl Port {
         Self {
             pool: SocketPool::default(),
             senders: Senders {
-                sockets: vec![(socket, SendQueue::new(QUEUE_CAPACITY))],
+                sockets: vec![Sender::new(socket)],
                 spare: spare.ok(),
                 options,
                 has_open_failed: false,
@@ -59,24 +81,34 @@ impl Port {
     pub(super) fn apply_deadline(&mut self, deadline: &EgressDeadline) -> io::Result<()> {
         let senders = &mut self.senders;
         senders.deadline = Some(deadline.clone());
-        let mut sockets = (senders.sockets.iter().map(|it| &it.0)).chain(&senders.spare);
+        let mut sockets = (senders.sockets.iter().map(|it| &it.socket)).chain(&senders.spare);
         sockets.try_for_each(|socket| deadline.add_socket(socket))
     }
 
-    /// Drops the datagrams that the kernel has not taken.
+    /// Stops sending the queued datagrams, until [`Self::resume_datagrams`].
+    pub(super) fn suspend_datagrams(&mut self) {
+        (self.senders.sockets.iter_mut()).for_each(|it| it.suspended.append(&mut it.queue));
+    }
+
+    pub(super) fn resume_datagrams(&mut self) {
+        (self.senders.sockets.iter_mut()).for_each(|it| it.queue.append(&mut it.suspended));
+    }
+
+    /// Drops the datagrams that are queued or suspended.
     pub(super) fn discard_datagrams(&mut self) {
-        (self.senders.sockets.iter_mut()).for_each(|(_, queue)| queue.discard_all());
+        self.resume_datagrams();
+        (self.senders.sockets.iter_mut()).for_each(|it| it.queue.discard_all());
     }
 
     /// The socket that receives.
     pub(super) fn get_socket(&self) -> &UdpSocket {
-        &self.senders.sockets[0].0
+        &self.senders.sockets[0].socket
     }
 
     /// Sets whether the port gets a share of the datagrams for its address. To resume, it replaces
     /// its socket, which happens only while the node has no connection to hand off.
     pub(super) fn set_receiving(&mut self, is_receiving: bool) -> io::Result<()> {
-        let (socket, _) = &mut self.senders.sockets[0];
+        let socket = &mut self.senders.sockets[0].socket;
         let options = SocketOptions {
             is_send_only: !is_receiving,
             ..self.senders.options
@@ -105,7 +137,7 @@ impl Port {
         match (self.pool).select_socket(next_hop, key, datagram.len(), &mut self.senders) {
             Some(index) => {
                 _ = self.senders.sockets[index]
-                    .1
+                    .queue
                     .push(destination, ecn, datagram)
             }
             None => self.discarded_count += 1,
@@ -115,8 +147,8 @@ impl Port {
     /// Returns whether the kernel took every datagram.
     pub(super) fn flush(&mut self, now: Instant) -> bool {
         let mut is_flushed = true;
-        for (socket, queue) in &mut self.senders.sockets {
-            is_flushed &= queue.flush(socket);
+        for sender in &mut self.senders.sockets {
+            is_flushed &= sender.flush(self.senders.deadline.as_ref());
         }
         self.pool.poll(now, &mut self.senders);
         if now >= self.routes_expire_at {
@@ -132,7 +164,7 @@ impl Port {
             error_drops: self.discarded_count,
             ..SendCounters::default()
         };
-        let queues = self.senders.sockets.iter().map(|(_, queue)| queue);
+        let queues = self.senders.sockets.iter().map(|it| &it.queue);
         queues.map(SendQueue::counters).chain([discarded])
     }
 }
@@ -144,28 +176,29 @@ fn register_socket(socket: UdpSocket, deadline: Option<&EgressDeadline>) -> io::
 
 impl SendSockets for Senders {
     fn open_socket(&mut self) -> bool {
-        let address = self.sockets[0].0.local_address();
+        let address = self.sockets[0].socket.local_address();
         if self.spare.is_none() && !self.has_open_failed {
             let socket = UdpSocket::bind_sender(address, &self.options);
             self.spare = (socket.and_then(|it| register_socket(it, self.deadline.as_ref()))).ok();
         }
         self.has_open_failed = self.spare.is_none();
         if let Some(socket) = self.spare.take() {
-            let mut queue = SendQueue::new(QUEUE_CAPACITY);
-            queue.set_source_address(address.ip());
-            self.sockets.push((socket, queue));
+            let mut sender = Sender::new(socket);
+            sender.queue.set_source_address(address.ip());
+            self.sockets.push(sender);
         }
         !self.has_open_failed
     }
 
     fn flush_socket(&mut self, index: usize) {
-        let (socket, queue) = &mut self.sockets[index];
-        queue.flush(socket);
+        self.sockets[index].flush(self.deadline.as_ref());
     }
 
     fn count_unsent_bytes(&mut self, index: usize) -> usize {
-        let (socket, queue) = &self.sockets[index];
+        let sender = &self.sockets[index];
+        let queued_bytes =
+            sender.queue.count_queued_bytes() + sender.suspended.count_queued_bytes();
         // A socket that cannot be measured must not count as empty.
-        queue.count_queued_bytes() + socket.count_unsent_bytes().unwrap_or(1)
+        queued_bytes + sender.socket.count_unsent_bytes().unwrap_or(1)
     }
 }

@@ -209,6 +209,14 @@ impl Output for Sockets {
         (self.deadline.iter()).for_each(|it| it.set_deadline(deadline));
     }
 
+    fn suspend_client_datagrams(&mut self) {
+        self.ports[1..].iter_mut().for_each(Port::suspend_datagrams);
+    }
+
+    fn resume_client_datagrams(&mut self) {
+        self.ports[1..].iter_mut().for_each(Port::resume_datagrams);
+    }
+
     fn discard_client_datagrams(&mut self) {
         self.ports[1..].iter_mut().for_each(Port::discard_datagrams);
     }
