@@ -24,8 +24,12 @@ const SEARCH_DELAY: Duration = Duration::from_millis(50);
 /// An overloaded node can lose a trigger, or get it before the verdict, so the search is repeated
 /// after each of these delays. The total stays within QUIC's amplification limit of 3.
 const REPEAT_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(6)];
-/// The time between the searches of two shards, which keeps the resets from delaying other clients.
+/// The least time between the searches of two shards, which keeps the resets from delaying other clients.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(1);
+/// The same in a repetition, which few clients wait for. All routers then send to the restarted node at once.
+const REPEATED_SEARCH_INTERVAL: Duration = Duration::from_millis(32);
+/// The least time for each trigger. That is under half the rate at which one worker sends resets.
+const TRIGGER_INTERVAL: Duration = Duration::from_micros(50);
 /// The first byte and the connection ID.
 const HEADER_LENGTH: usize = 1 + IdFormat::Encrypted.id_length();
 /// A reset is shorter than its trigger. One byte less than this is long enough for every client.
@@ -133,6 +137,7 @@ impl RecentClients {
         }
         let mut triggers = Vec::new();
         while let Some((index, due_time)) = self.next_search.take_if(|it| it.1 <= now) {
+            let earlier_count = triggers.len();
             self.shards[index].fingerprints.clear();
             self.shards[index].entries.retain(|_, entry| {
                 if has_ended(&entry.header) {
@@ -144,7 +149,12 @@ impl RecentClients {
                 usize::from(entry.trigger_count) <= REPEAT_DELAYS.len()
             });
             self.next_search = if index + 1 < SHARD_COUNT {
-                Some((index + 1, due_time + SEARCH_INTERVAL))
+                let min_interval = match self.search_count {
+                    0 => SEARCH_INTERVAL,
+                    _ => REPEATED_SEARCH_INTERVAL,
+                };
+                let interval = TRIGGER_INTERVAL * (triggers.len() - earlier_count) as u32;
+                Some((index + 1, due_time + interval.max(min_interval)))
             } else {
                 self.search_count += 1;
                 (REPEAT_DELAYS.get(self.search_count - 1)).map(|&delay| (0, now + delay))
@@ -179,6 +189,31 @@ mod tests {
                 clients.poll_triggers(now + SWEEP_INTERVAL, |_| true),
                 [(ingress, address, vec![id_byte; HEADER_LENGTH])]
             );
+        }
+    }
+
+    #[test]
+    fn triggers_are_paced_and_their_repetitions_are_slower() {
+        for (client_count, max_rates) in [(35_000, [2_200, 2_200]), (640, [640, 40])] {
+            let mut clients = RecentClients::new();
+            let address: SocketAddr = ([192, 0, 2, 1], 443).into();
+            let source = (IngressId::new(address, address), address);
+            for bits in 0..client_count {
+                clients.record_datagram(ConnectionKey::from_bits(bits), source, &[0; 50]);
+            }
+            clients.has_new_verdict = true;
+            let count_triggers = |millisecond: u64| {
+                let now = Instant::from_micros(1_000 * millisecond);
+                clients.poll_triggers(now, |_| true).len() as u64
+            };
+            let counts = Vec::from_iter((0..16_000).map(count_triggers));
+            let (first_search, repetitions) = counts.split_at(2_000);
+            assert_eq!(first_search.iter().sum::<u64>(), client_count);
+            assert_eq!(repetitions.iter().sum::<u64>(), 2 * client_count);
+            for (counts, max_rate) in [first_search, repetitions].into_iter().zip(max_rates) {
+                let rates = counts.windows(100).map(|it| it.iter().sum::<u64>());
+                assert!(rates.max() <= Some(max_rate), "{client_count} clients");
+            }
         }
     }
 
