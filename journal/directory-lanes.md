@@ -35,7 +35,7 @@ every process in that copy. So 2 s after its own registration, a new node knows 
 
 | event | joins |
 |---|---|
-| a site starts, or all its nodes restart at once | wait for 1 s, until every address in `site.seeds` is up or among the last 64 removed ones, and until every node of the [registry](../docs/registry.md) is up, proven dead or evicted. Remove the seeds that are gone for good |
+| a site starts, or all its nodes restart at once | wait for 1 s, the first time until every address in `site.seeds` is up or among the last 64 removed ones, and until every node of the [registry](../docs/registry.md) is up, proven dead or evicted |
 | a drain or rolling restart | wait until the group has moved. After 1 s of that, the group moves ahead of the others and of `handoff.drain_duration` |
 | a node is [no fit target](../docs/targets.md) for the joining connection's node | fail for its groups, without a freeze. With `list_dependencies`, a node is checked again every 2 s while joins go there, and a first join waits up to 0.4 s for that |
 | a node is cordoned, overloaded or, for its own clients, full | still reach its groups |

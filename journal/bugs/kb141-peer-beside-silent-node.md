@@ -1,6 +1,6 @@
 # SIGTERM closes rooms if the only peer started while another node was silent
 
-- **Found by** a model reading the code for the independent check. **Open.** `drain` is refused and names `declare-dead`, but SIGTERM closes the rooms after `drain.timeout`.
+- **Found by** a model reading the code for the independent check. `drain` is refused and names `declare-dead`, but SIGTERM closes the rooms after `drain.timeout`.
 - **Cause.** A new process holds no group until every member has acknowledged it or is proven dead. The silent node would otherwise take a census without it.
 - **Failed attempt.** We let the peer enroll without that acknowledgment. The rooms then moved. But when the silent node returned and heard of the source's restart before it heard the peer,
   it found no holder, and created a second room: `enrollment_without_the_silent_nodes_acknowledgment_creates_a_second_group`. The source cannot prevent that, because its successor remembers nothing.

@@ -14,7 +14,8 @@ and behind a balancer that follows `/ready`, all 118 to 141 connections on the h
 **Second fix.** A cordoned node with connections is ready while no node serves, if each silent node is proven dead or had no connections. Without that condition it caused
 [KB329](kb329-isolated-cordoned-node-is-ready.md). The systemd unit proves a process's crash at once.
 
-**Still open.** After a power loss of nodes with connections, it cannot tell that from its own isolation until there is a proof.
+**Still open.** After a power loss of nodes with connections, it cannot tell that from its own isolation until there is a proof. In both cases it hears no node and gets no client
+packet, because the balancer has removed it. It must be ready in the first, and loses the other nodes' clients if it is in the second. Only a witness outside the site can tell, which is what `site.fence_command` asks.
 
 **Tests.** `last_node::drain_is_refused_if_the_last_other_node_fails_while_connections_remain`, and those of that module that begin with `cordoned_node` or `known_issue`.
 

@@ -25,3 +25,6 @@ another node serves, it reports itself ready after 5 s, and passes packets on. A
 or if the last other node drains, and a seed with an empty disk still starts alone.
 
 **Since [joining](../joining.md).** A waiting duplicate refuses an upgrade in place (`node_that_waits_for_a_paused_one_with_its_id_is_not_upgraded_in_place`). `join` never gives two machines one ID.
+
+**Why the rest is open.** The copy that hears nobody has the files and the inputs of a new site's first seed, which must serve without a further step. In the last other node's drain, refusing the copy as a
+target closes those connections for certain, while accepting it loses them only if the paused node returns.

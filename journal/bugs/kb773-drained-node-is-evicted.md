@@ -8,4 +8,5 @@
 
 **Fix.** The leader evicts no drained node without groups (`node_without_groups_is_not_evicted_if_it_pauses_right_after_its_drain`).
 
-**Still open.** A node with groups leaves their directory after it has announced its drain, and the leader learns that a heartbeat later. Waiting for it would lengthen each such drain.
+**Second fix.** A node with groups leaves their directory only at the end of its drain. It now tells the leader at once, with a request for its lease, and the leader evicts no drained node that has
+left (`node_with_groups_is_not_evicted_if_it_pauses_right_after_it_has_left_their_directory`). The drain does not wait for an answer, so if that datagram is lost, the next heartbeat decides as before.

@@ -186,13 +186,12 @@ impl GroupSite {
             return Vec::new();
         }
         self.check_at = now + CHECK_INTERVAL;
-        let is_registered = (workers.statuses()).any(|status| status.groups.can_hold_groups);
+        let is_registered = view.membership.registry().may_hold_groups();
         // Only a node's hello tells which seeds are its own.
         let needs_all_links = !is_registered
             && (self.published.as_ref()).is_some_and(|it| !it.absent_seeds.is_empty());
         self.dial_peers(now, view, needs_all_links);
         let mut commands = Vec::new();
-        view.membership.set_may_hold_groups(is_registered);
         let mut site = self.describe_site(now, view);
         self.known_nodes.update(&mut site, is_registered);
         // A table can also differ by a proof of death.
@@ -300,7 +299,9 @@ impl GroupSite {
         let is_live = |seed: &SocketAddr| {
             seed_aliases.contains(seed) || members().any(|it| it.endpoint.site_address == *seed)
         };
-        let mut absent_seeds = Vec::from_iter(self.seeds.iter().copied().filter(|it| !is_live(it)));
+        // The seeds keep two sides of a new site from starting a directory each.
+        let required_seeds = self.seeds.iter().filter(|_| !registry.has_directory());
+        let mut absent_seeds = Vec::from_iter(required_seeds.copied().filter(|it| !is_live(it)));
         if !absent_seeds.is_empty() {
             let removed = BTreeSet::from_iter(registry.iter_removed_members().map(|it| it.1));
             absent_seeds.retain(|seed| !removed.contains(seed));

@@ -23,7 +23,7 @@ pub struct Site {
     /// The nodes that the local node knew in release 0.1.1, and has not heard since. They may run
     /// a directory, so this process neither bootstraps one nor confirms another bootstrapping process's registry.
     pub absent_nodes: Vec<ServerId>,
-    /// The configured seeds that are neither live members nor removed.
+    /// The configured seeds that are neither live members nor removed, until the site has had a directory.
     pub absent_seeds: Vec<SocketAddr>,
     /// Whether a node of release 0.1.1 may hold groups. It knows only the first lane.
     pub has_legacy_node: bool,

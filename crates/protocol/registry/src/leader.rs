@@ -15,7 +15,7 @@ use crate::admission::Evaluation;
 use crate::lease::{compute_outage_delay, compute_silence_limit};
 use crate::message::{SyncRequest, SyncResponse};
 use crate::replica::Replica;
-use crate::state::{HoldValue, Record, State};
+use crate::state::{HoldValue, Record, State, Table};
 use crate::voters::VoterSelector;
 use crate::{Change, Member, ProcessRecord, SiteView, TICK};
 
@@ -33,6 +33,7 @@ struct LeaseRecord {
     known_start_tick: Option<i64>,
     confirmation_tick: Option<i64>,
     node_count: Option<usize>,
+    is_outside_directory: bool,
     /// The latest tick of the term at which the process was registered as active.
     active_tick: Option<i64>,
 }
@@ -49,6 +50,8 @@ pub(crate) struct Leader {
     holds: BTreeMap<u64, HoldValue>,
     /// The changes that members have asked for since then.
     changes: Vec<Change>,
+    /// Whether a requester has been in a directory of groups.
+    has_directory: bool,
     voter_selector: VoterSelector,
 }
 
@@ -62,6 +65,7 @@ impl Leader {
             evictions: BTreeSet::new(),
             holds: BTreeMap::new(),
             changes: Vec::new(),
+            has_directory: false,
             voter_selector: VoterSelector::default(),
         }
     }
@@ -91,9 +95,12 @@ impl Leader {
                 known_start_tick: Some(to_tick(request.lease_age_ms)),
                 confirmation_tick: request.confirmation_age_ms.map(to_tick),
                 node_count: Some(request.node_count as usize).filter(|&count| count > 0),
+                is_outside_directory: !request.is_in_directory,
             };
         }
         (self.proven_deaths).extend(request.predecessors.iter().copied().map(Incarnation));
+
+        self.has_directory |= request.is_in_directory;
 
         if let Some(hold) = request.hold.as_ref().filter(|_| !is_dead) {
             self.holds.insert(request.hold_key, hold.clone());
@@ -156,10 +163,13 @@ impl Leader {
         for (incarnation, _) in changes.iter().filter(|(_, process)| !process.is_dead) {
             self.leases.entry(*incarnation).or_default().request_tick = self.tick;
         }
+        let directory_record = (self.has_directory && !state.has_directory())
+            .then(|| Record::new(Table::Directory, 0, &(), false));
         let records: Vec<_> = (std::mem::take(&mut self.holds).into_iter())
             .filter(|(key, hold)| state.get_hold(*key) != *hold)
             .map(|(key, hold)| hold.to_record(key))
             .chain(changes.into_values().map(|it| it.to_record()))
+            .chain(directory_record)
             .collect();
         let entries = self.evaluate_changes(state, &records);
         replica.update_endpoints(members);
@@ -198,7 +208,7 @@ impl Leader {
             };
             // A drained node withdraws its timeout only with a later heartbeat.
             if process.is_dead
-                || process.is_drained && !process.uses_groups
+                || process.is_drained && (!process.uses_groups || lease.is_outside_directory)
                 || is_within(lease.request_tick, timeout)
                 || live.contains(&process.endpoint.incarnation)
             {

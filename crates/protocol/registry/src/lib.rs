@@ -113,6 +113,7 @@ pub struct Registry {
     founding: Founding,
     /// The local node's hold, until its copy has it.
     requested_hold: Option<HoldValue>,
+    may_hold_groups: bool,
     /// The changes without an outcome, each with the time of its request.
     requested_changes: Vec<(Change, Instant)>,
     /// What the member's earlier process knew beyond its copy.
@@ -151,6 +152,7 @@ impl Registry {
             lease: LeaseTimer::new(now),
             founding: Founding::default(),
             requested_hold: None,
+            may_hold_groups: false,
             requested_changes: Vec::new(),
             restored_processes: Processes::new(),
             restored_version: 0,
@@ -268,6 +270,29 @@ impl Registry {
                     .replica
                     .as_ref()
                     .map_or(is_listed, |it| is_listed && it.is_voter()))
+    }
+
+    /// Whether the local node is in the directory of groups.
+    pub fn may_hold_groups(&self) -> bool {
+        self.may_hold_groups
+    }
+
+    /// Sets that, and tells the leader of a change at once. Silence evicts such a node also after its drain.
+    pub fn set_may_hold_groups(&mut self, now: Instant, may_hold_groups: bool) {
+        if std::mem::replace(&mut self.may_hold_groups, may_hold_groups) != may_hold_groups
+            && let Some(leader) = self
+                .follower
+                .leader
+                .filter(|_| self.lease.is_copy_current(now))
+        {
+            self.send_request(now, leader);
+        }
+    }
+
+    /// Whether a directory of groups has run with this registry, or with one that it has replaced. The
+    /// registry then lists every node that may hold groups, which one that a partition has created does not.
+    pub fn has_directory(&self) -> bool {
+        self.follower.copy.has_directory()
     }
 
     /// The reason of the local member's hold, if its copy has one.

@@ -75,6 +75,9 @@ pub(crate) struct SyncRequest {
     pub hold_key: u64,
     #[prost(message, repeated, tag = "11")]
     pub changes: Vec<Change>,
+    /// Whether the requester is in a directory of groups.
+    #[prost(bool, tag = "12")]
+    pub is_in_directory: bool,
 }
 
 /// One page of changes. The last one grants the lease.

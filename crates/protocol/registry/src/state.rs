@@ -33,6 +33,8 @@ pub(crate) enum Table {
     RemovedIds = 6,
     /// One list of the latest removed members.
     RemovedAddresses = 7,
+    /// One empty value, once a directory of groups has run in the site.
+    Directory = 8,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -251,6 +253,10 @@ impl State {
 
     pub(crate) fn get_hold(&self, key: u64) -> HoldValue {
         (self.get_value(Table::Holds, key)).unwrap_or_default()
+    }
+
+    pub(crate) fn has_directory(&self) -> bool {
+        self.iter_keys(Table::Directory).next().is_some()
     }
 
     pub(crate) fn get_value<T: Message + Default>(&self, table: Table, key: u64) -> Option<T> {

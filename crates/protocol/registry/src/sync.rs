@@ -77,6 +77,7 @@ impl Registry {
             changes: (self.requested_changes.iter().take(MAX_CHANGES_PER_REQUEST))
                 .map(|it| it.0.clone())
                 .collect(),
+            is_in_directory: self.may_hold_groups,
         };
         self.outbox.push((recipient, Body::SyncRequest(request)));
         self.follower.attempt_count += 1;

@@ -75,6 +75,20 @@ fn rooms_are_created_and_joined_beside_a_silent_node() {
 }
 
 #[test]
+#[should_panic(expected = "joins fail beside the silent node")]
+fn known_issue_rooms_are_not_created_while_one_of_two_nodes_is_silent() {
+    let mut scenario = create_rooms_site(0, 2);
+    scenario.min_duration = millis(12_000);
+    scenario.add_action(after_start(0), Action::kill(2));
+    let outcome = quic_handoff_simulator::run_scenario(&scenario);
+    assert_eq!(
+        count_failed_joins(&outcome),
+        0,
+        "joins fail beside the silent node"
+    );
+}
+
+#[test]
 fn rooms_move_to_a_peer_that_has_started_beside_a_silent_node() {
     for seed in 0..4 {
         let mut scenario = create_rooms_site(seed, 3);
@@ -94,6 +108,38 @@ fn rooms_move_to_a_peer_that_has_started_beside_a_silent_node() {
             .add_action(after_start(1_200), Action::Terminate(1));
         let outcome = run_lossless(&scenario);
         assert_eq!(outcome.drains[0].progress.moved, 16);
+    }
+}
+
+/// Node 1 is a seed. It is evicted, or has drained, and never returns.
+#[test]
+fn rooms_start_after_all_nodes_restart_without_a_seed_that_has_left() {
+    for is_drained in [false, true] {
+        let mut scenario = create_rooms_site(1, 4);
+        scenario.eviction_timeout = Some(EVICTION_TIMEOUT);
+        match is_drained {
+            true => scenario
+                .add_action(after_start(0), Action::drain(1))
+                .add_action(Trigger::SafeToStop(1), Action::kill(1)),
+            false => scenario.add_action(after_start(0), Action::kill(1)),
+        };
+        for member in (2..=4).map(Member::Node) {
+            let restart_after = Some(millis(50));
+            let restart = Action::Kill {
+                member,
+                restart_after,
+            };
+            scenario.add_action(after_start(4_000), restart);
+        }
+        scenario.add_action(after_start(8_000), Action::Connect(16));
+        scenario.min_duration = millis(16_000);
+        for client in &run_passing(&scenario).clients[16..] {
+            assert_eq!(
+                (&client.outcome, client.counters.failed_joins),
+                (&Completed, 0)
+            );
+            assert!(!client.room_memberships.is_empty());
+        }
     }
 }
 

@@ -400,6 +400,8 @@ impl Controller {
         }
         survivor_reports::report_unresolved_ids(now, &mut self.site.membership, &self.workers);
         survivor_reports::answer_report_requests(now, &mut self.site.membership, &self.workers);
+        let may_hold_groups = (self.workers.statuses()).any(|it| it.groups.can_hold_groups);
+        (self.registry_mut()).set_may_hold_groups(now, may_hold_groups);
         let table = self.site.membership.poll_table(now);
         let has_new_table = table.is_some();
         if let Some(table) = table {

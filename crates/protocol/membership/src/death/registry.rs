@@ -30,7 +30,6 @@ pub(super) struct RegistryLink {
     /// The revision and the process table's digest at the latest write of their differences.
     stored_versions: (u64, u64),
     has_legacy_node: bool,
-    may_hold_groups: bool,
     /// The latest tick at which the local member was neither draining nor drained.
     serving_tick: u64,
 }
@@ -162,11 +161,6 @@ impl Membership {
         self.registry.has_synchronized() && self.is_member_removed(&self.local)
     }
 
-    /// Sets whether the node is still in the directory of groups after its drain. Silence then evicts it.
-    pub fn set_may_hold_groups(&mut self, may_hold_groups: bool) {
-        self.deaths.registry_link.may_hold_groups = may_hold_groups;
-    }
-
     /// Whether a node of release 0.1.1 that may hold connections was known at the latest tick.
     pub fn has_legacy_node(&self) -> bool {
         self.deaths.registry_link.has_legacy_node
@@ -290,8 +284,7 @@ impl Membership {
             .filter(|it| it.role == Role::Router))
         .filter_map(|info| info.registry);
         // A node of release 0.1.1 confirms no outage. And an evicted node restarts, which would end its drain.
-        let is_empty =
-            self.local.state == MemberState::Drained && !self.deaths.registry_link.may_hold_groups;
+        let is_empty = self.local.state == MemberState::Drained && !self.registry.may_hold_groups();
         (self.registry).update_eviction_timeout(now, routers, has_legacy_node || is_empty);
         let link = &mut self.deaths.registry_link;
         link.has_legacy_node = has_legacy_node;

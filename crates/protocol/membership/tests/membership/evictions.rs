@@ -188,7 +188,9 @@ fn restart_evicted_nodes(site: &mut VirtualSite) {
 fn drained_node_is_evicted_only_while_it_may_hold_groups() {
     for may_hold_groups in [false, true] {
         let mut site = start_evicting_site(4, 0);
-        site.members[3].set_may_hold_groups(may_hold_groups);
+        site.members[3]
+            .registry_mut()
+            .set_may_hold_groups(site.now, may_hold_groups);
         site.members[3].set_state(MemberState::Drained);
         site.run_for(SECOND);
         site.partition(&[3]);
@@ -214,6 +216,19 @@ fn node_without_groups_is_not_evicted_if_it_pauses_right_after_its_drain() {
     site.run_until(5 * SECOND, has_converged);
     site.members[3].set_state(MemberState::Drained);
     site.run_until(SECOND, |site| site.members[3].is_state_applied_by_nodes());
+    site.stopped.insert(3);
+    let process = get_incarnation(&site, 3);
+    site.run_while_asserting(3 * TIMEOUT, |site| !is_evicted(site, process));
+}
+
+#[test]
+fn node_with_groups_is_not_evicted_if_it_pauses_right_after_it_has_left_their_directory() {
+    let mut site = start_evicting_site(4, 0);
+    (site.members[3].registry_mut()).set_may_hold_groups(site.now, true);
+    site.members[3].set_state(MemberState::Drained);
+    site.run_for(SECOND);
+    (site.members[3].registry_mut()).set_may_hold_groups(site.now, false);
+    site.run_step();
     site.stopped.insert(3);
     let process = get_incarnation(&site, 3);
     site.run_while_asserting(3 * TIMEOUT, |site| !is_evicted(site, process));
