@@ -1,11 +1,12 @@
 //! The `connection` commands.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use quic_handoff_admin::{AddressFilter, Client, ConnectionReport, Error as AdminError};
+use quic_handoff_admin::{
+    AddressFilter, Client, ConnectionReport, ConnectionSearch, Error as AdminError,
+};
 use quic_handoff_transport::format_qlog_header;
 use quic_handoff_types::{ConnectionKey, ServerId};
 use serde_json::json;
@@ -111,20 +112,36 @@ fn print_connections(
     limit: usize,
     is_json: bool,
 ) -> Result<()> {
-    let search = search_nodes(selection, |client| {
-        let reports = client.find_connections(filter, limit + 1)?;
-        Ok((!reports.is_empty()).then_some(reports))
-    })?;
-    // A connection that moves during the search can be on two nodes.
     let mut connections = BTreeMap::<_, (ServerId, ConnectionReport)>::new();
-    for (server_id, _, reports) in search.answers {
-        for report in reports {
-            if (connections.get(&report.key)).is_none_or(|known| known.1.epoch < report.epoch) {
-                connections.insert(report.key, (server_id, report));
+    let (mut is_truncated, mut is_repetition) = (false, false);
+    let search = loop {
+        let id = rand::random();
+        let request = ConnectionSearch { id, filter };
+        let mut search = search_nodes(
+            selection,
+            |client| client.start_search(request),
+            |client| client.find_connections(request, limit + 1).map(Some),
+        )?;
+        for (server_id, _, reports) in search.answers.drain(..) {
+            is_truncated |= reports.len() > limit;
+            for report in reports {
+                // A connection that moves during the search can be on two nodes.
+                let get_rank = |it: &ConnectionReport| (it.sent_packets.is_some(), it.epoch);
+                let known = connections.get(&report.key);
+                if known.is_none_or(|known| get_rank(&known.1) < get_rank(&report)) {
+                    connections.insert(report.key, (server_id, report));
+                }
             }
         }
-    }
-    let (is_truncated, node_count) = (connections.len() > limit, search.node_count);
+        // A repetition gets the statistics of the connections that were in a handoff.
+        if is_repetition || connections.values().all(|it| it.1.sent_packets.is_some()) {
+            break search;
+        }
+        is_repetition = true;
+        std::thread::sleep(SEARCH_RETRY_DELAY);
+    };
+    search.print_warnings();
+    let (is_truncated, node_count) = (is_truncated || connections.len() > limit, search.node_count);
     let connections = Vec::from_iter(connections.into_values().take(limit));
     if is_json {
         let connections = connections.iter().map(|(server_id, report)| {
@@ -137,7 +154,7 @@ fn print_connections(
         print_json(&json!({
             "connections": Vec::from_iter(connections),
             "is_truncated": is_truncated,
-            "unanswered_nodes": search.unanswered_ids,
+            "unanswered_nodes": Vec::from_iter(search.errors.keys()),
         }))?;
     } else if !connections.is_empty() {
         let header = [
@@ -163,15 +180,19 @@ fn print_connections(
 }
 
 fn format_row((server_id, report): &(ServerId, ConnectionReport)) -> [String; 7] {
-    let (lost_count, sent_count) = (report.lost_packets, report.sent_packets);
-    let percent = 100.0 * lost_count as f64 / sent_count.max(1) as f64;
+    let round_trip = report.round_trip_time_ms.map(|it| format!("{it:.1} ms"));
+    let loss = (report.lost_packets.zip(report.sent_packets)).map(|(lost_count, sent_count)| {
+        let percent = 100.0 * lost_count as f64 / sent_count.max(1) as f64;
+        format!("{lost_count} of {sent_count} ({percent:.1}%)")
+    });
+    let [round_trip, loss] = [round_trip, loss].map(|it| it.unwrap_or("in a handoff".into()));
     [
         report.key.to_string(),
         server_id.to_string(),
         report.client_address.to_string(),
         humantime::format_duration(Duration::from_secs(report.age_ms / 1000)).to_string(),
-        format!("{:.1} ms", report.round_trip_time_ms),
-        format!("{lost_count} of {sent_count} ({percent:.1}%)"),
+        round_trip,
+        loss,
         report.epoch.to_string(),
     ]
 }
@@ -206,7 +227,13 @@ fn find_owner<T: Send>(
     key: ConnectionKey,
     request: impl Fn(&mut Client, ConnectionKey) -> Result<Option<T>, AdminError> + Sync,
 ) -> Result<(ServerId, Client, T)> {
-    let mut search = search_nodes(selection, |client| request(client, key))?;
+    let run_search = || search_nodes(selection, |_| Ok(()), |client| request(client, key));
+    let mut search = run_search()?;
+    if search.answers.is_empty() {
+        std::thread::sleep(SEARCH_RETRY_DELAY);
+        search = run_search()?;
+    }
+    search.print_warnings();
     search.answers.pop().with_context(|| {
         format!(
             "connection {key} was not found on the {} nodes searched",
@@ -220,12 +247,20 @@ struct Search<T> {
     answers: Vec<(ServerId, Client, T)>,
     /// How many nodes have answered.
     node_count: usize,
-    unanswered_ids: Vec<ServerId>,
+    /// Why each other node has not.
+    errors: BTreeMap<ServerId, String>,
 }
 
-/// Sends `request` to all selected nodes at once, and once more if none has found anything.
+impl<T> Search<T> {
+    fn print_warnings(&self) {
+        (self.errors.values()).for_each(|error| print_progress(format_args!("warning: {error}")));
+    }
+}
+
+/// Sends `prepare` to all selected nodes at once, and `request` when all have answered or failed.
 fn search_nodes<T: Send>(
     selection: &NodeSelection,
+    prepare: impl Fn(&mut Client) -> Result<(), AdminError> + Sync,
     request: impl Fn(&mut Client) -> Result<Option<T>, AdminError> + Sync,
 ) -> Result<Search<T>> {
     let site = Site::load(&selection.config)?;
@@ -233,42 +268,39 @@ fn search_nodes<T: Send>(
         Some(server_id) => vec![site.find_node(server_id)?],
         None => site.list_nodes()?,
     };
-    let silent_ids = Mutex::new(BTreeSet::new());
-    let ask_node = |node: &mut NodeAddress| -> Result<_> {
+    let results = call_concurrently(&mut nodes, |node: &mut NodeAddress| -> Result<_> {
         let (mut client, status) = site.connect(*node)?;
-        if selection.node.is_none() {
-            silent_ids.lock().unwrap().extend(status.silent_nodes);
-        }
-        let answer = request(&mut client).with_context(|| format!("node {}", node.server_id))?;
-        Ok(answer.map(|answer| (node.server_id, client, answer)))
-    };
-    let mut results = call_concurrently(&mut nodes, ask_node);
-    if !results.iter().any(|result| matches!(result, Ok(Some(_)))) {
-        std::thread::sleep(SEARCH_RETRY_DELAY);
-        results = call_concurrently(&mut nodes, ask_node);
-    }
-    let (mut answers, mut unanswered_ids) = (Vec::new(), Vec::new());
+        prepare(&mut client).with_context(|| format!("node {}", node.server_id))?;
+        Ok((client, status.silent_nodes))
+    });
+    let (mut clients, mut errors) = (Vec::new(), BTreeMap::new());
     for (node, result) in nodes.iter().zip(results) {
         match result {
-            Ok(answer) => answers.extend(answer),
-            Err(error) => {
-                print_progress(format_args!("warning: {error:#}"));
-                unanswered_ids.push(node.server_id);
+            Ok((client, silent_ids)) => {
+                clients.push((node.server_id, client));
+                let is_unlisted = |id: &ServerId| nodes.iter().all(|it| it.server_id != *id);
+                let silent_ids = silent_ids.into_iter().filter(|_| selection.node.is_none());
+                for id in silent_ids.filter(is_unlisted) {
+                    errors.insert(id, format!("node {id} is silent, and was not searched"));
+                }
             }
+            Err(error) => drop(errors.insert(node.server_id, format!("{error:#}"))),
         }
     }
-    let node_count = nodes.len() - unanswered_ids.len();
-    for server_id in silent_ids.into_inner().unwrap() {
-        if nodes.iter().all(|node| node.server_id != server_id) {
-            print_progress(format_args!(
-                "warning: node {server_id} is silent, and was not searched"
-            ));
-            unanswered_ids.push(server_id);
+    let results = call_concurrently(&mut clients, |(server_id, client)| {
+        request(client).with_context(|| format!("node {server_id}"))
+    });
+    let (mut answers, mut node_count) = (Vec::new(), 0);
+    for ((server_id, client), result) in clients.into_iter().zip(results) {
+        node_count += usize::from(result.is_ok());
+        match result {
+            Ok(answer) => answers.extend(answer.map(|it| (server_id, client, it))),
+            Err(error) => drop(errors.insert(server_id, format!("{error:#}"))),
         }
     }
     Ok(Search {
         answers,
         node_count,
-        unanswered_ids,
+        errors,
     })
 }

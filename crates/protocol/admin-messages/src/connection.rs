@@ -34,7 +34,19 @@ impl FromStr for AddressFilter {
     }
 }
 
-/// One running connection.
+/// The most reports in a response: the largest `--limit` of `connection find`, and one that shows a truncation.
+pub const MAX_REPORT_COUNT: usize = 10_001;
+
+/// One search of all nodes for the connections of a client address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConnectionSearch {
+    /// A random number, which tells simultaneous searches apart.
+    pub id: u64,
+    /// The clients.
+    pub filter: AddressFilter,
+}
+
+/// One established connection. The optional fields are `None` during a handoff.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ConnectionReport {
     /// Its identity within the site.
@@ -48,11 +60,11 @@ pub struct ConnectionReport {
     /// The time since it began, on any node.
     pub age_ms: u64,
     /// The smoothed round-trip time.
-    pub round_trip_time_ms: f64,
+    pub round_trip_time_ms: Option<f64>,
     /// The packets that the client had to acknowledge, from any node.
-    pub sent_packets: u64,
+    pub sent_packets: Option<u64>,
     /// Those of them that were declared lost.
-    pub lost_packets: u64,
+    pub lost_packets: Option<u64>,
     /// The estimated size of its snapshot.
-    pub estimated_snapshot_bytes: usize,
+    pub estimated_snapshot_bytes: Option<usize>,
 }

@@ -9,7 +9,7 @@ mod router;
 mod status;
 mod token;
 
-pub use connection::{AddressFilter, ConnectionReport};
+pub use connection::{AddressFilter, ConnectionReport, ConnectionSearch, MAX_REPORT_COUNT};
 pub use drain::{
     DrainOptions, DrainPhase, DrainPlan, DrainProgress, PlannedTarget, RejectedTarget,
     TimeoutAction,

@@ -4,7 +4,7 @@ use quic_handoff_types::{ConnectionKey, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AddressFilter, ConnectionReport, DrainOptions, DrainPlan, DrainProgress, HandshakeSettings,
+    ConnectionReport, ConnectionSearch, DrainOptions, DrainPlan, DrainProgress, HandshakeSettings,
     IdRotationStatus, MemberStatus, NewToken, NodeStatus, RouterCommand, RouterStatus, TokenStatus,
 };
 
@@ -65,8 +65,9 @@ pub enum Request {
     ListConnections {
         limit: usize,
     },
+    StartSearch(ConnectionSearch),
     FindConnections {
-        filter: AddressFilter,
+        search: ConnectionSearch,
         limit: usize,
     },
     CloseConnection {

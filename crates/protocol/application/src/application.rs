@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::{
     Address, Bytes, Connection, ConnectionKey, Delivery, Event, Group, GroupError, Instant,
-    MessageId, Metrics, Notice, Removal, WorkerId,
+    MessageId, Metrics, Notice, Removal, ServerId, WorkerId,
 };
 
 /// A server application whose connections can move between nodes.
@@ -205,6 +205,10 @@ pub trait Application: 'static {
     fn settings_reloader(&self) -> Option<SettingsReloader> {
         None
     }
+
+    /// Called with every node that an operator has removed from the site, whenever that list changes. An
+    /// application whose other programs trust the nodes' certificates can pass it on.
+    fn handle_removed_nodes(&mut self, _server_ids: &[ServerId]) {}
 
     /// Whether the application uses [groups](Group) or [messages](Connection::send_message). Its
     /// nodes then keep a directory of group names, and a peer link to each other.

@@ -44,6 +44,10 @@ macro_rules! delegate_worker_methods {
             match self { $($pattern => $inner.settings_reloader()),+ }
         }
 
+        fn handle_removed_nodes(&mut self, server_ids: &[$crate::ServerId]) {
+            match self { $($pattern => $inner.handle_removed_nodes(server_ids)),+ }
+        }
+
         fn supports_replication(&self) -> bool {
             match self { $($pattern => $inner.supports_replication()),+ }
         }

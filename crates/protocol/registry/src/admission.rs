@@ -161,13 +161,19 @@ pub enum Refusal {
 pub type Outcome = Result<Option<ServerId>, Refusal>;
 
 /// The IDs of the nodes that have been removed.
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq)]
 pub struct RemovedNodes(BTreeMap<u64, Vec<u8>>);
 
 impl RemovedNodes {
     /// Whether the node `server_id` has been removed.
     pub fn contains(&self, server_id: ServerId) -> bool {
-        has_bit(server_id, |key| self.0.get(&key).cloned())
+        has_bit(server_id, |key| self.0.get(&key))
+    }
+
+    /// Their IDs, in ascending order.
+    pub fn list_ids(&self) -> Vec<ServerId> {
+        let ids = (0..=u16::MAX).map(ServerId);
+        ids.filter(|&id| self.contains(id)).collect()
     }
 }
 
@@ -291,7 +297,9 @@ impl State {
     }
 
     fn is_removed(&self, server_id: ServerId) -> bool {
-        has_bit(server_id, |key| self.get_value(Table::RemovedIds, key))
+        has_bit(server_id, |key| {
+            self.get_value::<Vec<u8>>(Table::RemovedIds, key)
+        })
     }
 
     fn get_removal_list(&self) -> RemovalList {
@@ -313,9 +321,10 @@ fn locate_bit(server_id: ServerId) -> (u64, usize, u8) {
     (key.into(), usize::from(offset / 8), 1 << (offset % 8))
 }
 
-fn has_bit(server_id: ServerId, get_bitmap: impl Fn(u64) -> Option<Vec<u8>>) -> bool {
+fn has_bit<B: AsRef<[u8]>>(server_id: ServerId, get_bitmap: impl Fn(u64) -> Option<B>) -> bool {
     let (key, byte_index, mask) = locate_bit(server_id);
-    get_bitmap(key).is_some_and(|it| it.get(byte_index).is_some_and(|byte| byte & mask != 0))
+    get_bitmap(key)
+        .is_some_and(|it| (it.as_ref().get(byte_index)).is_some_and(|byte| byte & mask != 0))
 }
 
 impl Registry {

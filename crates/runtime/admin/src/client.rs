@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use quic_handoff_types::{ConnectionKey, ServerId};
 
 use crate::{
-    AddressFilter, Channel, ConnectionReport, DrainOptions, DrainPhase, DrainPlan, DrainProgress,
-    HandshakeSettings, IdRotationStatus, MemberStatus, NewToken, NodeState, NodeStatus, Protocol,
-    Request, Response, SiteTls, TokenStatus,
+    Channel, ConnectionReport, ConnectionSearch, DrainOptions, DrainPhase, DrainPlan,
+    DrainProgress, HandshakeSettings, IdRotationStatus, MemberStatus, NewToken, NodeState,
+    NodeStatus, Protocol, Request, Response, SiteTls, TokenStatus,
 };
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -237,13 +237,19 @@ impl Client {
         call!(self, Request::ListConnections { limit }, Connections)
     }
 
-    /// Up to `limit` (at most 10,001) of the node's connections whose clients match `filter`.
+    /// Makes [`find_connections`](Self::find_connections) include the connections that leave the node from
+    /// now on. A search that has started on every node before it asks any misses no connection.
+    pub fn start_search(&mut self, search: ConnectionSearch) -> Result<(), Error> {
+        call!(self, Request::StartSearch(search), Reports).map(drop)
+    }
+
+    /// Up to `limit` (at most 10,001) of the node's connections whose clients match `search`.
     pub fn find_connections(
         &mut self,
-        filter: AddressFilter,
+        search: ConnectionSearch,
         limit: usize,
     ) -> Result<Vec<ConnectionReport>, Error> {
-        call!(self, Request::FindConnections { filter, limit }, Reports)
+        call!(self, Request::FindConnections { search, limit }, Reports)
     }
 
     /// Closes a connection. Returns `None` if it is not running on this node.

@@ -51,8 +51,11 @@ pub(crate) fn handle_request(shared: &Shared, request: Request, connection: Weak
     let mut workers = shared.workers.iter();
     let response = match request {
         Request::ListConnections { limit } => list_keys(shared, limit).map(Response::Connections),
-        Request::FindConnections { filter, limit } => {
-            find_connections(shared, filter, limit).map(Response::Reports)
+        Request::StartSearch(search) => workers
+            .try_for_each(|it| it.call(THREAD_TIMEOUT, |reply| Message::StartSearch(search, reply)))
+            .map(|()| Response::Reports(Vec::new())),
+        Request::FindConnections { search, limit } => {
+            find_connections(shared, search, limit).map(Response::Reports)
         }
         Request::CloseConnection { key } => {
             search_workers(shared, |reply| Message::CloseConnection { key, reply })

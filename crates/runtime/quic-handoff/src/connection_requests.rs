@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::Sender;
 
-use quic_handoff_admin::{AddressFilter, ConnectionReport};
+use quic_handoff_admin::{ConnectionReport, ConnectionSearch, MAX_REPORT_COUNT};
 use quic_handoff_types::ConnectionKey;
 use quic_handoff_worker::Page;
 
@@ -10,9 +10,8 @@ use crate::mailbox::Mailbox;
 use crate::shared::{Shared, THREAD_TIMEOUT};
 use crate::worker::{Inspection, Message, PageRequest};
 
-/// The most keys and reports that fit in a response.
+/// The most keys that fit in a response.
 const MAX_KEY_COUNT: usize = 100_000;
-const MAX_REPORT_COUNT: usize = 10_001;
 
 pub(crate) fn list_keys(shared: &Shared, limit: usize) -> Option<Vec<ConnectionKey>> {
     collect_pages(shared, limit.min(MAX_KEY_COUNT), PageRequest::Keys)
@@ -20,10 +19,10 @@ pub(crate) fn list_keys(shared: &Shared, limit: usize) -> Option<Vec<ConnectionK
 
 pub(crate) fn find_connections(
     shared: &Shared,
-    filter: AddressFilter,
+    search: ConnectionSearch,
     limit: usize,
 ) -> Option<Vec<ConnectionReport>> {
-    let create_request = |reply| PageRequest::Reports(filter, reply);
+    let create_request = |reply| PageRequest::Reports(search, reply);
     collect_pages(shared, limit.min(MAX_REPORT_COUNT), create_request)
 }
 

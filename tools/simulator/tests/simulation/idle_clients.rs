@@ -1,5 +1,7 @@
 //! Large drains, which send no packet to most of their idle clients.
 
+use quic_handoff_checker::Promise;
+use quic_handoff_routing::MAX_COMMITTED_KEYS;
 use quic_handoff_simulator::{Direction, Ingress, LinkConditions, Member};
 
 use super::*;
@@ -82,6 +84,47 @@ fn idle_clients_return_from_a_target_whose_replies_stop_during_the_drain() {
     scenario.add_action(trigger, Action::DropReplies(2));
     let progress = &assert_clients_survive(&scenario).drains[0].progress;
     assert!(progress.returned > 500, "{progress:?}");
+}
+
+/// The drain ends early, so most clients have only the IDs of a node that still serves.
+#[test]
+fn idle_clients_of_a_crashed_target_are_reset_by_their_source() {
+    for (ingress, restart_after) in [(Ingress::Relay, Some(millis(50))), (Ingress::Ecmp, None)] {
+        let mut scenario = create_idle_drain(0, 2);
+        (scenario.ingress, scenario.allows_refusal) = (ingress, true);
+        scenario.router_count = u8::from(ingress != Ingress::Ecmp);
+        scenario.drain_duration = millis(1_000);
+        scenario.actions.truncate(1);
+        let member = Member::Node(2);
+        let trigger = Trigger::Step {
+            node: 2,
+            step: Step::Activated,
+            skip_count: 0,
+        };
+        let crash = Action::Kill {
+            member,
+            restart_after,
+        };
+        scenario
+            .add_action(trigger, Action::Undrain(1).delay_by(millis(850)))
+            .add_action(trigger, crash.delay_by(millis(1_200)))
+            .add_action(trigger, Action::DeclareDead(2).delay_by(millis(2_500)));
+        // The checker takes a connection for in doubt until its target has sent a packet, so P4 is not checked.
+        let outcome = run_scenario(&scenario);
+        let violated = outcome.report.list_violated();
+        assert!(violated.iter().all(|it| *it == Promise::P4), "{outcome}");
+        assert!(outcome.totals.deferred_count > MAX_COMMITTED_KEYS as u64);
+        assert_eq!(outcome.drains[0].progress.safe_to_stop_ms, None);
+        let mut counts = std::collections::BTreeMap::<_, usize>::new();
+        for client in &outcome.clients {
+            *counts.entry(format!("{:?}", client.outcome)).or_default() += 1;
+        }
+        assert_eq!(
+            Vec::from_iter(counts.keys()),
+            ["Completed", "Lost(\"reset by peer\")"],
+            "{counts:?}"
+        );
+    }
 }
 
 /// Over 32 nodes, a lookup depends on the registry. The dead node's clients keep other lookups failing.

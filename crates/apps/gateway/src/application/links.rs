@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use quic_handoff_application::{CommitProgress, ConnectionKey, Instant, Metrics};
+use quic_handoff_application::{CommitProgress, ConnectionKey, Instant, Metrics, ServerId};
 
 use super::held_frames::HeldFrames;
 use crate::ConnectorEntry;
@@ -80,6 +80,8 @@ pub(super) struct Links {
     pub ping_at: Instant,
     /// See [`CommitProgress::term`].
     term: u64,
+    /// The payload of [`Frame::RemovedNodes`].
+    removed_nodes: Vec<u8>,
 }
 
 impl Links {
@@ -202,6 +204,24 @@ impl Links {
                 .map(move |worker| LinkAddress { connector, worker })
                 .zip(&mut endpoint.links)
         })
+    }
+
+    /// Tells every connector which nodes it must refuse.
+    pub fn set_removed_nodes(&mut self, server_ids: &[ServerId]) {
+        self.removed_nodes = (server_ids.iter().flat_map(|id| id.0.to_be_bytes())).collect();
+        for link in Vec::from_iter(self.iter_links().map(|it| it.0)) {
+            self.send_removed_nodes(link);
+        }
+    }
+
+    /// Repeats that on `link`, for a new process of its connector.
+    pub fn send_removed_nodes(&mut self, link: LinkAddress) {
+        let links = &mut self.endpoints[link.connector].links;
+        if let Some(link) = (links.get_mut(usize::from(link.worker))).filter(|link| link.is_up)
+            && !self.removed_nodes.is_empty()
+        {
+            (link.output).push(NO_SESSION, Frame::RemovedNodes(&self.removed_nodes));
+        }
     }
 
     /// Pings every link that is up, and returns those that have been silent for too long.

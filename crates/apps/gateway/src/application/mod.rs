@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use quic_handoff_application::{
     Application, Connection, ConnectionKey, Connections, Descriptor, Event, Instant, Metrics,
-    Removal, RestoreError, SettingsReloader, WorkerContext, WorkerId,
+    Removal, RestoreError, ServerId, SettingsReloader, WorkerContext, WorkerId,
 };
 
 pub use admission::{AuthorizationRequest, Verdict};
@@ -349,6 +349,11 @@ impl<N: Network> Application for Gateway<N> {
 
     fn settings_reloader(&self) -> Option<SettingsReloader> {
         self.network.settings_reloader()
+    }
+
+    fn handle_removed_nodes(&mut self, server_ids: &[ServerId]) {
+        self.relay.get_mut().links.set_removed_nodes(server_ids);
+        self.request_poll();
     }
 
     fn next_batch_time(&self) -> Instant {

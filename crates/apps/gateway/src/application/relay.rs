@@ -508,6 +508,7 @@ impl Relay {
                     // Each new process of the connector sends that frame, and knows no origin yet.
                     output.push(NO_SESSION, self.origin);
                 }
+                self.links.send_removed_nodes(link);
             }
             NetworkEvent::Frame(link, _, Frame::Cordoned(is_cordoned)) => {
                 self.links.use_endpoint(link.connector).is_cordoned = is_cordoned;

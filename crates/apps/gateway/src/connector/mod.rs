@@ -17,6 +17,7 @@ mod port_journal;
 mod ports;
 mod process;
 mod proxy;
+mod revocations;
 mod session;
 mod session_control;
 mod shared;

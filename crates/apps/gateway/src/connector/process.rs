@@ -19,6 +19,7 @@ use super::control_socket::ControlSocket;
 use super::descriptors::{DescriptorBudget, get_descriptor_limit};
 use super::handover::Takeover;
 use super::ports::PortQuarantine;
+use super::revocations::Revocations;
 use super::shared::{Monitor, Ports, Shared, WorkerPorts};
 use super::stream_ports::StreamPorts;
 use super::worker::{MAILBOX_TOKEN, Message, Worker};
@@ -130,6 +131,7 @@ impl RunningConnector {
         let quarantine = Arc::new(PortQuarantine::open(config, is_takeover));
         let backend_ranges = config.allowed_backends.iter().map(|it| it.get_ports());
         let stream_ports = Arc::new(StreamPorts::new(backend_ranges.collect()));
+        let revocations = Arc::<Revocations>::default();
         let (mailboxes, workers): (Vec<_>, Vec<_>) = (ports.workers.iter())
             .map(|ports| {
                 start_worker(
@@ -138,6 +140,7 @@ impl RunningConnector {
                     budget.clone(),
                     quarantine.clone(),
                     stream_ports.clone(),
+                    revocations.clone(),
                     channels.next(),
                 )
             })
@@ -149,6 +152,7 @@ impl RunningConnector {
             id: (takeover.as_ref()).map_or_else(|| ConnectorId(rand::random()), |it| it.id),
             ports,
             budget,
+            revocations,
             workers: mailboxes,
             handover_socket,
             is_cordoned: takeover.as_ref().is_some_and(|it| it.is_cordoned).into(),
@@ -244,6 +248,7 @@ fn start_worker(
     budget: Arc<DescriptorBudget>,
     quarantine: Arc<PortQuarantine>,
     stream_ports: Arc<StreamPorts>,
+    revocations: Arc<Revocations>,
     channel: Option<UnixStream>,
 ) -> Result<(MailboxSender<Message>, StartingWorker)> {
     let epoll = Epoll::new()?;
@@ -268,6 +273,7 @@ fn start_worker(
                 quarantine,
                 stream_ports,
             )?;
+            worker.revocations = revocations;
             if let Some(channel) = channel {
                 let sockets = worker.receive_sockets(&channel)?;
                 report(Ok(()));

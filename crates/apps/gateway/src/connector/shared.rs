@@ -16,6 +16,7 @@ use quic_handoff_io::{Monitored, bind_listener};
 use super::admin::serve_request;
 use super::descriptors::DescriptorBudget;
 use super::handover::hand_over;
+use super::revocations::Revocations;
 use super::worker::{Link, Message};
 use super::{ConnectorRequest, ConnectorState, ConnectorStatus};
 use crate::ConnectorConfig;
@@ -46,6 +47,7 @@ pub(super) struct Shared {
     pub id: ConnectorId,
     pub ports: Ports,
     pub budget: Arc<DescriptorBudget>,
+    pub revocations: Arc<Revocations>,
     pub workers: Vec<MailboxSender<Message>>,
     pub handover_socket: String,
     pub is_cordoned: AtomicBool,
@@ -97,6 +99,7 @@ impl Shared {
 
     fn admit_peer(&self, worker: usize, socket: TcpStream) -> Result<()> {
         let (stream, peer) = accept_tls(&self.identity, socket)?;
+        self.revocations.check_peer(&peer.to_string())?;
         if stream.conn.alpn_protocol() == Some(ADMIN_PROTOCOL) {
             let may_cordon = match peer {
                 Role::Admin | Role::Node(_) => true,

@@ -89,6 +89,9 @@ pub enum Frame<'a> {
     QueryPath,
     /// Node: a [`PathReport`](super::PathReport) in postcard format.
     PathReport(&'a [u8]),
+    /// Node: the server IDs of the nodes that have been removed from the site, 2 bytes each. It follows
+    /// each change, and each [`Origin`](Self::Origin).
+    RemovedNodes(&'a [u8]),
 }
 
 impl<'a> Frame<'a> {
@@ -138,6 +141,7 @@ impl<'a> Frame<'a> {
             Self::ClosedByBackend(reason) => put(6, &[ErrorCode::ClosedByBackend.to_u64()], reason),
             Self::QueryPath => put(30, &[], &[]),
             Self::PathReport(report) => put(31, &[], report),
+            Self::RemovedNodes(ids) => put(32, &[], ids),
         }
     }
 
@@ -193,6 +197,7 @@ impl<'a> Frame<'a> {
             25 => Self::Congestion(get()?, get()?),
             30 => Self::QueryPath,
             31 => Self::PathReport(bytes),
+            32 => Self::RemovedNodes(bytes),
             _ => return None,
         };
         Some((key, frame))

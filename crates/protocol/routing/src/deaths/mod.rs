@@ -92,6 +92,12 @@ impl DeathTable {
             .any(|result| result.query_id == incarnation)
     }
 
+    /// The crashed processes that have a result.
+    pub fn iter_crashes(&self) -> impl Iterator<Item = Incarnation> {
+        let crashes = self.results.iter().filter(|it| it.id_limit.is_none());
+        crashes.map(|result| result.process)
+    }
+
     /// Whether it has a result that `earlier` lacks.
     pub fn has_query_result_since(&self, earlier: &Self) -> bool {
         (self.results.iter()).any(|result| !earlier.has_query_result(result.query_id))
@@ -108,6 +114,17 @@ impl DeathTable {
     /// inference gives a reset that the client ignores. The caller must still look for the owner.
     #[inline]
     pub fn find_issuer_of_ended(&self, id: &DecodedId) -> Option<Incarnation> {
+        self.find_issuer_of_ended_with(id, |_| false)
+    }
+
+    /// The same for a worker that knows more than [`SurvivorSet::committed_keys`] has room for:
+    /// `was_committed_to` tells whether it has committed the connection of `id` to a crashed process.
+    #[inline]
+    pub fn find_issuer_of_ended_with(
+        &self,
+        id: &DecodedId,
+        was_committed_to: impl Fn(Incarnation) -> bool,
+    ) -> Option<Incarnation> {
         let server_id = id.worker.server_id;
         let start = self.issuers.partition_point(|issuer| issuer.0 < server_id);
         let (index, issuer, is_plausible) = (self.issuers[start..].iter())
@@ -130,7 +147,8 @@ impl DeathTable {
             (result.covers_id(issuer, index)
                 // A drained process may serve again, and hold what was committed to it.
                 || result.id_limit.is_none()
-                    && result.survivors.committed_keys.binary_search(&id.key).is_ok())
+                    && (result.survivors.committed_keys.binary_search(&id.key).is_ok()
+                        || was_committed_to(result.process)))
                 && !result.survivors.held_keys.may_contain(id.key)
         });
         (is_plausible && has_ended).then_some(issuer)

@@ -4,6 +4,7 @@
 mod access;
 mod closing;
 mod compaction;
+mod departures;
 mod fair_queue;
 mod handle;
 mod issuer;
@@ -16,6 +17,7 @@ mod release;
 mod requests;
 mod reset_index;
 mod run_queue;
+mod searches;
 mod service;
 mod table;
 mod transmit;
@@ -34,6 +36,7 @@ use quic_handoff_worker_messages::{Counters, WorkerLimits};
 pub(crate) use self::access::Access;
 use self::compaction::Compaction;
 pub(crate) use self::compaction::CompactionConfig;
+pub(crate) use self::departures::Departures;
 use self::fair_queue::FairQueue;
 use self::issuer::Issuer;
 pub(crate) use self::metadata::{DelayedClose, Metadata};
@@ -44,6 +47,7 @@ pub(crate) use self::recent_ids::RecentIds;
 pub(crate) use self::requests::Request;
 use self::requests::Requests;
 use self::run_queue::RunQueue;
+pub(crate) use self::searches::MovingConnection;
 pub(crate) use self::table::{ApplicationSession, Category, ConnectionTable, Entry, Owner, Phase};
 use crate::egress::Egress;
 use crate::forwarding::Forwarder;
@@ -65,6 +69,7 @@ pub(crate) struct Core<A: Application> {
     pub(crate) id: WorkerId,
     pub(crate) application: A,
     pub(crate) table: ConnectionTable<A::State>,
+    pub(crate) departures: Departures,
     pub(crate) requests: Requests,
     pub(crate) timers: TimerWheel,
     /// An empty list, which keeps its allocation for [`Self::handle_timeouts`].
@@ -118,6 +123,7 @@ impl<A: Application> Core<A> {
             requests: Requests::new(application.uses_groups(), config.incarnation),
             application,
             table: ConnectionTable::new(config.limits),
+            departures: Departures::new(config.packet_lifetime),
             timers: TimerWheel::new(now),
             run_queue: Default::default(),
             fair_queue: Default::default(),

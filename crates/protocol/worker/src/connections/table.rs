@@ -14,6 +14,7 @@ use super::metadata::Metadata;
 use super::quota::Quotas;
 use super::recent_ids::RecentIds;
 use super::reset_index::ResetIndex;
+use super::searches::{MovingConnection, Searches};
 use crate::packet::HeldPackets;
 
 pub(crate) struct ConnectionTable<State> {
@@ -35,6 +36,7 @@ pub(crate) struct ConnectionTable<State> {
     counts: [usize; Category::COUNT],
     pub(crate) quotas: Quotas,
     pub(crate) resets: ResetIndex,
+    pub(crate) searches: Searches,
 }
 
 /// The states that the table counts.
@@ -77,6 +79,8 @@ pub(crate) struct Suspended {
     pub(crate) must_rotate_ids: bool,
     /// See [`LazyConnection::get_id_config`].
     pub(crate) id_config: Option<u8>,
+    /// Present on the source of an established connection.
+    pub(crate) moving: Option<Box<MovingConnection>>,
 }
 
 /// The worker that may run a suspended connection next.
@@ -104,6 +108,7 @@ impl<State> ConnectionTable<State> {
             counts: [0; Category::COUNT],
             quotas: Quotas::new(limits),
             resets: ResetIndex::default(),
+            searches: Searches::default(),
         }
     }
 
@@ -311,7 +316,22 @@ impl<State> ConnectionTable<State> {
         held: HeldPackets,
         id_config: Option<u8>,
     ) -> Option<Entry<State>> {
+        let moving = self
+            .get_by_key(key)
+            .and_then(|entry| match &mut entry.phase {
+                Phase::Running(connection, ApplicationSession::Established(_)) => {
+                    Some(Box::new(MovingConnection {
+                        key,
+                        epoch,
+                        client_address: connection.client_address(),
+                        age: entry.metadata.compute_age(now),
+                    }))
+                }
+                Phase::Running(..) => None,
+                Phase::Suspended(suspended) => suspended.moving.take(),
+            });
         let suspended = Suspended {
+            moving,
             owner,
             held,
             must_rotate_ids: false,
@@ -345,8 +365,14 @@ impl<State> ConnectionTable<State> {
             .and_then(|slot| self.remove(slot))
             .map(|entry| entry.phase)
         {
-            Some(Phase::Suspended(suspended)) => suspended,
+            Some(Phase::Suspended(suspended)) => {
+                if let Some(connection) = &suspended.moving {
+                    self.searches.record_departure(connection);
+                }
+                suspended
+            }
             _ => Suspended {
+                moving: None,
                 id_config: None,
                 owner: Owner::Local,
                 held: HeldPackets::default(),

@@ -178,7 +178,9 @@ impl<A: Application> Core<A> {
     fn find_reset_token(&self, id: &DecodedId) -> Option<ResetToken> {
         let local = &self.transport.issuer.0;
         local.get_reset_token(id).or_else(|| {
-            let issuer = self.egress.members().deaths().find_issuer_of_ended(id)?;
+            let has_left_for = |target| self.departures.has_left_for(id.key, target);
+            let deaths = self.egress.members().deaths();
+            let issuer = deaths.find_issuer_of_ended_with(id, has_left_for)?;
             local.keyring().compute_reset_token(issuer, id)
         })
     }

@@ -151,7 +151,9 @@ impl<A: Application, O: Output> WorkerHost<'_, A, O> {
         if matches!(outcome, Outcome::Released { .. }) {
             self.core.counters.dropped_packets += held.packets.len() as u64;
         }
-        self.transfers.owner_history.record_departure(self.now, key);
+        if let Some(target) = self.transfers.owner_history.take_target(key) {
+            self.core.departures.record_departure(self.now, key, target);
+        }
         if !matches!(outcome, Outcome::Done) {
             tracing::warn!(connection = %key, "connection lost in a handoff");
         }

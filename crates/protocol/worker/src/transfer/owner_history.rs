@@ -2,24 +2,19 @@
 //!
 //! After a crash, this is how a worker reports the connections that have outlived the dead process.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
-
 use quic_handoff_routing::{Incarnation, MAX_COMMITTED_KEYS, SurvivorReport, SurvivorSet};
 use quic_handoff_types::mutation::Mutation;
-use quic_handoff_types::{ConnectionKey, Instant, ServerId, ShardedMap, timing};
+use quic_handoff_types::{ConnectionKey, ServerId, ShardedMap};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::connections::{ConnectionTable, Owner, Phase};
+use crate::connections::{ConnectionTable, Departures, Owner, Phase};
 
 /// Stands for every process. A history has it after it was lost or has grown too long.
 const ANY_OWNER: u64 = u64::MAX;
 const MAX_OWNER_COUNT: usize = 64;
 /// How many low bits of an owner are those of its incarnation. The others are its server ID.
 const INCARNATION_BITS: u32 = 48;
-/// By this time after a handoff, a reachable client has the target's IDs.
-const COMMIT_RECORD_LIFETIME: Duration = timing::HANDOFF_RECORD_LIFETIME;
 /// Entries of connections that have left are removed once they are this many, and half of all.
 const MIN_STALE_COUNT: usize = 64;
 
@@ -31,8 +26,7 @@ pub(crate) struct OwnerHistory {
     linked_processes: FxHashMap<ServerId, Incarnation>,
     /// The target of each connection's latest freeze.
     targets: FxHashMap<ConnectionKey, Incarnation>,
-    /// The latest connections that left for each process, and when the last one did.
-    committed: BTreeMap<Incarnation, (VecDeque<ConnectionKey>, Instant)>,
+    /// How many of the connections that have left for a dead process a report lists.
     max_committed_count: usize,
     subjects: Vec<QuerySubject>,
     /// For each earlier owner, how often one of its connections has arrived.
@@ -51,7 +45,6 @@ impl OwnerHistory {
             owners: ShardedMap::default(),
             linked_processes: FxHashMap::default(),
             targets: FxHashMap::default(),
-            committed: BTreeMap::new(),
             max_committed_count: MAX_COMMITTED_KEYS / usize::from(worker_count.max(1)),
             subjects: Vec::new(),
             arrival_counts: FxHashMap::default(),
@@ -108,20 +101,9 @@ impl OwnerHistory {
         self.targets.get(&key).copied()
     }
 
-    /// Records that only the target of its latest freeze can have continued the connection `key`.
-    pub(super) fn record_departure(&mut self, now: Instant, key: ConnectionKey) {
-        let Some(target) = self.targets.remove(&key) else {
-            return;
-        };
-        if !self.committed.contains_key(&target) {
-            (self.committed).retain(|_, (_, latest)| now - *latest < COMMIT_RECORD_LIFETIME);
-        }
-        let (keys, latest) = self.committed.entry(target).or_default();
-        if keys.len() >= self.max_committed_count {
-            keys.pop_front();
-        }
-        keys.push_back(key);
-        *latest = now;
+    /// Like [`Self::get_target`], for a connection that has left.
+    pub(super) fn take_target(&mut self, key: ConnectionKey) -> Option<Incarnation> {
+        self.targets.remove(&key)
     }
 
     /// Frees some entries of connections that are not in `table`, in constant amortized time.
@@ -150,12 +132,13 @@ impl OwnerHistory {
     pub(crate) fn build_reports<State>(
         &self,
         table: &ConnectionTable<State>,
+        departures: &Departures,
     ) -> Vec<(Incarnation, SurvivorReport)> {
         let reports = self.subjects.iter().filter_map(|subject| {
-            let committed = self.committed.get(&subject.process);
+            let committed = departures.iter_keys(subject.process);
             let survivors = SurvivorSet {
                 held_keys: self.list_survivors(subject, table)?.into_iter().collect(),
-                committed_keys: committed.map_or_else(Vec::new, |(keys, _)| keys.clone().into()),
+                committed_keys: committed.take(self.max_committed_count).collect(),
             };
             let counts = [subject.owner, ANY_OWNER].map(|it| self.arrival_counts.get(&it));
             let version = counts.into_iter().flatten().sum();

@@ -83,6 +83,7 @@ impl<A: Application> Worker<A> {
                     .set_group_members(&mut self.core, now, table.clone());
                 let stored = self.core.transport.issuer.0.predecessor();
                 (self.predecessor).set_predecessor(now, table.deaths().predecessor().or(stored));
+                self.core.departures.index_crashed_targets(table.deaths());
                 self.core.egress.set_members(table);
                 self.schedule_target_deaths(now);
             }

@@ -150,6 +150,12 @@ impl<A: Application> Worker<A> {
         &self.core.application
     }
 
+    /// Calls [`Application::handle_removed_nodes`].
+    pub fn handle_removed_nodes(&mut self, server_ids: &[quic_handoff_types::ServerId]) {
+        let no_connection = quic_handoff_types::ConnectionKey::from_bits(0);
+        (self.core).count_panic(no_connection, |it| it.handle_removed_nodes(server_ids));
+    }
+
     /// The number of connections, in any state.
     pub fn count_connections(&self) -> usize {
         self.core.table.len()

@@ -1,19 +1,19 @@
 //! An operator's search for connections, in pages that each take a worker little time, and the close of one.
 
-use quic_handoff_admin_messages::{AddressFilter, ConnectionReport};
+use quic_handoff_admin_messages::{ConnectionReport, ConnectionSearch};
 use quic_handoff_application::Application;
 use quic_handoff_transport::{ErrorCode, TransportError};
 use quic_handoff_types::{ConnectionKey, Instant};
 
 use super::Worker;
-use crate::connections::{ApplicationSession, Entry, Phase, Slot};
+use crate::connections::{ApplicationSession, Entry, MovingConnection, Phase, Slot};
 
 /// The slots of one page. Each costs up to two cache misses.
 const SLOTS_PER_PAGE: usize = 1024;
 /// The most reports of one page. Each may restore a compact connection.
 const REPORTS_PER_PAGE: usize = 32;
 
-/// A part of a search. A connection that moves during the search can be in no page, or in two.
+/// A part of a search. A connection that moves during the search can be in two pages.
 pub struct Page<T> {
     /// What was found.
     pub items: Vec<T>,
@@ -33,19 +33,34 @@ impl<A: Application> Worker<A> {
         })
     }
 
-    /// The established connections from `cursor` on whose clients match `filter`.
+    /// Makes the last page of `search` include the connections that leave from now on. If every worker has
+    /// started a search before the first page of any, the pages lack no connection.
+    pub fn start_search(&mut self, search: ConnectionSearch) {
+        self.core.table.searches.start_search(search);
+    }
+
+    /// The established connections from `cursor` on whose clients match `search`.
     pub fn find_connections(
-        &self,
+        &mut self,
         now: Instant,
-        filter: AddressFilter,
+        search: ConnectionSearch,
         cursor: usize,
     ) -> Page<ConnectionReport> {
-        self.collect_page(cursor, REPORTS_PER_PAGE, |entry| match &entry.phase {
+        let filter = search.filter;
+        let mut page = self.collect_page(cursor, REPORTS_PER_PAGE, |entry| match &entry.phase {
             Phase::Running(connection, _) if filter.matches(connection.client_address()) => {
                 self.report_entry(now, entry)
             }
-            _ => None,
-        })
+            Phase::Running(..) => None,
+            Phase::Suspended(suspended) => (suspended.moving.as_deref())
+                .filter(|it| filter.matches(it.client_address))
+                .map(|it| self.report_moving_connection(it)),
+        });
+        if page.next_cursor.is_none() {
+            let departed = self.core.table.searches.finish_search(search);
+            (page.items).extend(departed.iter().map(|it| self.report_moving_connection(it)));
+        }
+        page
     }
 
     /// Describes the connection `key`, if it is established and runs here.
@@ -78,11 +93,25 @@ impl<A: Application> Worker<A> {
             epoch: entry.metadata.epoch,
             client_address: connection.client_address(),
             age_ms: entry.metadata.compute_age(now).as_millis() as u64,
-            round_trip_time_ms: statistics.round_trip_time.as_micros() as f64 / 1e3,
-            sent_packets: statistics.sent_packet_count,
-            lost_packets: statistics.lost_packet_count,
-            estimated_snapshot_bytes: connection.estimate_snapshot_size(),
+            round_trip_time_ms: Some(statistics.round_trip_time.as_micros() as f64 / 1e3),
+            sent_packets: Some(statistics.sent_packet_count),
+            lost_packets: Some(statistics.lost_packet_count),
+            estimated_snapshot_bytes: Some(connection.estimate_snapshot_size()),
         })
+    }
+
+    fn report_moving_connection(&self, connection: &MovingConnection) -> ConnectionReport {
+        ConnectionReport {
+            key: connection.key,
+            worker: self.core.id.index,
+            epoch: connection.epoch,
+            client_address: connection.client_address,
+            age_ms: connection.age.as_millis() as u64,
+            round_trip_time_ms: None,
+            sent_packets: None,
+            lost_packets: None,
+            estimated_snapshot_bytes: None,
+        }
     }
 
     fn collect_page<T>(

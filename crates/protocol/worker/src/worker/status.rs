@@ -80,7 +80,10 @@ impl<A: Application> Worker<A> {
                 table_sizes: self.protocols.measure_tables(),
                 survivor_reports: match replicator.may_inherit_connections(members) {
                     true => Vec::new(),
-                    false => self.transfers.owner_history.build_reports(&self.core.table),
+                    false => self
+                        .transfers
+                        .owner_history
+                        .build_reports(&self.core.table, &self.core.departures),
                 },
                 dial_requests: (self.groups.dial_requests().iter())
                     .chain(self.protocols.channel.link_request_times())

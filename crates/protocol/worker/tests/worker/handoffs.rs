@@ -54,7 +54,7 @@ pub fn deliver_handoff_messages(sender: &mut Fixture, receiver: &mut Fixture) {
 }
 
 /// A source and a target whose link has `features`.
-fn create_linked_workers(features: u64) -> [Fixture; 2] {
+pub fn create_linked_workers(features: u64) -> [Fixture; 2] {
     create_linked_workers_with(features, |id| Fixture::with_server_id(id, |_| {}))
 }
 
@@ -79,7 +79,7 @@ fn create_linked_workers_with(
 }
 
 /// Starts the drain, and exchanges messages for `round_count` round trips.
-fn run_drain(source: &mut Fixture, target: &mut Fixture, round_count: usize) {
+pub fn run_drain(source: &mut Fixture, target: &mut Fixture, round_count: usize) {
     let drain = Command::Drain(DrainCommand::Start {
         targets: vec![ServerId(TARGET)],
         limit: None,
@@ -94,7 +94,7 @@ fn run_drain(source: &mut Fixture, target: &mut Fixture, round_count: usize) {
 }
 
 /// Runs two workers without their clients for `round_count` round trips.
-fn exchange_messages(first: &mut Fixture, second: &mut Fixture, round_count: usize) {
+pub fn exchange_messages(first: &mut Fixture, second: &mut Fixture, round_count: usize) {
     for _ in 0..round_count {
         for fixture in [&mut *first, &mut *second] {
             fixture.network.now += STEP;

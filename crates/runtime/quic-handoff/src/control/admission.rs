@@ -1,6 +1,7 @@
 //! Changes of the registry that other threads wait for, the expiry of tokens, and the effects of removals.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::SystemTime;
 
@@ -10,6 +11,7 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, ServerId};
 
 use super::{ControlThread, MAX_WAIT};
+use crate::worker::Message;
 
 pub(crate) type ChangeReply = Sender<Result<Option<ServerId>, ChangeError>>;
 
@@ -70,7 +72,14 @@ impl ControlThread {
         let (admissions, registry) = (&mut self.admissions, self.controller.registry_mut());
         if std::mem::replace(&mut admissions.revision, registry.revision()) != registry.revision() {
             admissions.first_expiry = registry.iter_tokens().map(|it| it.expiry).min();
-            *self.shared.lock_removed_nodes() = registry.get_removed_nodes();
+            let removed_nodes = registry.get_removed_nodes();
+            if *self.shared.lock_removed_nodes() != removed_nodes {
+                let ids = Arc::<[ServerId]>::from(removed_nodes.list_ids());
+                for worker in &self.shared.workers {
+                    worker.post(Message::SetRemovedNodes(ids.clone()));
+                }
+                *self.shared.lock_removed_nodes() = removed_nodes;
+            }
             let server_id = self.shared.get_settings().config.server_id;
             if registry.is_node_removed(server_id) && admissions.state_at_removal.is_none() {
                 tracing::warn!("this node has been removed from its site");

@@ -125,6 +125,7 @@ impl ControlThread {
             | Request::CreateToken(_)
             | Request::ListTokens
             | Request::EndHold { .. }
+            | Request::StartSearch(_)
             | Request::FindConnections { .. }
             | Request::CloseConnection { .. }
             | Request::RevokeToken { .. }

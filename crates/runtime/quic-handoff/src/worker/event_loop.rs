@@ -255,6 +255,10 @@ impl<A: Application> EventLoop<A> {
                         .set_clock_origin(crate::settings::read_clock_origin());
                 }
                 Message::GetPage(cursor, request) => page_requests.push((cursor, request)),
+                Message::StartSearch(search, reply) => {
+                    self.worker.start_search(search);
+                    let _ = reply.send(());
+                }
                 Message::CloseConnection { key, reply } => {
                     let _ = reply.send(self.worker.close_connection(now, key));
                 }
@@ -269,6 +273,7 @@ impl<A: Application> EventLoop<A> {
                     let _ = reply.send(self.worker.check_dependencies(&dependencies));
                 }
                 Message::SetReceiving(is_receiving) => self.sockets.set_receiving(is_receiving),
+                Message::SetRemovedNodes(ids) => self.worker.handle_removed_nodes(&ids),
                 Message::GetIdRotation(reply) => {
                     let _ = reply.send(self.worker.get_id_rotation());
                 }
@@ -283,8 +288,8 @@ impl<A: Application> EventLoop<A> {
         for (cursor, request) in page_requests {
             match request {
                 PageRequest::Keys(reply) => drop(reply.send(self.worker.list_keys(cursor))),
-                PageRequest::Reports(filter, reply) => {
-                    drop(reply.send(self.worker.find_connections(now, filter, cursor)))
+                PageRequest::Reports(search, reply) => {
+                    drop(reply.send(self.worker.find_connections(now, search, cursor)))
                 }
             }
         }

@@ -13,7 +13,7 @@ use std::sync::mpsc::{self, Sender};
 use std::task::Wake;
 use std::thread::{self, JoinHandle};
 
-use quic_handoff_admin::{AddressFilter, ConnectionReport, IdRotationStatus};
+use quic_handoff_admin::{ConnectionReport, ConnectionSearch, IdRotationStatus};
 use quic_handoff_application::{Application, Descriptor, WorkerContext};
 use quic_handoff_config::{NodeConfig, ReplyMode, RoutingKeyrings};
 use quic_handoff_fast_path::{EgressDeadline, FastPath, FastPathOptions, Steering, WorkerPath};
@@ -39,6 +39,7 @@ pub(crate) enum Message {
     ReportStatus,
     /// Asks for the page of a search that starts at this cursor.
     GetPage(usize, PageRequest),
+    StartSearch(ConnectionSearch, Sender<()>),
     CloseConnection {
         key: ConnectionKey,
         reply: Sender<Option<ConnectionReport>>,
@@ -54,6 +55,7 @@ pub(crate) enum Message {
     CheckDependencies(Arc<[String]>, Sender<Vec<String>>),
     /// Sets whether the sockets on the service addresses receive.
     SetReceiving(bool),
+    SetRemovedNodes(Arc<[quic_handoff_types::ServerId]>),
     GetIdRotation(Sender<IdRotationStatus>),
     GetSettingsReloader(Sender<std::thread::Result<Option<crate::SettingsReloader>>>),
     Stop,
@@ -61,7 +63,7 @@ pub(crate) enum Message {
 
 pub(crate) enum PageRequest {
     Keys(Sender<Page<ConnectionKey>>),
-    Reports(AddressFilter, Sender<Page<ConnectionReport>>),
+    Reports(ConnectionSearch, Sender<Page<ConnectionReport>>),
 }
 
 /// One running connection.

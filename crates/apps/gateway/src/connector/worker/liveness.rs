@@ -43,11 +43,13 @@ impl Liveness {
 }
 
 impl Worker {
-    /// Removes the links that have been silent for [`LINK_TIMEOUT`], and returns the next time to.
+    /// Removes the links that are revoked or have been silent for [`LINK_TIMEOUT`], and returns the next time to.
     pub(super) fn check_links(&mut self) -> Instant {
         let (now, mut failures) = (read_clock(), Vec::new());
         for (id, link) in &mut self.links {
-            let result = link.liveness.check_socket(now, &link.socket);
+            let result = (self.revocations.check_peer(&link.peer))
+                .map_err(io::Error::other)
+                .and_then(|()| link.liveness.check_socket(now, &link.socket));
             failures.extend(result.err().map(|error| (*id, error)));
         }
         for (id, error) in failures {

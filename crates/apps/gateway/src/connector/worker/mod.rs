@@ -25,6 +25,7 @@ use self::migration::{CoreShare, move_to_another_core};
 use super::backend::{Registry, SocketBackend};
 use super::descriptors::DescriptorBudget;
 use super::ports::PortQuarantine;
+use super::revocations::Revocations;
 use super::session_control::{SessionReply, SessionRequest};
 use super::stream_ports::StreamPorts;
 use super::{Connector, CopyProgress, LinkId, Readiness};
@@ -69,7 +70,7 @@ pub(super) enum Message {
 pub(super) struct Link {
     pub end: LinkEnd,
     pub socket: TcpStream,
-    /// The node's role, for the log.
+    /// The node's role.
     pub peer: String,
     liveness: Liveness,
 }
@@ -92,6 +93,7 @@ pub(super) struct Worker {
     socket: Arc<UdpSocket>,
     /// The links by token, which is their random ID with [`LINK_TOKEN_BIT`] set.
     links: FxHashMap<LinkId, Box<Link>>,
+    pub revocations: Arc<Revocations>,
     counters: LinkCounters,
     buffer: Vec<u8>,
     /// It exists while a handover has more copies to get.
@@ -122,6 +124,7 @@ impl Worker {
             mailbox,
             socket,
             links: FxHashMap::default(),
+            revocations: Arc::default(),
             counters: LinkCounters::default(),
             buffer: vec![0; READ_BUFFER_SIZE],
             copy_sender: None,
@@ -250,6 +253,7 @@ impl Worker {
         let mut closed_keys = Vec::new();
         let handle = |key, frame: Frame<'_>| match frame {
             Frame::PacketSize(size) => end.packet_size = size as usize,
+            Frame::RemovedNodes(ids) => self.revocations.add_nodes(ids),
             Frame::Close => closed_keys.push(key),
             frame => self.connector.handle_frame(now, id, key, frame),
         };
