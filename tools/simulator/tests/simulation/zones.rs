@@ -132,6 +132,19 @@ fn rooms_are_joined_throughout_an_evacuation() {
     }
 }
 
+/// About half of these seeds show it.
+#[test]
+#[should_panic(expected = "a room's message is late")]
+fn known_issue_room_messages_are_late_if_a_join_overlaps_an_evacuation() {
+    for seed in (5..240).step_by(10) {
+        let mut scenario = create_site(seed, create_rooms_workload());
+        scenario.routing_lag = Duration::ZERO;
+        add_evacuation(&mut scenario);
+        let stall = compute_max_stall(&run_lossless(&scenario));
+        assert!(stall <= MAX_STALL, "a room's message is late by {stall:?}");
+    }
+}
+
 /// Only a registry with a quorum evicts, and only then are the dead node's clients reset.
 #[test]
 fn registry_keeps_its_quorum_without_the_evacuated_zone() {
