@@ -28,7 +28,8 @@ pub(crate) const SOURCE: usize = 0;
 /// Handshakes a second. They take about a seventh of a worker's time, which leaves enough for the
 /// clients that have already connected.
 const SOURCE_HANDSHAKES_PER_WORKER: u32 = 700;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
+/// A generator fails if none of its clients connects for this time.
+const CONNECT_PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// Lets handshake traffic end before the window starts.
 pub(crate) const WARM_UP_TIME: Duration = Duration::from_secs(2);
@@ -481,14 +482,18 @@ pub(crate) fn start_generator(
         ..options
     };
     let generator = Generator::start_beside(options, other)?;
-    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    let (mut settled_count, mut progress_time) = (0, Instant::now());
     loop {
         let result = generator.wait_until_connected(PROGRESS_INTERVAL);
         let progress = generator.get_progress();
         report_count(progress.settled_count, connection_count);
+        if progress.settled_count > settled_count {
+            (settled_count, progress_time) = (progress.settled_count, Instant::now());
+        }
+        let is_stalled = progress_time.elapsed() > CONNECT_PROGRESS_TIMEOUT;
         match result {
             Ok(()) => return Ok(generator),
-            Err(error) if progress.failed_count > 0 || Instant::now() > deadline => {
+            Err(error) if progress.failed_count > 0 || is_stalled => {
                 bail!("{error}: {}", generator.stop()?.describe_failures());
             }
             Err(_) => {}

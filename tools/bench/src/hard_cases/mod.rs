@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use quic_handoff_cluster::Cluster;
-use quic_handoff_history::read_wall_clock;
+use quic_handoff_history::{print_progress, read_wall_clock};
 use quic_handoff_load::{Generator, GeneratorOptions, Report, Workload, count_cores};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -30,6 +30,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(350);
 const TIME_AFTER_EVENT: Duration = Duration::from_secs(1);
 const TIME_AFTER_SURGE: Duration = Duration::from_secs(8);
 const UTILIZATION_TIME: Duration = Duration::from_millis(700);
+/// A nearly saturated worker refuses handshakes whenever it falls behind, so a step of the load can fail.
+const MAX_FAILED_STEP_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Runs `case` with the program, seed and site features of `scenario`. `rate_scale` multiplies the
@@ -123,6 +125,7 @@ impl Run {
             let clients = Clients { count, ..*clients };
             generators.push(self.start_clients(&clients, |options| connect(options, None))?);
         }
+        let (mut failed_step_count, mut disconnected_count) = (0, 0);
         while let Some(clients) = case.clients.last().filter(|_| case.min_busy_percent > 0.0) {
             let sampler = Sampler::start(&self.cluster)?;
             sleep(UTILIZATION_TIME);
@@ -134,9 +137,18 @@ impl Run {
             let fraction = (1.0 - percent / case.min_busy_percent).max(0.1);
             let count = (clients.count as f64 * fraction) as usize;
             let options = self.create_options(&Clients { count, ..*clients })?;
-            generators.push(connect(options, generators.last())?);
+            match connect(options, generators.last()) {
+                Ok(generator) => generators.push(generator),
+                Err(error) if failed_step_count == MAX_FAILED_STEP_COUNT => return Err(error),
+                Err(error) => {
+                    print_progress(format_args!("repeating a step of the load: {error}"));
+                    failed_step_count += 1;
+                    disconnected_count += count as u32;
+                }
+            }
         }
-        (self.figures).insert(Figure::Connections, self.next_client_id.into());
+        let connection_count = self.next_client_id - disconnected_count;
+        (self.figures).insert(Figure::Connections, connection_count.into());
         serve_only(&self.cluster, |_| true)?;
         Ok(generators)
     }
