@@ -543,6 +543,11 @@ impl Capacity {
         (1.0 - used_cpu as f64 / available_cpu.max(1) as f64).max(0.0)
     }
 
+    /// The CPU time that the waiting client packets need.
+    pub(crate) fn estimate_backlog(&self, now: Instant) -> Duration {
+        (self.get_input_delay(now)).mul_f64(1.0 - self.compute_idle_fraction())
+    }
+
     /// How far the worker is behind its client packets.
     pub fn get_input_delay(&self, now: Instant) -> Duration {
         (self.input_watermark).map_or(Duration::ZERO, |watermark| now - watermark)

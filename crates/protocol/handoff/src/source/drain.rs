@@ -21,6 +21,8 @@ const LIMITED_ADMISSION_PERIOD: Duration = Duration::from_secs(1);
 const ADMISSION_SLICE_COUNT: usize = 256;
 /// The slices fill the worker's idle time, and at least this part of all its time.
 const MIN_ADMISSION_FRACTION: f64 = 0.2;
+/// They take only that part while the waiting client packets are more work than this.
+const MAX_ADMISSION_BACKLOG: Duration = Duration::from_micros(500);
 /// A worker with fewer units keeps the pace of this many, so a small drain finishes early.
 const MIN_PACED_COUNT: usize = 2_400;
 /// A worker with more units keeps the pace of this many, so a large drain takes longer instead of
@@ -135,7 +137,10 @@ impl DrainRound {
         let listing_time = context.refresh_clock() - start_time;
         let capacity = &mut context.shared.capacity;
         capacity.listing_time += listing_time;
-        let fraction = capacity.compute_idle_fraction().max(MIN_ADMISSION_FRACTION);
+        let fraction = match capacity.estimate_backlog(context.now) > MAX_ADMISSION_BACKLOG {
+            true => MIN_ADMISSION_FRACTION,
+            false => capacity.compute_idle_fraction().max(MIN_ADMISSION_FRACTION),
+        };
         self.due_at = match self.is_admitted() {
             true => context.now + LISTING_INTERVAL,
             false => start_time + listing_time.div_f64(fraction),

@@ -31,6 +31,8 @@ const CONGESTION_PAUSE: Duration = Duration::from_millis(1);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(10);
 /// Large snapshots overlap only while their total predicted time is below this.
 const MAX_LARGE_BACKLOG: Duration = Duration::from_millis(10);
+/// The most time between the starts of two large snapshots, while small ones wait too.
+const MAX_LARGE_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between the preparations of two connections. Calls of 150 ms then pause at most 1,000
 /// of a worker's connections at once, and 15,000 take 2.3 s (`journal/prepare-freeze.md`).
 const MIN_PREPARATION_INTERVAL: Duration = Duration::from_micros(150);
@@ -53,6 +55,8 @@ pub(super) struct Scheduler {
     pacing_interval: Duration,
     /// Until then only prepared units are planned, so that few are paused at once.
     next_preparation_at: Instant,
+    /// Until then no large snapshot starts while small ones wait.
+    next_large_at: Instant,
     /// When the slowest pace requires the next batch, however congested the worker, its link or the site is.
     latest_batch_at: Instant,
     /// The previous call of [`Self::plan_drain_batches`].
@@ -367,8 +371,7 @@ impl Scheduler {
         let gap = now - std::mem::replace(&mut self.planned_at, now);
         let max_debt = gap.clamp(MAX_PACING_DEBT, timing::MAX_STALL);
         self.latest_batch_at = self.latest_batch_at.max(now - max_debt);
-        let busy_fraction = 1.0 - shared.capacity.compute_idle_fraction();
-        let backlog = shared.capacity.get_input_delay(now).mul_f64(busy_fraction);
+        let backlog = shared.capacity.estimate_backlog(now);
         if backlog > CONGESTION_PAUSE || context.host.is_link_congested() {
             self.next_batch_at = self.next_batch_at.max(now + CONGESTION_PAUSE);
         }
@@ -380,6 +383,7 @@ impl Scheduler {
                 self.next_batch_at,
                 self.latest_batch_at,
                 self.next_preparation_at,
+                self.next_large_at,
             ])
             .filter(|&time| time > now)
             .fold(now + CHECK_INTERVAL, Instant::min);
@@ -532,7 +536,8 @@ impl Scheduler {
     ) -> Option<()> {
         let ((class, total_size), key) = self.queue.list_ready(SMALL_RANKS.end..).next()?;
         let (now, total_size) = (context.now, total_size as usize);
-        if class == Class::Large && now < self.next_preparation_at {
+        let is_early = now < self.next_large_at && self.queue.count_batched() > 0;
+        if class == Class::Large && (is_early || now < self.next_preparation_at) {
             return None;
         }
         let demand = (Purpose::Large, compute_batch_cost(context, &[key], 0).cpu);
@@ -567,6 +572,7 @@ impl Scheduler {
                 batch.byte_count = total_size;
                 let kind = (MoveReason::Drain, Purpose::Large);
                 self.add_plan(context, loads, worker, kind, batch);
+                self.next_large_at = now + self.compute_large_interval();
             }
         } else if can_fit && path.get_measured_rate(now).is_none() {
             batch.byte_count = size.min(MAX_RATE_PROBE_BYTES);
@@ -578,6 +584,16 @@ impl Scheduler {
             self.progress_at = now;
         }
         Some(())
+    }
+
+    /// Spreads the large snapshots over the time of the small ones, whose pace fills the worker's idle time.
+    /// Together, their copies would delay client packets for milliseconds.
+    fn compute_large_interval(&self) -> Duration {
+        let small_count = self.queue.count_batched();
+        let large_units = self.queue.list_ready(SMALL_RANKS.end..);
+        let large_count = large_units.take(small_count).count();
+        (self.pacing_interval * small_count as u32 / (large_count + 1) as u32)
+            .min(MAX_LARGE_INTERVAL)
     }
 
     fn add_plan<H: SourceHost>(

@@ -154,6 +154,26 @@ fn small_snapshots_do_not_wait_behind_large_ones() {
 }
 
 #[test]
+fn large_snapshots_move_one_at_a_time_and_end_before_the_small_ones() {
+    let mut network = Network::new(4, 1, 1);
+    network.add_connections(0, 4_000, 1_000);
+    let large_keys = network.add_connections(0, 8, 80 << 10);
+    network.start_drain(0, &[1, 2, 3]);
+    let mut moved_count = 0;
+    for _ in 0..1_000 {
+        network.run_for(milliseconds(2));
+        let moved_keys = (large_keys.iter()).filter(|key| network.stalls.contains_key(key));
+        let previous_count = std::mem::replace(&mut moved_count, moved_keys.count());
+        assert!(moved_count <= previous_count + 1, "{moved_count} at once");
+        if moved_count == large_keys.len() {
+            break;
+        }
+    }
+    assert_eq!(moved_count, large_keys.len());
+    assert!(network.count_running(0) > 0);
+}
+
+#[test]
 fn snapshot_over_the_stall_budget_is_refused_without_a_freeze() {
     let mut network = Network::new(2, 1, 1);
     network.bytes_per_second = 12.5e6;
