@@ -7,7 +7,7 @@ use quic_handoff_routing::MemberState;
 use quic_handoff_types::{Instant, timing};
 
 /// The part of the known lag over which a transfer is spread. Its confirmations take the rest.
-const SPREAD_FRACTION: f64 = 0.7;
+const SPREAD_FRACTION: f64 = 0.9;
 
 /// A longer lag may be one router's pause, and spreads a transfer no further.
 const MAX_SPREAD_LAG: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(5);

@@ -249,7 +249,7 @@ fn transfer_is_spread_over_most_of_the_routing_lag() {
         site.nodes[0]
             .commands
             .iter()
-            .any(|it| matches!(it, Command::Drain(DrainCommand::SetDuration(time)) if time.as_millis() == 350))
+            .any(|it| matches!(it, Command::Drain(DrainCommand::SetDuration(time)) if time.as_millis() == 450))
     );
 }
 
