@@ -269,3 +269,43 @@ The listing and the control thread's handshakes fall in that time, and were not 
 
 The gateway's clients waited 56 to 74 ms before these drains, and the generator lagged by 33 to 39 ms, so the runs do not show what the fixed pace protects. It stays until a machine with room for that load shows it.
 Nothing was changed for rooms, whose freeze is still [linear in their size](groups.md#the-freeze-of-a-large-group).
+
+## The delay of the first 80 ms
+
+A [trace](../experiments/drain-start.patch) recorded each iteration of over 1 ms, with its CPU time and its phases, in the reference drain on a quiet 32-vCPU EPYC machine.
+
+| Time after the command | What a source worker does | Its longest iteration | Largest delay |
+|---|---|---|---|
+| 5 to 14 ms | It shares its core with the TLS handshakes of the admin call and of three dials | 1.9 ms, of which 0.5 are its own | 4 to 6 ms, as on `0e361c63` |
+| 14 to 33 ms | The listing: 0.7 ms at once, and 3.5 to 5 ms in all | 2 ms | 6 to 7 ms |
+| 40 to 55 ms | The first confirmations open the window, and **the copies of all its downloads start together** | 2 to 5 ms, nearly all its own | 8 to 16 ms |
+
+All three suspects were wrong or small: no target had an iteration of over 1.4 ms then. A worker has about 8 downloads of up to 86 kB, and large snapshots were outside the pace, which is why no pace changed this delay.
+A worker that is 5 ms behind also started its fair queue, whose input delay then held the drain at its slowest pace.
+
+Each row adds to the previous one, unless it says otherwise. The host took at most 0.1 cores in these runs.
+
+| Change | Largest delay in the first 100 ms | Largest stall (the generator's lag), ms | Safe to stop, ms |
+|---|---|---|---|
+| No drain | | 4.6 (3), 2.9 (2) | |
+| `0e361c63` | 5, 5 | 5.3 (4), 6.0 (4) | 815, 916 |
+| None | 12, 13, 15 | 12.3 (3), 17.9 (7), 15.4 (10) | 656, 670, 665 |
+| Not kept, but in all rows below: [a uniform load starts the fair queue later](scheduling.md#a-uniform-load) | 10, 16 | 18.5 (13), 16.1 (3) | 623, 698 |
+| Large snapshots start up to 10 ms apart while small ones wait | 11, 6, 6 | 11.2 (3), 22.6 (10), 13.2 (4) | 679, 603, 595 |
+| The listing yields to 0.5 ms of waiting client packets | 5, 7, 4 | 16.8 (7), 10.9 (4), 14.1 (6) | 638, 616, 574 |
+| **The transfer takes 90% of the routing lag, instead of 70%** | 7, 5, 4, 4 | 14.5 (7), 10.6 (3), 8.3 (6), 14.9 (3) | 637, 584, 578, 572 |
+| 80% instead | 4 | 9.9 (3) | 583 |
+| 100% instead | 6, 16 | 12.2 (10), 15.7 (11) | 669, 597 |
+| Not kept: the second row with the yield, and prefetches in the listing, which saved none of its time | 8 | 7.7 (3) | 608 |
+| Not kept: that, with half the pace | 13 | 13.4 (3) | 849 |
+
+The fair queue's later start was removed after these runs. With the other changes, no traced iteration of the first 160 ms came near the 5 ms at which it matters.
+The yield left the listing a tenth of the time up to its own row, and a fifth after it. The host took 0.8 to 1.6 cores in three further runs at 80% and 90%, which stalled 26, 68 and 18 ms, and took 678 to 764 ms.
+It took 8 to 9 cores in two runs of the first variants, which stalled 240 and 283 ms, and one more was refused for lack of capacity.
+
+With the start removed, a second delay showed. From 200 to 400 ms the drain caught up at 50,000 to 60,000 connections a second, the generator lagged, and delays rose to 11 to 23 ms. At 90% the rate stays under 40,000.
+
+**What stands in the way.** The stall is still 4 to 11 ms above that of no drain, against a target of 5, and above that of `0e361c63`. In three of the four runs it is a single peak within 40 ms, at no fixed time, and the delay of every other 20 ms is at most 6 ms.
+Its cause was not traced. The router's threads are 72 to 94% busy, so a pause of one takes several times as long to clear. In the fourth run the delay was 8 to 15 ms in the transfer's last third.
+
+Safe to stop is the time of the request for a bypass, plus 0.515 s. It meets 0.6 s when that request comes within 85 ms, and the four runs made it after 121, 69, 66 and 55 ms.

@@ -107,6 +107,32 @@ makes their demands differ threefold. Without any deduction in the usual demand,
 A saturated worker spent about a tenth of its time on the queue: on cache misses for each packet's flow, and in the heap. That lowers its capacity when it has none to spare.
 It now prefetches flows and packets, and turns with the usual demand bypass the heap, in the same order. These two were not timed apart, and [a gap to 0.1.1 remains](bugs/kb696-a-saturated-worker-serves-fewer-players.md).
 
+## A uniform load
+
+Turns give thousands of similar clients nothing that the order of arrival does not, and in a profile of a saturated worker the queue still had about 8% of the samples. [A patch](../experiments/uniform-load.patch)
+starts the queue at 20 ms instead of 5, while bulk transfers and connections with over 0.5% each have less than half of the CPU time.
+
+`bench --parts saturated-source` adds players until the worker is 93% busy. Two runs at a time shared a quiet machine of 32 vCPUs, whose host took at most 0.03 cores.
+
+| Variant | Players | Their mean delay, ms |
+|---|---|---|
+| `0e361c63` | 3,178, 3,579, 3,654 | 8.9, 22, 202 |
+| **The queue starts at 5 ms** | 3,272, 3,349, 2,993, 3,119 | 9.3, 8.3, 13, 21 |
+| At 20 ms under a uniform load | 3,272, 3,064, 3,250, 3,369 | 14, 11, 6.4, 14 |
+| No queue | 3,463 | 33 |
+| At 5 ms, and a connection keeps its queue's buffer | 2,556 | 18 |
+
+**It was not kept**: its gain is within the noise, and one drain of the saturated source missed both targets. The first two of its runs had a quarter in place of the half.
+The reuse of buffers, of which we had expected most, showed no gain. In two further runs the host took 5 and 7 cores, and in one a step of the load was refused, which the benchmark now repeats.
+
+| Hard case with the patch | Runs | Earlier runs |
+|---|---|---|
+| Overload: players' largest delay; recovery | 116, 235 ms; at once | 77 to 193 ms; at once |
+| Handshake storm: failures; players' largest delay | 0; 22, 138 ms | 0; 67 to 268 ms |
+| Downloads: that delay; safe to stop | 16 ms; 1.7 s | 12 to 17 ms; 1.3 to 1.8 s |
+| Hot connections: the same | 3.6 ms; 0.6 s | 3 to 11 ms; 0.5 to 0.8 s |
+| Saturated source: safe to stop; added stall | 2.3, 2.9, 2.2, **3.5** s; 27, 39, 0, **82** ms | At 5 ms, in the runs above: 2.9 to 3.1 s; up to 29 ms |
+
 ## A hot connection that fits no worker
 
 In one of three quiet runs, the drain of eight hot connections timed out with one left. The target had the capacity, but divided among its workers, and arrivals may not change workers while
