@@ -6,3 +6,5 @@
 In the one trace that was read, the client sent a datagram and a request 190 and 160 ms before the freeze, and no takeover followed. The request was answered only after its retransmission.
 
 **Cause.** Unknown. The packets may have waited in the source's queue beyond the end of the run.
+
+**Not reproduced.** The same seed lost nothing on `4c6ebf5e` with eight cores, or on `db871b84` with three contended ones, in 108,000 datagrams. In 160 simulated drains of a starved and paused source, only takeovers lost datagrams.

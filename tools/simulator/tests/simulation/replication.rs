@@ -443,6 +443,28 @@ fn connections_survive_six_takeovers_within_eight_seconds() {
     }
 }
 
+/// KB898.
+#[test]
+fn client_that_is_heard_between_two_outages_is_protected_during_the_second() {
+    let mut scenario = create_site(2);
+    (scenario.routing_lag, scenario.min_duration) = (millis(0), millis(10_000));
+    scenario.workload.connection.idle_timeout = millis(20_000);
+    for (node, start_ms, duration_ms) in [(1, 100, 1_500), (2, 5_000, 3_000)] {
+        let outage = Action::CutClients {
+            clients: 0..CLIENT_COUNT,
+            direction: Direction::Both,
+            duration: millis(duration_ms),
+            rebinds: false,
+        };
+        scenario
+            .add_action(at_time(start_ms), outage)
+            .add_action(at_time(start_ms), pause(Member::Node(node), 700));
+    }
+    scenario.add_action(at_time(7_000), Action::kill(1));
+    let takeover_count = run_lossless(&scenario).totals.takeover_count;
+    assert_eq!(takeover_count, 3 * CLIENT_COUNT as u64);
+}
+
 #[test]
 fn input_that_crashes_its_owner_crashes_only_one_successor() {
     for round_trip_ms in [10, 100, 400, 900] {

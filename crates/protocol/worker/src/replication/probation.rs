@@ -23,7 +23,7 @@ const BUCKET_DURATION: Duration = TAKEOVER_INTERVAL.saturating_mul(MAX_TAKEOVER_
 pub(crate) struct TakeoverHistory {
     /// The unit's age at which its token bucket is full again.
     pub(crate) refill_age: Duration,
-    /// Whether the latest probation has ended without the client's retransmissions.
+    /// Whether the client has yet to retransmit its input after the latest takeover.
     pub(crate) has_pending_input: bool,
 }
 
@@ -113,6 +113,19 @@ impl Probations {
         if !self.records.is_empty() {
             self.records.remove(&key);
         }
+    }
+
+    /// The history of the connection `key`, whose client may have repeated its input since the probation.
+    pub(crate) fn update_history(
+        &mut self,
+        now: Instant,
+        key: ConnectionKey,
+        retransmission_end: Option<Instant>,
+    ) -> TakeoverHistory {
+        if let Some(probation) = self.records.get_mut(&key) {
+            probation.history.has_pending_input &= retransmission_end.is_none_or(|end| now < end);
+        }
+        self.get_history(key)
     }
 
     pub(crate) fn get_history(&self, key: ConnectionKey) -> TakeoverHistory {

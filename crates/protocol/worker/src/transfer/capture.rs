@@ -11,7 +11,9 @@ use quic_handoff_snapshot::{
 use quic_handoff_transport::PacketNumbers;
 use quic_handoff_types::{ConnectionKey, Instant, SecretBytes};
 
-use super::delta::{StateSource, append_delayed_close, append_state, append_unit_fields};
+use super::delta::{
+    StateSource, append_delayed_close, append_state, append_unit_fields, has_logged_pending_input,
+};
 use super::{Transfers, WorkerHost, build_snapshot};
 use crate::connections::{ApplicationSession, Core, Metadata, PREFETCH_GROUP_SIZE, Slot};
 use crate::groups::Groups;
@@ -280,7 +282,10 @@ impl<A: Application> Transfers<A> {
             // It may continue on the standby after it has ended here, so its IDs must never be reset.
             core.transport.issuer.0.start_generation();
         }
-        let takeovers = is_start.then(|| core.log.enrollment.probations.get_history(key));
+        let takeovers = (is_start || has_logged_pending_input(&protection)).then(|| {
+            let end = connection.estimate_retransmission_end();
+            core.log.enrollment.probations.update_history(now, key, end)
+        });
         let changes = (is_start, protection.is_state_changed);
         let (scratch, source) = (
             &mut self.state_buffer,

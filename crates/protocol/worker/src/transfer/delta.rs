@@ -27,7 +27,8 @@ fn decode_age(field: u64) -> Option<Duration> {
     field.checked_sub(1).map(Duration::from_micros)
 }
 
-/// Appends the changed fields of a unit. `takeovers` is present if the delta is its replica's first.
+/// Appends the changed fields of a unit. `takeovers` is present if the delta is its replica's first,
+/// or may change them.
 #[inline]
 pub(super) fn append_unit_fields(
     output: &mut Vec<u8>,
@@ -52,6 +53,13 @@ pub(super) fn append_unit_fields(
         has_pending_input,
     ];
     append_changed_fields(output, &mut protection.fields, &fields);
+}
+
+/// Whether the unit's replica has [`TakeoverHistory::has_pending_input`].
+#[inline]
+pub(super) fn has_logged_pending_input(protection: &Protection) -> bool {
+    let [.., has_pending_input] = protection.fields;
+    has_pending_input != 0
 }
 
 /// The methods with which an application saves the state of a connection or of a group.
