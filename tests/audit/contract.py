@@ -22,7 +22,7 @@ DRAIN_FIELDS = {
     "max_freeze_ms",
 }
 INTERACTIVE_COUNT = 300
-DURATION_S = 60
+DURATION_S = 70
 
 
 class Site:
@@ -180,6 +180,11 @@ def run_contract(binary: Path, connection_count: int) -> None:
     clients = site.start_clients(connection_count, DURATION_S)
     wait_until(
         "every connection", lambda: site.get_status(1) == ("serving", connection_count)
+    )
+    # A late copy of an Initial packet opens a second handshake, which `moved` would count.
+    wait_until(
+        "the timeout of surplus handshakes",
+        lambda: site.run_command("status", 1, "--json")["report"]["handshakes"] == 0,
     )
     for server_id in (2, 3, 4):
         site.expect_value(

@@ -190,9 +190,20 @@ pub(super) fn check_evictions(run: &Run, report: &mut Report) {
         let FaultKind::Crash(server_id) = eviction.kind else {
             continue;
         };
-        if !(faults.iter()).any(|it| it.involves_node(server_id) && it.start_us < eviction.start_us)
-        {
-            let description = format!("node {server_id} was evicted, although it had no fault");
+        // The recorded duration is the timeout. The registry may need as long again to commit the eviction.
+        let timeout_us = eviction.duration_us();
+        let earliest_us = eviction.start_us.saturating_sub(2 * timeout_us);
+        let fault_us: u64 = (faults.iter())
+            .filter(|it| it.involves_node(server_id))
+            .map(|it| {
+                (it.end_us.min(eviction.start_us)).saturating_sub(it.start_us.max(earliest_us))
+            })
+            .sum();
+        // The timeout counts from the latest renewal of the lease that the leader knows.
+        if fault_us < timeout_us * 3 / 4 {
+            let description = format!(
+                "node {server_id} was evicted after {fault_us} us of faults, with a timeout of {timeout_us} us"
+            );
             report.add_violation(Promise::P4, eviction.start_us, description);
         }
     }

@@ -283,11 +283,18 @@ fn input_runs_again_only_with_replication_after_a_fault_of_its_reader() {
 }
 
 #[test]
-fn eviction_of_a_node_without_a_fault_violates_p4() {
-    for (server_id, expected) in [(3, &[][..]), (4, &[P4])] {
+fn eviction_of_a_node_without_a_fault_as_long_as_the_timeout_violates_p4() {
+    let cases = [
+        (3, HANDOFF_US, &[][..]),
+        (4, HANDOFF_US, &[P4]),
+        (3, HANDOFF_US / 2, &[P4]),
+    ];
+    for (server_id, outage_us, expected) in cases {
         assert_violates(expected, "safe failure", |histories| {
             add_fault(histories, FaultKind::Outage(server_id), 0, true);
             add_fault(histories, FaultKind::Crash(3), HANDOFF_US, true);
+            histories.run.faults[0].end_us = outage_us;
+            histories.run.faults[1].end_us = 2 * HANDOFF_US;
             histories.run.faults[1].evicted_exit_us = Some(u64::MAX);
         });
     }
