@@ -27,12 +27,15 @@ impl Simulation<'_> {
                 {
                     let (now, key) = (simulation.now, summary.key.to_bits());
                     // A replaced owner runs until it hears of that. It has an earlier epoch.
-                    let has_replication = simulation.scenario.has_replication;
-                    if has_replication && Some(summary.epoch) < simulation.recorder.get_epoch(key) {
+                    // A standby that reverses a failed target's batch counts no takeover.
+                    let may_be_replaced = simulation.scenario.has_replication
+                        && (simulation.recorder.totals.takeover_count > 0
+                            || !simulation.recorder.faults.is_empty());
+                    if may_be_replaced && Some(summary.epoch) < simulation.recorder.get_epoch(key) {
                         continue;
                     }
                     (simulation.recorder).record_owner(now, server_id, key, summary.epoch);
-                    let epoch = summary.epoch * u64::from(has_replication);
+                    let epoch = summary.epoch * u64::from(may_be_replaced);
                     if let Some(other) = owners.insert((summary.key, epoch), server_id) {
                         let description = format_args!(
                             "connection {} runs on nodes {other} and {server_id}",
