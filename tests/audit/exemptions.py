@@ -70,6 +70,8 @@ def explain_missing_standby(
         for each in find_overlapping(faults, *period)
     ):
         return "second_failure"
+    if is_unreachable_since_second_takeover(history, connection, start_us):
+        return "unanswered_takeovers"
     # An owner that waits for a core is replaced, and its successor has no standby at first.
     samples = find_overlapping(
         history.select_events("load"), period[0] - DETECTION_US, start_us
@@ -80,6 +82,23 @@ def explain_missing_standby(
     if partners & list_descheduled_nodes(history, period[0], start_us):
         return "descheduled_standby"
     return None
+
+
+def is_unreachable_since_second_takeover(
+    history: History, connection: Record, time_us: int
+) -> bool:
+    """Such a connection gets no standby until its client has answered the successor."""
+    times = [
+        each for each in list_takeover_times(history, connection) if each < time_us
+    ]
+    return (
+        connection["workload"] == "unreachable"
+        and len(times) >= 2
+        and not any(
+            times[-1] < reply_us < time_us - PROTECTION_US
+            for _, reply_us, *_ in connection["exchanges"]
+        )
+    )
 
 
 def list_descheduled_nodes(history: History, start_us: int, end_us: int) -> set[str]:
