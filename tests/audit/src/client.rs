@@ -118,6 +118,20 @@ impl Session {
         self.endpoint.rebind(socket.try_clone()?)?;
         Ok(socket)
     }
+
+    /// Gives the current `socket` a new port without telling quinn, as a NAT does.
+    pub fn change_port(&self, socket: &UdpSocket) -> Result<()> {
+        let storage = socket2::SockAddrStorage::zeroed();
+        let length = storage.size_of();
+        // SAFETY: zeroed storage is a valid address of the family `AF_UNSPEC`.
+        let unspecified = unsafe { socket2::SockAddr::new(storage, length) };
+        // That releases an ephemeral port, and the next `connect` binds another.
+        socket2::SockRef::from(socket).connect(&unspecified)?;
+        socket.connect(self.connection.remote_address())?;
+        let port = socket.local_addr()?.port();
+        self.keys.lock_record().ports.push(port);
+        Ok(())
+    }
 }
 
 #[derive(Debug)]

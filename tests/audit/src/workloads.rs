@@ -165,9 +165,7 @@ impl Workload {
                 sleep(Duration::from_millis(random_range(28_000..70_000)).min(max_delay)).await;
                 if let Some(socket) = socket.transpose()? {
                     // quinn panics if it gets a reset and a new socket in one iteration.
-                    socket.connect((Ipv4Addr::LOCALHOST, socket.local_addr()?.port()))?;
-                    sleep(Duration::from_millis(500)).await;
-                    session.rebind_socket()?;
+                    session.change_port(&socket)?;
                 }
                 if rand::random_ratio(1, 3) {
                     session.update_keys();
