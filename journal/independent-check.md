@@ -539,3 +539,86 @@ Of those clients, 545 got no reset: [KB816](bugs/kb816-no-reset-after-a-refused-
 
 **Regression scripts.** Of 139 scripts for earlier bugs, 136 passed on `9f00fc00`. The four for systemd did not run. One shows KB129. One, with an authorization callback in the clients' own process, passed when the machine was less busy.
 One counts a drain's losses, and failed in 4 of 7 runs that finished. In both that were examined, its clients were still connecting when the drain began, and the excess was half of those that never reached the source.
+
+## The check of release 0.2.0
+
+### Promises
+
+[The audit's README](../tests/audit/README.md#promises-and-checks) has each rule. "Elsewhere" means that only the authors' own tests check a promise.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| Brief, `guarantees.md` | P1 to P3 | Every run: the clients' CRCs and counts, and every decrypted packet number |
+| | P4, and "safe to stop" | `random`, `repeated-outages`, `single-faults`. Each drained node is killed at once |
+| | P5, and 15,000 connections in 10 s | Every run's timed echoes, and the contract |
+| | P6, and old connection IDs | Every datagram's reply, and the clients that are unreachable across drains |
+| | G1 to G3 | The loads with rooms |
+| Brief | 400 nodes and 6 million connections | Elsewhere: [the fleet's runs](fleet-runs.md) |
+| `replication.md` | No single failure loses a connection or a room. A datagram is delivered at most once, also when routers repeat packets | `takeovers` in `relay` and `direct` mode, with echoes, rooms and the gateway |
+| | An open handshake is protected | `takeovers` with the load `handshakes` |
+| | Routers, or in `direct` mode the lease, fence a replaced owner | P3 on the routers' capture, or on the nodes' |
+| | A takeover stalls 80 ms and 50 µs for each connection. Protection returns in 1 s | Only a bound of 1 s on the stall. Elsewhere: the benchmark |
+| `crashes.md` | A connection is reset only if no process holds it, and then within 1 s of the proof. Evictions | Every crash, `evictions`, and `connection find` after the crashes of idle connections |
+| `architecture.md` | Idle connections move without a packet, and stay encoded | `idle-source-crash`, `idle-target-crash`, `idle-owner-crash` |
+| `capacity.md` | Only the heaviest connections lose packets in an overload, and queued packets follow a handoff | `saturated-source` |
+| | A drain that does not fit is refused before anything moves | Every refused drain |
+| `targets.md`, `commands.md` | Honest reports and exit statuses, `--dry-run`, `--limit`, `--target`, SIGTERM, a muted target | Every drain, and the contract |
+| `upgrades.md` | A rollout starts with 16 nodes, and stays within `--max-unavailable`. An upgrade in place loses nothing | `rollout.py`, `single-faults`, `takeovers` |
+| `routing.md`, `data-path.md` | Routers keep no state. ECMP and the fast path keep the guarantees | `random` in those modes |
+| `gateway.md` | One socket and an exact prefix for each stream, across connector handovers | The gateway's loads |
+| `operations.md`, `security.md` | Key rotation loses nothing. No secret reaches a log, a file or the site's network | `maintenance`, and every capture |
+| The other pages | Joining, zones, HTTP/3, WebTransport, the async and C interfaces, other QUIC stacks, limits, metrics, packages | Elsewhere. [Joining and zones](#the-check-of-joining-routers-drains-and-the-rollback) were checked from outside on earlier commits |
+
+### Exemptions since `0e361c63`
+
+| Exemption | Before | Now |
+|---|---|---|
+| `confirmed` beside the filler | 46,000 more than the wire shows | One more for each full-size packet that a target sent to the filler during the drain |
+| `drain` exits with 1 when the audit kills its node | Any such command | Only one that printed no report |
+| An eviction ends a connection | As a crash, also of a target, and of any join for 13.5 s | Only after the timeout, on that node or in a join within 300 ms of its outage's start |
+| The same in the simulator | After any earlier fault of that node | After its faults have lasted three quarters of the timeout. 120 seeds of failing voters pass |
+| With replication, a handshake fails in an outage | As without replication | Only if no Handshake packet has left a node, or within the limits of established connections |
+| A datagram is lost in a takeover that no fault explains | Within 1.5 s of it | From the owner's last echo to its successor's first |
+| In the simulator, a copy with an earlier epoch runs | Always, with replication | After a fault or a takeover. Requiring a takeover was wrong in 5 of 3,600 seeds: in the two that were read, a target paused as it activated, and its batch was reversed |
+| A second failure within 1 s, and a wait of 20 ms for a core before a crash | | Unchanged. `replication.md` states the first, and a standby that is silent for 25 ms has failed |
+
+Four rules are wider, each for a documented promise of a new feature:
+
+| Rule | Promise |
+|---|---|
+| In `relay` mode with replication, P3 holds at the routers' output for Handshake packets too | Open handshakes are protected. The earlier rule reported a woken owner's packet that no router had sent, also in CI's plan |
+| A connection that moves silently may end with any node that the drains can have given it to. `connection find` must then not show it | Idle connections move without a packet |
+| A `hot` connection may lose datagrams while its node counts drops for overload | `capacity.md` |
+| An unreachable client may be lost after two takeovers that it has not answered | The limit behind [KB898](bugs/kb898-unreachable-client-stays-unprotected.md). The wait for a core had hidden those losses |
+
+### Sensitivity
+
+| Fault | Tests that report it, all run and passing |
+|---|---|
+| A wrong byte | `alter_crc` in `tests/audit/mutations.py`, with and without replication. `wrong_bytes_violate_p1` in `tools/checker`. In the simulator, `dropping_an_out_of_order_range_loses_acknowledged_bytes` and `reply_before_its_commit_loses_bytes_in_a_takeover` change the product's code |
+| A repeated packet number | `reuse_packet_number`, with and without replication, and `reuse_initial_packet_number`. `repeated_initial_1_rtt_or_close_packet_violates_p2`. In the simulator, `restarting_the_packet_numbers_of_a_moved_handshake_reuses_them` |
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| An interoperability case allows one reported return of a client that was not silent | **Looser**, and accepted: a stall of 150 ms causes one by design. A case with one handoff no longer notices a false return |
+| `idle_clients_of_a_crashed_target_are_reset_by_their_source` ignores P4 | New, and accepted. It requires resets, but would miss the reset of a live connection, which the audit's idle plans check |
+| The drain's expected duration of 450 ms, the WebTransport request that waits for SETTINGS, `te: trailers`, the guide's wait, the owner after a second takeover | As strict. They follow the design |
+
+### Runs before the last fixes
+
+The site and its clients had 8 cores, of which the host took 0.8 to 2.3. `full` ran on `e073275b` with seed 896, and was stopped after 25 minutes, before its last 9 runs. Its runs in parallel timed few echoes.
+
+| Commit | Run | Finding |
+|---|---|---|
+| `4c6ebf5e` | `takeovers`, `direct`, seed 8152 | 11 of 303,199 datagrams were lost. Each time the owner had skipped packet numbers without a takeover, which proved the cause of [KB726](bugs/kb726-expired-lease-drops-datagrams.md). `full` lost 168 |
+| | The same in `relay` mode, seed 8151 | All 334,373 were answered, so [KB815](bugs/kb815-datagrams-lost-in-a-starved-replicated-drain.md) did not recur |
+| | A crash of 35,000 idle connections | The triggers of their resets stalled the restarted node's live clients for 650 ms: KB895 |
+| `e073275b` | The idle plans | KB816 again, [KB896](bugs/kb896-idle-arrivals-inflate-the-load.md) and [KB897](bugs/kb897-aligned-keep-alives.md) |
+| | `takeovers`, `large` | KB898 |
+| | `takeovers` with rooms, beside two other runs | 180 voice gaps, all in one takeover of an owner that waited for a core. That loss is documented, and the audit still reports it |
+| | The contract | `moved` was 15,230 for 15,000 connections, because `status` showed 230 surplus handshakes. The contract now waits for their timeout |
+
+**Wrong first designs.** With one node taking all 49,000 handshakes, only 30,000 to 46,000 had connected in time, so the idle plans gather them by drains. Two runs were void because quinn 0.11 panics
+if it gets a reset and a new socket in one iteration. Dormant clients now change their port without telling it.
