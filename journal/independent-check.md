@@ -579,7 +579,7 @@ One counts a drain's losses, and failed in 4 of 7 runs that finished. In both th
 | The same in the simulator | After any earlier fault of that node | After its faults have lasted three quarters of the timeout. 120 seeds of failing voters pass |
 | With replication, a handshake fails in an outage | As without replication | Only if no Handshake packet has left a node, or within the limits of established connections |
 | A datagram is lost in a takeover that no fault explains | Within 1.5 s of it | From the owner's last echo to its successor's first |
-| In the simulator, a copy with an earlier epoch runs | Always, with replication | After a fault or a takeover. Requiring a takeover was wrong in 5 of 3,600 seeds: in the two that were read, a target paused as it activated, and its batch was reversed |
+| In the simulator, a copy with an earlier epoch runs | Always, with replication | After a fault or a takeover. Requiring a takeover was wrong in at least 5 of 3,600 seeds. In the three that were examined, a target paused at its activation |
 | A second failure within 1 s, and a wait of 20 ms for a core before a crash | | Unchanged. `replication.md` states the first, and a standby that is silent for 25 ms has failed |
 
 Four rules are wider, each for a documented promise of a new feature:
@@ -589,7 +589,7 @@ Four rules are wider, each for a documented promise of a new feature:
 | In `relay` mode with replication, P3 holds at the routers' output for Handshake packets too | Open handshakes are protected. The earlier rule reported a woken owner's packet that no router had sent, also in CI's plan |
 | A connection that moves silently may end with any node that the drains can have given it to. `connection find` must then not show it | Idle connections move without a packet |
 | A `hot` connection may lose datagrams while its node counts drops for overload | `capacity.md` |
-| An unreachable client may be lost after two takeovers that it has not answered | The limit behind [KB898](bugs/kb898-unreachable-client-stays-unprotected.md). The wait for a core had hidden those losses |
+| An unreachable client may be lost if it has been silent since before two takeovers | `replication.md`. The rule does not cover [KB898](bugs/kb898-silent-client-stays-unprotected.md), whose losses the rule on waits for a core had hidden |
 
 ### Sensitivity
 
@@ -608,7 +608,7 @@ Four rules are wider, each for a documented promise of a new feature:
 
 ### Runs before the last fixes
 
-The site and its clients had 8 cores, of which the host took 0.8 to 2.3. `full` ran on `e073275b` with seed 896, and was stopped after 25 minutes, before its last 9 runs. Its runs in parallel timed few echoes.
+The site and its clients had 8 cores, of which the host took 0.8 to 2.3. `full` ran on `e073275b` with seed 896, and was stopped after 25 minutes, before its last 8 runs. Its runs in parallel timed few echoes.
 
 | Commit | Run | Finding |
 |---|---|---|

@@ -70,7 +70,7 @@ def explain_missing_standby(
         for each in find_overlapping(faults, *period)
     ):
         return "second_failure"
-    if is_unreachable_since_second_takeover(history, connection, start_us):
+    if is_unreachable_through_two_takeovers(history, connection, start_us):
         return "unanswered_takeovers"
     # An owner that waits for a core is replaced, and its successor has no standby at first.
     samples = find_overlapping(
@@ -84,7 +84,7 @@ def explain_missing_standby(
     return None
 
 
-def is_unreachable_since_second_takeover(
+def is_unreachable_through_two_takeovers(
     history: History, connection: Record, time_us: int
 ) -> bool:
     """Such a connection gets no standby until its client has answered the successor."""
@@ -95,7 +95,7 @@ def is_unreachable_since_second_takeover(
         connection["workload"] == "unreachable"
         and len(times) >= 2
         and not any(
-            times[-1] < reply_us < time_us - PROTECTION_US
+            times[-2] + PROTECTION_US < reply_us < time_us - PROTECTION_US
             for _, reply_us, *_ in connection["exchanges"]
         )
     )
