@@ -110,6 +110,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fault campaign on real processes](fault-campaign.md)
 - [The independent check](independent-check.md)
 - [The interoperability suite](interop-suite.md)
+- [Tests that failed by chance](ci-stability.md)
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
 - [Evidence of release 8a0f9d9](evidence-of-8a0f9d9.md)
