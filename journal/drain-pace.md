@@ -269,6 +269,7 @@ The listing and the control thread's handshakes fall in that time, and were not 
 
 The gateway's clients waited 56 to 74 ms before these drains, and the generator lagged by 33 to 39 ms, so the runs do not show what the fixed pace protects. It stays until a machine with room for that load shows it.
 Nothing was changed for rooms, whose freeze is still [linear in their size](groups.md#the-freeze-of-a-large-group).
+A room of 1,000 freezes for 9 to 11 ms, of which its restore takes 6. So one of 2,000 needs about 20 ms on a quiet host, and 10 ms would need its members restored on several threads, or before the freeze.
 
 ## The delay of the first 80 ms
 

@@ -76,4 +76,4 @@ The quiet machine has not run the final combination, which is the last row with 
 ## With the threshold at 40,000 and compaction after 25 s
 
 On `1d008585`, on 16 cores of a quiet host beside another benchmark, `many-idle` was safe to stop after 2.8, 2.0 and 1.9 s, at 59, 45 and 41 µs for a handoff.
-`million-idle` did not reach its drain in two runs: 924,000 clients had connected when the benchmark's 120 s for that ended.
+`million-idle` did not reach its drain in two runs: 924,000 clients had connected when the benchmark's 120 s for that ended. It now waits for as long as clients keep connecting.

@@ -43,6 +43,8 @@ The loss is the share of heartbeats that follow a gap in the sequence numbers, o
 - A quarter of the idle CPU time is not reached. 100 idle nodes and 20 routers on three shared cores used 2.19, 1.67 and 2.34 cores before, and 1.30, 1.30 and 1.23
   after, alternately, while the host took 0.04 to 1.35 of the machine's 32. The profile of an idle node is flat, at about 80 µs for each wake-up with a cold cache, so only fewer datagrams help.
   Reading the socket only at ticks would do that, but would delay every acknowledgment of a state.
+- **A small site saves nothing.** 20 idle nodes and 4 routers used 0.50 cores on both `0e361c63` and `4c6ebf5e`, in one run each on a busy host. No stray timer is to blame. The control threads
+  have 83% of that time, at 140 wake-ups a second on a node and 230 on a router, as before. Reading the machine's memory and quotas four times a second has 13%, and the workers have 4%.
 
 ## The router
 
