@@ -64,3 +64,8 @@ So the rule ends the moves of the room, which a simulated test shows, but a stor
 end in 100 s either. These runs predate the [new checks of targets](target-health.md). Each failed join is repeated after 200 ms, and can cost two handoffs. Limiting the unconfirmed joiners of one group is the next thing to try.
 
 A complete room of 2,000 with three speakers froze for 37, 26 and 31 ms in a drain, beside other work on the machine. The target of 10 ms is missed, and nothing was changed for it.
+
+## Ten runs on `75190649`
+
+2,048 clients on three nodes joined one room at 4,000 a second. No run lost a connection or a datagram, or failed a join. The room was complete 1.1 to 1.9 s after the generator's start, with 0.06 to 0.45 cores
+stolen and a generator lag of 6 to 23 ms.

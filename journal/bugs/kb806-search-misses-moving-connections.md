@@ -10,4 +10,6 @@ also keeps the matching entries that it removes. So a connection that exists thr
 
 **Rejected.** Repeating the search until it finds nothing new, which only makes an omission rarer.
 
+**Result.** On `75190649`, all 200 searches listed all 150 connections, during 123 drains of three nodes in turn.
+
 **Test.** `search_finds_a_connection_at_every_step_of_its_handoff`.
