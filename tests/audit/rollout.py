@@ -10,7 +10,7 @@ from pathlib import Path
 from contract import Site
 from events import wait_until
 
-NODE_COUNT = 40
+SITE_SIZE = 40
 MAX_UNAVAILABLE = 30
 # The larger of this and a tenth of the site.
 INITIAL_CONCURRENCY = 16
@@ -45,7 +45,7 @@ def check_concurrency(site: Site, lines: list[str]) -> None:
 
 
 def run_wide_rollout(binary: Path, connection_count: int) -> None:
-    site = Site(binary, f"--nodes {NODE_COUNT} --workers 1 --router-workers 2")
+    site = Site(binary, f"--nodes {SITE_SIZE} --workers 1 --router-workers 2")
     clients = site.start_clients(connection_count, DURATION_S)
     wait_until("every connection", lambda: site.count_connections() == connection_count)
     pause = threading.Timer(3, pause_router, [site])
