@@ -110,6 +110,8 @@ The run with 204 ms and 0.88 s had scaled itself down to about 13,700 connection
 | The same with rooms | 187, 235, 241, **265** | 0.78, 0.89, 0.91, 0.91 |
 | `kill-standby`, clients that kept their node | 33, 39, 39, **41, 42, 44, 45, 104** | **1.11 to 1.54** |
 
+On 16 contended cores of another machine, `75190649` scaled itself down to 2,300 to 4,300 connections, and passed two of three runs. The other stalled **328 ms**, while its generator was 88 ms late.
+
 **A standby's loss.** The earlier 77 to 98 ms were takeovers: the killed node had up to three of the source's clients, which had reconnected. The benchmark now reports the others separately. In the six runs that logged it,
 each owner had the vote 26 ms after the standby's last answer. The rest is one source worker that was also the successor of 7,400 lobby connections. It was saturated for 0.5 to 1 s, and up to 38 ms behind. The 104 ms did not recur.
 

@@ -26,4 +26,7 @@ On `4c6ebf5e`, 7 of the 12,000 seeds from 3000 on failed, and 2 earlier ones. Se
 | `rooms` 2078 | P6: packets that no key decrypts | A successor passed a replayed Initial packet to its ID's issuer, which had restarted and began a second handshake. That node was cut off from the router, so the capture has no ServerHello, only three later Handshake probes. The client had long been served elsewhere |
 | `rooms` 4362 | P1: a node got an offset twice | A target that could not send ran its input without a commit, and was replaced. A later handoff gave it the connection and that input again. The checker permits one run on each node, because its records have no epoch |
 
+On `75190649`, 3 of 8,500 runs from seed 10000 on failed, and lost no client. `probe` 10974 looks like `rooms` 4362. In 12185, with `probe` and `gateway`, the checker cannot decrypt
+the probes of a replaced owner that is still cut off. Neither was traced further.
+
 **Open.** `probe` 10156, which dropped the successor's replies, and `matches` 743, which starved the successor, stopped failing without a fix of their own.
