@@ -217,6 +217,10 @@ Does a rollout with those changes finish in 54 s on a site that has such machine
 
 The machines differ between runs, so runs 14 and 16 do not show what the new order gains by itself.
 
+## Runs 18 and 19: the release
+
+Since run 17, a drain's pace, the routers' reset triggers and the registry's start have changed. Do the results hold on the commit whose figures the manual gives?
+
 ## Wrong guesses
 
 - We took run 1's pace for the limit on connections in doubt. It was the floors of three paces, of 250 to 300 µs each.
