@@ -6,14 +6,12 @@ use anyhow::{Result, bail, ensure};
 use quic_handoff_admin::{
     DrainOptions, DrainPhase, DrainProgress, NodeState, NodeStatus, RejectedTarget,
 };
-use quic_handoff_types::ServerId;
 
 use super::hold::{Withdrawal, identify_finished_drain, is_held};
 use super::patch::{NodePatch, Outcome, POLL_INTERVAL};
 use super::report::describe_losses;
 use super::schedule::Schedule;
 use super::session::{Probe, Session};
-use super::state::Stage;
 use crate::output::print_progress;
 
 /// How long a node may take to learn that its preferred target has restarted.
@@ -143,33 +141,23 @@ impl NodePatch<'_> {
     /// Later drains avoid each failed target. One that is slow, silent or has left does not stop the
     /// rollout. The source cannot tell those from a crash, so its reason is replaced.
     fn judge_failed_targets(&self, drain: &mut DrainProgress) {
-        let executor = self.executor;
+        let (executor, has_losses) = (self.executor, drain.has_losses());
         for target in &mut drain.failed_targets {
             let server_id = target.server_id;
             executor.lock_schedule().avoid_target(server_id);
-            let is_excused = match target.is_absent() {
-                true => self.excuse_absent_target(target, drain.elapsed_ms),
-                false => target.is_unreachable() && self.excuse_unreachable_target(server_id),
-            };
-            if !is_excused {
-                let reason = &target.reason;
-                (executor.ledger)
-                    .record_failure(format!("node {server_id} failed as a target: {reason}"));
+            if target.is_absent() && self.excuse_absent_target(target, drain.elapsed_ms) {
+                continue;
+            }
+            let failure = format!("node {server_id} failed as a target: {}", target.reason);
+            let patched_count = executor.ledger.lock_entries().report.patched.len();
+            let is_isolated_case = !target.is_absent()
+                && !has_losses
+                && (executor.machine_failures).excuse_failed_target(server_id, patched_count);
+            match is_isolated_case {
+                true => executor.ledger.record_tolerated_failure(failure),
+                false => executor.ledger.record_failure(failure),
             }
         }
-    }
-
-    /// A cut path suggests a bad patch only on a patched node, and only if it lasts.
-    fn excuse_unreachable_target(&self, server_id: ServerId) -> bool {
-        let is_pending = (self
-            .executor
-            .ledger
-            .lock_entries()
-            .state
-            .nodes
-            .get(&server_id))
-        .is_some_and(|record| record.stage != Stage::Patched);
-        is_pending || self.start_target_check(server_id).is_some()
     }
 
     fn excuse_absent_target(&self, target: &mut RejectedTarget, drain_ms: f64) -> bool {

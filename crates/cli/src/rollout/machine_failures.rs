@@ -3,7 +3,7 @@
 //! A crash suggests a bad release, and stops the rollout. One machine of a large site may fail at any
 //! time, so that is only reported. A second one suggests a bad patch of the machines themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -16,8 +16,12 @@ use super::ledger::lock_mutex;
 use super::report::describe_losses;
 use crate::output::{format_list, print_progress};
 
+/// One target may fail for this many patched nodes. A bad patch fails far more of them.
+const PATCHES_FOR_EACH_FAILED_TARGET: usize = 16;
+
 #[derive(Default)]
 pub struct MachineFailures {
+    failed_targets: Mutex<BTreeSet<ServerId>>,
     failed_host: OnceLock<IpAddr>,
     unresolved_drains: Mutex<Vec<UnresolvedDrain>>,
     /// When the rollout emptied each node, and the uptime of its process then.
@@ -61,6 +65,13 @@ impl MachineFailures {
             });
         }
         self.failed_host.get() == Some(&host)
+    }
+
+    /// Whether so few targets have failed, `server_id` included, that a fault of their machines or paths explains it.
+    pub fn excuse_failed_target(&self, server_id: ServerId, patched_count: usize) -> bool {
+        let mut failed_targets = lock_mutex(&self.failed_targets);
+        failed_targets.insert(server_id);
+        failed_targets.len() * PATCHES_FOR_EACH_FAILED_TARGET <= patched_count
     }
 
     /// Notes that the process of `server_id`, which has run for `uptime`, is now safe to stop.
@@ -136,6 +147,14 @@ impl MachineFailures {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn failed_targets_are_excused_only_among_many_patched_nodes() {
+        assert!(!MachineFailures::default().excuse_failed_target(ServerId(1), 15));
+        let failures = MachineFailures::default();
+        let results = [1, 2, 1, 3].map(|id| failures.excuse_failed_target(ServerId(id), 40));
+        assert_eq!(results, [true, true, true, false]);
+    }
 
     #[test]
     fn patched_target_outlasts_a_drain_only_if_its_old_process_ran_throughout() {

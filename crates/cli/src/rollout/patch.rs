@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_admin::{DrainOptions, NodeState, NodeStatus, TimeoutAction};
-use quic_handoff_types::ServerId;
 
 use super::Arguments;
 use super::executor::Executor;
@@ -58,7 +57,7 @@ impl<'a> NodePatch<'a> {
 
     pub fn patch_node(&self) -> Result<Outcome> {
         std::thread::scope(|scope| {
-            let thread = scope.spawn(|| self.start_target_check(self.node.server_id));
+            let thread = scope.spawn(|| self.start_target_check());
             self.run_steps(|| thread.join().unwrap_or_else(|it| resume_unwind(it)))
         })
     }
@@ -175,7 +174,7 @@ impl<'a> NodePatch<'a> {
     /// The source is among the last queued nodes with connections, which are the least likely to be
     /// patched meanwhile. Simultaneous checks use different ones, because each restarts its source's
     /// path checks. A rollout that may close connections accepts a patch to which they cannot move.
-    pub fn start_target_check(&self, target: ServerId) -> Option<TargetCheck<'a>> {
+    fn start_target_check(&self) -> Option<TargetCheck<'a>> {
         let on_timeout = self.arguments.deadline.to_drain_options().on_timeout;
         if self.arguments.in_place || on_timeout == TimeoutAction::Close {
             return None;
@@ -188,7 +187,7 @@ impl<'a> NodePatch<'a> {
             .collect();
         let source = sources[self.assignment.index.checked_rem(sources.len())?];
         let source = executor.ledger.get_node(source);
-        TargetCheck::start(executor.site, source, target)
+        TargetCheck::start(executor.site, source, self.node.server_id)
     }
 
     /// Runs the command for the process with `old_status`, or for a node that is down.

@@ -209,9 +209,4 @@ impl RejectedTarget {
     pub fn is_absent(&self) -> bool {
         self.reason.starts_with("it stopped ")
     }
-
-    /// Whether a drain gave the target up because some member's packets did not reach it.
-    pub fn is_unreachable(&self) -> bool {
-        self.reason.starts_with("client packets from ")
-    }
 }
