@@ -190,7 +190,7 @@ Does a window for each destination remove the 1.0 s that a dead machine added to
 |---|---|---|
 | KB941 | Moving slow nodes forward put all five nodes of the slowest machine into the first waves. It was 22% idle before, and with up to four drains at once it dropped up to 39,000 datagrams a second. Three drains timed out after 30 s. In run 15, three at once on another machine took up to 19 s | Of the next wave, the node whose machine has the fewest drains goes first. A slow node is no preferred target, even once it is empty |
 | KB942 | During one of those 30 s, the rollout patched one of that drain's targets. The starved source missed its drain, and took it for crashed, which stopped the rollout | A target that the rollout itself has drained meanwhile is excused |
-| KB943 | A source chose a target 1 s before that one's isolation ended, and failed it as unreachable for one router. That stopped the rollout, although the node was not patched yet | A cut path stops it only on a patched node that a second check rejects too |
+| KB943 | A source chose a target 1 s before that one's isolation ended, and failed it as unreachable for one router. That stopped the rollout, although the node was not patched yet | A second check of the path, until [run 19](#runs-18-and-19-the-release) |
 | KB944 | 2,124 connections were reported lost on an isolated target that came back, because the final check met the process that had replaced it | The uptime at its own drain counts |
 
 80,696 connections were lost in all. The dead machine last reported 90,978, in the middle of a drain. We had guessed that slow nodes first could only shorten the tail, and merged that without a run.
@@ -220,6 +220,20 @@ The machines differ between runs, so runs 14 and 16 do not show what the new ord
 ## Runs 18 and 19: the release
 
 Since run 17, a drain's pace, the routers' reset triggers and the registry's start have changed. Do the results hold on the commit whose figures the manual gives?
+
+`75190649`. Run 18 took **52.1 s** and lost nothing. Half, 90% and all were patched after 25, 45 and 51 s, and a drain took 2.1 s at the median and 7.6 s at most.
+Its last drains waited 1.5 to 3 s for a starved router to acknowledge their state.
+
+**Run 19, with faults, stopped after 196 nodes** (KB945). One router's machine had 55% of its time stolen and 2% idle for over a minute, and its generator was 8.8 s late.
+
+- A source failed a healthy target because 78% of that router's probes were lost. Another failed one that had just returned from its isolation. Each stopped the rollout.
+  The fix for KB943 had covered one wording of one cause. It is replaced by a rule for all: without a loss, one target may fail for each 16 patched nodes, and the command names them at its end.
+- 24 drains took over 10 s. The router's clients answered no target in time, so sources moved them last and slowly.
+- 76,016 connections were lost, and the dead machine last reported 74,638. That router's generator lost 2,322 where the others lost about 930, which explains the other 1,378 (KB660).
+
+## Runs 20 and 21: with that rule
+
+Does the rollout now continue through the same faults?
 
 ## Wrong guesses
 
