@@ -19,7 +19,7 @@ pub fn wait_for_voters(site: &TestSite, index: usize, voter_count: usize) {
     });
 }
 
-fn get_registry_path(site: &TestSite, index: usize) -> PathBuf {
+pub fn get_registry_path(site: &TestSite, index: usize) -> PathBuf {
     let config = &site.layout.nodes[index];
     let name = format!(
         "{}-{}-{}.registry",

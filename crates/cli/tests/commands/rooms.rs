@@ -2,6 +2,7 @@
 
 use quic_handoff_load::{Generator, Workload};
 
+use crate::registry::{get_registry_path, wait_for_voters};
 use crate::support::*;
 
 pub fn select_rooms(options: &mut quic_handoff_cluster::ClusterOptions) {
@@ -117,7 +118,11 @@ fn drain_to_a_node_that_cannot_enroll_is_refused_until_the_silent_node_is_declar
     site.cordon(0).unwrap();
     site.cordon(2).unwrap();
     let members = connect_fixed_members(&site);
+    (0..2).for_each(|index| wait_for_voters(&site, index, 4));
     site.nodes[2].kill().unwrap();
+    // With its vote, the registry would elect a leader within seconds, and then let node 1 enroll.
+    site.nodes[0].kill().unwrap();
+    std::fs::remove_file(get_registry_path(&site, 0)).unwrap();
     site.restart_node(0).unwrap();
     for command in ["drain --target 1 --dry-run", "drain --target 1"] {
         let outcome = site.run_on_node(1, command).expect_failure(3, &[]);
