@@ -30,7 +30,7 @@ pub enum Command {
         limit: u32,
     },
     /// Print the connections of a client address, with their round-trip times, losses and handoffs.
-    /// Without --node, every node of the site is searched
+    /// It searches the site, or only --node
     Find {
         #[command(flatten)]
         selection: NodeSelection,
@@ -44,23 +44,23 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Close a connection. Without --node, every node of the site is searched
+    /// Close a connection. It searches the site, or only --node
     Close {
         #[command(flatten)]
         selection: NodeSelection,
         /// The connection's key: 14 hexadecimal digits, as in the logs
         key: ConnectionKey,
     },
-    /// Print a connection's state as JSON, without secrets or payloads. Without --node, every
-    /// node of the site is searched
+    /// Print a connection's state as JSON, without secrets or payloads. It searches the site, or only
+    /// --node
     Inspect {
         #[command(flatten)]
         selection: NodeSelection,
         /// The connection's key: 14 hexadecimal digits, as in the logs
         key: ConnectionKey,
     },
-    /// Print a qlog trace of a connection's packets, without secrets or payloads. Without --node,
-    /// the trace follows the connection through handoffs
+    /// Print a qlog trace of a connection's packets, without secrets or payloads. Without --node, it
+    /// follows handoffs
     Qlog {
         #[command(flatten)]
         selection: NodeSelection,

@@ -28,7 +28,7 @@ pub struct DeclareArguments {
     /// The server ID of the node whose machine is known to be off
     #[arg(long, value_name = "ID", value_parser = parse_server_id)]
     node: ServerId,
-    /// Also if the remaining nodes hear no router and are no majority, as after a partition
+    /// Proceed even if the remaining nodes are no majority and reach no router, as after a partition
     #[arg(long)]
     force: bool,
 }

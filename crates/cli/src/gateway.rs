@@ -10,7 +10,7 @@ use quic_handoff_gateway::{ConnectorConfig, DEFAULT_PROTOCOL, GatewaySettings, H
 #[derive(clap::Args)]
 #[group(id = "backends", multiple = true)]
 pub struct Backends {
-    /// The TCP and UDP address of the program behind the gateway application, as its connector reaches it
+    /// The TCP and UDP address of the gateway's backend, as its connector reaches it
     #[arg(long, value_name = "IP:PORT")]
     pub backend: Option<SocketAddr>,
     /// The same for an HTTP/1.1 server, which gets every HTTP/3 request

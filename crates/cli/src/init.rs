@@ -41,13 +41,13 @@ pub struct Arguments {
         value_delimiter = ','
     )]
     nodes: Vec<SocketAddr>,
-    /// A router's site address. Repeat it for each router
+    /// A router's site address. Repeat it for each
     #[arg(long = "router", value_name = "IP:PORT", value_delimiter = ',')]
     routers: Vec<SocketAddr>,
     /// Which process sends replies
     #[arg(long, default_value = "direct")]
     mode: Mode,
-    /// A DNS name or IP address for the generated test certificate that clients see
+    /// A DNS name or IP address for the test certificate
     #[arg(
         long = "server-name",
         value_name = "NAME",
@@ -68,7 +68,7 @@ pub struct Arguments {
     /// The address of the connector beside the backends, as nodes reach it
     #[arg(long, value_name = "IP:PORT", requires = "backends")]
     connector: Option<SocketAddr>,
-    /// A web origin, such as `https://play.example`, whose pages may reach --backend. Repeat it for each [default: none]
+    /// A web origin, such as `https://play.example`, whose pages may reach --backend. Repeat it for each
     #[arg(
         long = "allow-origin",
         value_name = "ORIGIN",
@@ -82,8 +82,7 @@ pub struct Arguments {
     /// The layout of connection IDs: encrypted or katran
     #[arg(long, value_name = "FORMAT", default_value = "encrypted", value_parser = parse_id_format)]
     connection_id_format: IdFormat,
-    /// Serve /metrics, /ready and /live on this port of each member's site IP address. Members
-    /// that share an address get the following ports
+    /// The port of each member's metrics_address. Members that share an IP address get the following ports
     #[arg(long, value_name = "PORT")]
     metrics_port: Option<u16>,
 }

@@ -68,11 +68,11 @@ enum Command {
     /// Create, list or revoke the tokens with which machines join a site
     #[command(subcommand)]
     Token(token::Command),
-    /// Get the files of a new node or router for this machine from a running site
+    /// Get this machine's files from a running site, as a new node or router
     Join(join::Arguments),
     /// Drain and stop a node or a router, and make the site refuse it from then on
     Remove(remove::Arguments),
-    /// Run a node. SIGTERM drains it and exits, and SIGHUP reloads its credentials
+    /// Run a node. SIGTERM drains it and exits, and SIGHUP reloads its files
     Node(serve::Arguments),
     /// Run a router. SIGHUP reloads its keyring
     Router(serve::Arguments),
@@ -88,7 +88,7 @@ enum Command {
     /// Cancel or end a drain or a cordon, and wait until the node gets new connections
     #[command(visible_alias = "uncordon")]
     Undrain(node_set::NodeSet),
-    /// Stop new connections and handoffs to a node or a connector, and leave its connections on it
+    /// Give a node or a connector no new connections, and leave its own on it
     Cordon(node_set::NodeSet),
     /// Tell the site that a node on this machine has exited, so that its clients are reset
     ReportExit(death::ReportArguments),
@@ -98,16 +98,16 @@ enum Command {
     RecoverRegistry(registry::Arguments),
     /// Show the state and counters of a node or a connector, or the members of its site
     Status(status::Arguments),
-    /// Ask /ready or /live at the metrics_address of a configuration file, for a supervisor
+    /// Ask a local process's /ready or /live, for a supervisor
     Health(health::Arguments),
     /// Drain every node in turn, and run a command while it is drained
     Rollout(rollout::Arguments),
-    /// Even out the connection counts of a site by handoff
+    /// Even out the load of a site's nodes by handoff
     Rebalance(rebalance::Arguments),
-    /// List or inspect connections
+    /// List, find, inspect or close connections
     #[command(subcommand)]
     Connection(connection::Command),
-    /// Make a node reload its certificates, keyrings and application settings, and report any error
+    /// Make a node reload its files, and report any error
     Reload(NodeSelection),
     /// Rotate the keys of a site
     Keys(keys::Arguments),
@@ -122,6 +122,11 @@ enum Command {
         /// The shell
         shell: clap_complete::Shell,
     },
+}
+
+/// The definition of every command and option, from which to generate a manual or completions.
+pub fn build_command_line() -> clap::Command {
+    Arguments::command()
 }
 
 fn run_command_line(program: Program<'_>) -> ExitCode {
@@ -170,7 +175,7 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(
         shell,
-        &mut Arguments::command(),
+        &mut build_command_line(),
         "quic-handoff",
         &mut script,
     );
@@ -179,5 +184,5 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
 
 #[test]
 fn command_definitions_are_consistent() {
-    Arguments::command().debug_assert();
+    build_command_line().debug_assert();
 }

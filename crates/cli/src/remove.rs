@@ -38,7 +38,7 @@ pub struct Arguments {
     router: Option<SocketAddr>,
     #[command(flatten)]
     deadline: DeadlineOptions,
-    /// Also if the site does not know the member, as after an hour without it, or a router without its drain
+    /// Proceed even if the site no longer lists the member, and skip a router's drain
     #[arg(long)]
     force: bool,
 }

@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The process's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Replace the process that runs with this file on this machine, without a disconnect
+    /// Replace the local process that uses this file, without a disconnect
     #[arg(long)]
     take_over: bool,
     #[command(flatten)]

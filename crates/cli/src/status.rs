@@ -22,7 +22,7 @@ use crate::site_check::list_problems;
 pub struct Arguments {
     #[command(flatten)]
     selection: NodeSelection,
-    /// List the members and connectors of the site, and the nodes that are silent, dead or absent
+    /// List the site's members and connectors, including silent, dead and absent nodes
     #[arg(long, conflicts_with = "node")]
     site: bool,
     /// Fail if a node is silent, or the site lacks a router, a quorum or room for one drain

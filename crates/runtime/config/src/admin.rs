@@ -1,6 +1,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, Validation, require};
@@ -9,7 +10,7 @@ use crate::site::validate_site_name;
 use crate::{AnyConfig, NodeConfig, SiteCredentialFiles, SiteCredentials, write_public_file};
 
 /// What a client of the admin API needs: credentials, and nodes to contact.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AdminConfig {
     /// The site's name.

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quic_handoff_types::ServerId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, Validation, require, require_range};
@@ -16,24 +17,31 @@ use crate::{
 };
 
 /// A node's configuration file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
-    /// Identifies the node within its site. From 1.
+    /// 1 to 65535, unique in the site, and named by the node's certificate.
+    #[schemars(with = "u16")]
     pub server_id: ServerId,
-    /// The number of worker threads. Defaults to the number of cores.
+    /// The number of worker threads, at most 255. The default is the number of cores.
     #[serde(default = "get_default_worker_count")]
+    #[schemars(extend("default" = null))]
     pub workers: usize,
-    /// The bandwidth for replies in Mbit/s. Defaults to the speed of the interface that they take.
+    /// The bandwidth that placement may fill. The default is the interface's speed.
     pub bandwidth_mbit_s: Option<u32>,
-    /// Any names and values, such as `rack = "r12"`, by which commands select members.
+    /// Any names and values, such as `{ rack = "r12" }`, for `--select`. `zone` and `rack` also steer
+    /// placement.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
-    /// Where `/metrics`, `/ready` and `/live` are served over HTTP. Off by default.
+    /// The address that serves `/metrics`, `/ready` and `/live`.
     pub metrics_address: Option<SocketAddr>,
-    /// The [`SiteKeyring`](crate::SiteKeyring) file.
+    /// The site keyring's file.
+    ///
+    /// See [`SiteKeyring`](crate::SiteKeyring).
     pub keyring: PathBuf,
-    /// The [`NodeKeyring`](crate::NodeKeyring) file.
+    /// The node keyring's file.
+    ///
+    /// See [`NodeKeyring`](crate::NodeKeyring).
     pub node_keyring: PathBuf,
     /// How the node reaches the other members.
     pub site: SiteConfig,
@@ -147,23 +155,25 @@ impl ConfigFile for NodeConfig {
 }
 
 /// The `[application]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ApplicationConfig {
-    /// The application's name, such as `probe`.
+    /// `"probe"`, `"gateway"`, `"rooms"`, or the name in your own application's `Descriptor`.
     pub name: String,
     /// The application's own settings, which it validates.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    #[schemars(with = "BTreeMap<String, schemars::Schema>")]
     pub settings: toml::Table,
 }
 
 /// The `[replication]` section.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplicationConfig {
-    /// Gives every connection a standby, so that it survives the loss of its node. It is off because it
-    /// costs CPU time, bandwidth and delay: see `journal/replication-pairs.md`. Turn it on where a crash
-    /// that ends all sessions costs more.
+    /// Gives every connection a standby, so that it survives the loss of its node.
+    ///
+    /// It is off because it costs CPU time, bandwidth and delay: see `journal/replication-pairs.md`. Turn
+    /// it on where a crash that ends all sessions costs more.
     pub enabled: bool,
 }
 
@@ -175,17 +185,21 @@ impl ReplicationConfig {
 }
 
 /// The `[limits]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct LimitsConfig {
     /// The most connections on the node, those received by handoff included.
     pub max_connections: usize,
-    /// With this many handshakes in progress on a worker, a client must first answer a Retry packet.
+    /// With this many open handshakes on a worker, clients without a token get Retry. At most 2048.
+    #[schemars(extend("default" = 1024))]
     pub retry_threshold: Option<usize>,
-    /// The most connections that one client IP address may open on the node. The default applies
-    /// only while the node is nearly full: see [`Self::get_fixed_address_limit`].
+    /// The most connections that one IPv4 address or IPv6 /64 may open. The default applies only once the
+    /// node is 80% full, so that clients behind a NAT are not refused.
+    ///
+    /// See [`Self::get_fixed_address_limit`].
     pub max_connections_per_address: usize,
-    /// The most handshakes that the node starts in a second.
+    /// The highest rate of handshakes, and the largest burst. Retry starts at half of it, and the excess
+    /// waits.
     pub max_handshakes_per_second: u32,
 }
 
@@ -228,20 +242,23 @@ impl LimitsConfig {
 }
 
 /// The `[drain]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DrainConfig {
-    /// A drain is refused if it would leave fewer serving nodes in the site.
+    /// A drain that would leave fewer serving nodes is refused.
     pub min_serving_nodes: usize,
-    /// The deadline of a drain that SIGTERM starts.
+    /// The deadline of the drain that SIGTERM starts, which then closes the remaining connections.
     #[serde(with = "crate::duration")]
+    #[schemars(with = "String")]
     pub timeout: Duration,
-    /// In `direct` mode, how long no client packet must arrive before the node is safe to stop.
+    /// How long a `direct` node must get no client packet before it is safe to stop.
     #[serde(with = "crate::duration")]
+    #[schemars(with = "String")]
     pub balancer_quiet_period: Duration,
-    /// The longest time after SIGTERM for which an empty node waits for that.
+    /// The longest wait for that after SIGTERM.
     #[serde(with = "crate::duration")]
     #[serde(skip_serializing_if = "is_default_balancer_timeout")]
+    #[schemars(with = "String", !skip_serializing_if)]
     pub balancer_timeout: Duration,
 }
 

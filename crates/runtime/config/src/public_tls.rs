@@ -4,28 +4,29 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
 use crate::certificates::{load_certified_key, read_certificates};
 
 /// The `[tls]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
     /// If set, clients are asked for a certificate from a CA in this PEM file.
     pub client_ca: Option<PathBuf>,
-    /// Whether a client without a certificate is refused, which is the default with `client_ca`.
+    /// With `client_ca`, `false` also admits a client without a certificate.
     pub require_client_certificate: Option<bool>,
-    /// The cipher suite for every client that offers it. By default the client's order decides.
+    /// An IANA name, such as `"TLS_AES_256_GCM_SHA384"`. By default the client's order decides.
     pub preferred_cipher_suite: Option<CipherSuite>,
-    /// A client gets the first certificate that names its SNI and has one of its signature schemes.
-    /// Without one, it gets the first with such a scheme.
+    /// A client gets the first certificate that fits its SNI and signature schemes, or else the first that
+    /// fits its schemes. An unusable one is skipped.
     pub certificates: Vec<CertificateFiles>,
 }
 
 /// A TLS 1.3 cipher suite, by its IANA name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub enum CipherSuite {
     /// AES-128-GCM with SHA-256.
     #[serde(rename = "TLS_AES_128_GCM_SHA256")]
@@ -45,12 +46,12 @@ impl From<CipherSuite> for rustls::CipherSuite {
 }
 
 /// The PEM files of one certificate.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CertificateFiles {
-    /// The certificate, followed by any intermediate certificates.
+    /// The PEM file of the certificate chain.
     pub certificate: PathBuf,
-    /// The certificate's private key.
+    /// The PEM file of its key.
     pub private_key: PathBuf,
 }
 

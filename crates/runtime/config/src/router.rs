@@ -3,6 +3,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ConfigError, Validation, require, require_range};
@@ -11,22 +12,29 @@ use crate::site::get_default_worker_count;
 use crate::{FastPathConfig, ServiceConfig, SiteConfig};
 
 /// A router's configuration file. A router holds the site keyring and no other secret.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RouterConfig {
-    /// The number of worker threads, of which only as many run as the load needs. Defaults to the number of cores.
+    /// The number of worker threads, at most 255. The default is the number of cores.
+    ///
+    /// Only as many run as the load needs.
     #[serde(default = "get_default_worker_count")]
+    #[schemars(extend("default" = null))]
     pub workers: usize,
     /// How late the router applies membership changes, to imitate a slow balancer in tests.
     #[serde(default, with = "crate::duration")]
     #[serde(skip_serializing_if = "Duration::is_zero")]
+    #[schemars(with = "String")]
     pub routing_lag: Duration,
-    /// Any names and values, such as `rack = "r12"`, by which commands select members.
+    /// Any names and values, such as `{ rack = "r12" }`, for `--select`. `zone` and `rack` also steer
+    /// placement.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
-    /// Where `/metrics`, `/ready` and `/live` are served over HTTP. Off by default.
+    /// The address that serves `/metrics`, `/ready` and `/live`.
     pub metrics_address: Option<SocketAddr>,
-    /// The [`SiteKeyring`](crate::SiteKeyring) file.
+    /// The site keyring's file.
+    ///
+    /// See [`SiteKeyring`](crate::SiteKeyring).
     pub keyring: PathBuf,
     /// How the router reaches the other members.
     pub site: SiteConfig,
@@ -41,14 +49,16 @@ pub struct RouterConfig {
 }
 
 /// A router's `[drain]` section, whose keys a node's has too.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RouterDrainConfig {
-    /// The shortest time without a client packet that shows that a balancer has removed the member.
+    /// How long the router must get no client packet before it is safe to stop.
     #[serde(with = "crate::duration")]
+    #[schemars(with = "String")]
     pub balancer_quiet_period: Duration,
-    /// The longest time after SIGTERM for which the member waits for that.
+    /// The longest wait for that after SIGTERM.
     #[serde(with = "crate::duration")]
+    #[schemars(with = "String")]
     pub balancer_timeout: Duration,
 }
 

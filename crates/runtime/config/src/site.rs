@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use quic_handoff_types::ReplyMode;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::HostAddress;
@@ -22,32 +23,36 @@ pub const fn count_site_ports(worker_count: usize) -> usize {
 }
 
 /// The `[site]` section: how a member reaches the other members.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SiteConfig {
-    /// The site's name, which its certificates carry.
+    /// The site's name, one lowercase DNS label.
     pub name: String,
-    /// The IP address and base port to bind. See [`count_site_ports`].
+    /// The IP address and base port, for TCP and UDP. The next `2 × workers` UDP ports are bound too.
     pub address: SocketAddr,
-    /// The address that other members send to, if it differs from `address`.
+    /// The address that other members send to, behind a NAT or a proxy.
     pub advertised_address: Option<SocketAddr>,
-    /// The base port of the interim process of an in-place upgrade. See [`Self::get_upgrade_port`].
+    /// The base port during an upgrade in place. The default is the site port plus 512.
     pub upgrade_port: Option<u16>,
-    /// Site addresses of members to contact at startup. The member's own may be included.
-    /// A host name stands for all of its addresses.
+    /// A few members to contact at the start, as `IP:PORT` or `HOST:PORT`. One live seed is enough.
+    ///
+    /// The member's own address may be included. A host name stands for all of its addresses.
     #[serde(default)]
+    #[schemars(with = "Vec<String>")]
     pub seeds: Vec<HostAddress>,
-    /// The MTU of the links between members in bytes, IP and UDP headers included.
+    /// The MTU between members, with IP and UDP headers, at least 1280.
     #[serde(default = "get_default_mtu")]
     pub mtu: usize,
-    /// The silence after which the site evicts the node. A router's applies to the nodes without one.
+    /// The silence after which the site evicts this node, at least 1 s. The default is twice
+    /// `transport.idle_timeout`, plus 10 s. A router's applies to the nodes without one.
     #[serde(
         default,
         with = "crate::duration",
         skip_serializing_if = "Option::is_none"
     )]
+    #[schemars(with = "Option<String>")]
     pub eviction_timeout: Option<Duration>,
-    /// A shell command that exits with 0 if a silent node's machine is off.
+    /// A shell command, for nodes only, that exits with 0 if a silent node's machine is off.
     pub fence_command: Option<String>,
 }
 
@@ -257,20 +262,22 @@ pub(crate) fn validate_site_name(key: &str, name: &str) -> Validation {
 }
 
 /// The `[service]` section: the addresses that clients connect to.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ServiceConfig {
-    /// At most one IPv4 and one IPv6 address.
+    /// The addresses that clients connect to: at most one IPv4 and one IPv6 address, and no wildcard.
     pub addresses: Vec<SocketAddr>,
-    /// Which process sends the replies.
+    /// In `"relay"` mode routers send the replies, and in `"direct"` mode nodes do.
     #[serde(default)]
+    #[schemars(with = "String")]
     pub mode: ReplyMode,
-    /// In `direct` mode, whether nodes also receive on the service address, as they must behind
-    /// ECMP or another balancer. Set it to `false` if a router on the same machine receives there.
+    /// Whether a `direct` node also receives on those addresses. Set it to `false` if a router on the same
+    /// machine does.
     #[serde(
         default = "get_default_nodes_receive",
         skip_serializing_if = "Clone::clone"
     )]
+    #[schemars(!skip_serializing_if)]
     pub nodes_receive: bool,
 }
 

@@ -11,6 +11,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::{
@@ -19,14 +20,14 @@ use crate::certificates::{
 use crate::{ConfigError, Role, SiteIdentity};
 
 /// The `[credentials]` section: PEM files.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SiteCredentialFiles {
-    /// The trusted site CA certificates. It holds two while the CA is replaced.
+    /// The PEM file of the site CA, or of two while the CA is replaced.
     pub ca_certificate: PathBuf,
-    /// The member's certificate, followed by any intermediate certificates.
+    /// The PEM file of the site certificate chain.
     pub certificate: PathBuf,
-    /// The certificate's private key.
+    /// The PEM file of its key.
     pub private_key: PathBuf,
 }
 

@@ -1,3 +1,4 @@
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The `[fast_path]` section of a `direct` node or a router: client packets bypass the kernel's IP
@@ -6,11 +7,12 @@ use serde::{Deserialize, Serialize};
 /// It is off by default, because those packets also bypass the firewall, NAT and the qdisc, and it
 /// needs privileges. Turn it on when a member is short of CPU, and no such rule applies to its
 /// service address.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct FastPathConfig {
-    /// Whether it is on.
+    /// Client packets bypass the kernel's IP and UDP layers, and with them the firewall.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schemars(!skip_serializing_if)]
     pub enabled: bool,
     /// The network interface of client packets. By default it is found from addresses and routes.
     pub interface: Option<String>,
@@ -22,13 +24,14 @@ pub struct FastPathConfig {
 /// It is off by default, because it needs `CAP_NET_RAW` and a device queue for each worker, sends
 /// everything to one gateway, and bypasses the firewall and the qdisc. Turn it on in place of
 /// [`FastPathConfig`] where incoming packets must pass the firewall, or the node may load no BPF program.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct XdpConfig {
-    /// The network interface that replies leave through.
+    /// The network interface on which `AF_XDP` sends the replies.
     pub interface: String,
     /// The MAC address of the next hop, written as `02:00:00:00:00:01`.
     #[serde(with = "mac_address")]
+    #[schemars(with = "String")]
     pub gateway_mac: [u8; 6],
 }
 

@@ -1,4 +1,4 @@
-//! A node's metrics, for Prometheus and for `status`. `docs/observability.md` lists them.
+//! A node's metrics, for Prometheus and for `status`. `docs/metrics.md` lists them.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -131,7 +131,7 @@ impl Metrics {
             ),
             Metric::with_label(
                 "heartbeat_bytes",
-                "Their UDP payload",
+                "UDP payload bytes on the heartbeat socket",
                 "event",
                 [
                     ("sent", heartbeats.sent_bytes),
@@ -298,7 +298,7 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
     vec![
         describe_resource(
             "capacity_cpu_microcores",
-            "CPU time, in millionths of a core of speed 1",
+            "CPU time, in millionths of a 3 GHz core",
             0,
             1_000,
         ),
@@ -327,7 +327,7 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
         ),
         Metric::new(
             "protected_connections",
-            "Those of them that a standby would take over",
+            "Connections that a standby would take over",
             sum(|status| status.replication.protected_count),
         ),
         Metric::new(
@@ -402,17 +402,17 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
         ),
         Metric::new(
             "lacks_router",
-            "Whether no router is live, although clients seem to need one",
+            "1 if no router is live, although clients seem to need one",
             controller.lacks_router().into(),
         ),
         Metric::new(
             "has_drain_capacity",
-            "Whether the serving peers could take this node's connections, or it is leaving",
+            "1 if the serving peers could take this node's connections, or it is leaving",
             (controller.has_drain_capacity(quic_handoff_io::read_clock())).into(),
         ),
         Metric::new(
             "registry_has_quorum",
-            "Whether the registry's leader has answered this node within the last 2 s",
+            "1 if the registry's leader has answered this node within 2 s",
             u64::from(
                 membership
                     .registry()
@@ -422,7 +422,7 @@ fn collect_gauges(controller: &Controller, shared: &Shared) -> Vec<Metric> {
         ),
         Metric::with_label(
             "certificate_expiry_timestamp_seconds",
-            "When the certificate expires",
+            "When the certificate expires, or 0 if it is unusable",
             "certificate",
             expiries,
         ),
@@ -511,7 +511,7 @@ fn collect_connection_counters(controller: &Controller, drains: &DrainTotals) ->
         ),
         Metric::with_label(
             "refused_handoffs",
-            "Times that a drain gave up on a connection",
+            "Connections that a drain could not move",
             "reason",
             refusals,
         ),
@@ -565,7 +565,7 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
         ),
         Metric::new(
             "sent_site_datagrams",
-            "Datagrams that carried the records, and the packets in relay mode",
+            "Datagrams to other members, with replies in relay mode",
             sum(|status| status.counters.sent_site_datagrams),
         ),
         Metric::new(
@@ -635,7 +635,7 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
         ),
         Metric::with_label(
             "site_datagram_gaps",
-            "Site datagrams that were missing when a later one arrived, and those that came after all",
+            "Site datagrams that were skipped in the sequence, and those that then arrived late",
             "outcome",
             [
                 ("skipped", sum(|it| it.counters.site_datagram_gaps.0)),
@@ -661,7 +661,7 @@ fn collect_packet_counters(controller: &Controller, sockets: &[SocketCounters]) 
         ),
         Metric::new(
             "sent_messages",
-            "The kernel messages that carried them: a GSO batch is one",
+            "Messages passed to the kernel, where a GSO batch counts as one",
             sum_sockets(|socket| socket.sent_messages),
         ),
     ]

@@ -410,3 +410,59 @@ fn apply_override<T>(setting: &mut T, value: Option<T>) {
 pub(crate) fn select_balancing_mode(config: &NodeConfig) -> BalancingMode {
     BalancingMode::select(config.handoff.balance_workers, config.workers)
 }
+
+#[cfg(test)]
+mod tests {
+    use quic_handoff_cluster::{ClusterOptions, SiteLayout};
+    use schemars::JsonSchema;
+    use serde::de::DeserializeOwned;
+
+    use super::*;
+
+    /// A section in which every key has the default that its schema, and so the manual, states.
+    fn create_documented_defaults<T: JsonSchema + DeserializeOwned>() -> T {
+        let schema = schemars::schema_for!(T).to_value();
+        let keys = schema["properties"].as_object().unwrap().iter();
+        let defaults = keys.map(|(name, key)| (name.clone(), key["default"].clone()));
+        serde_json::from_value(defaults.collect()).unwrap()
+    }
+
+    fn format_effective_settings(config: NodeConfig) -> String {
+        let application = Descriptor::new(&config.application.name, b"test/1");
+        let settings = Settings::load(config, &application).unwrap();
+        let worker = settings.create_worker_config(0, Incarnation(1));
+        let transport = worker.transport;
+        let values = (
+            (worker.handoff, worker.limits),
+            (transport.idle_timeout, transport.handshake_timeout),
+            (transport.keep_alive_interval, transport.key_update_interval),
+            (transport.streams, transport.recovery),
+            transport.is_ack_frequency_enabled,
+        );
+        format!("{values:#?}")
+    }
+
+    #[test]
+    fn documented_defaults_have_the_effect_of_omitted_keys() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = ClusterOptions::new("quic-handoff", directory.path(), 1);
+        let layout = SiteLayout::generate(&options).unwrap();
+        let omitted = NodeConfig {
+            limits: Default::default(),
+            handoff: Default::default(),
+            transport: Default::default(),
+            ..layout.nodes[0].clone()
+        };
+        let documented = NodeConfig {
+            limits: create_documented_defaults(),
+            handoff: create_documented_defaults(),
+            transport: create_documented_defaults(),
+            ..omitted.clone()
+        };
+        assert!(documented.transport.idle_timeout.is_some());
+        assert_eq!(
+            format_effective_settings(documented),
+            format_effective_settings(omitted)
+        );
+    }
+}

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quic_handoff_config::read_certificates;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts};
@@ -12,21 +13,24 @@ use super::get_default_timeout;
 const MAX_FIRST_MESSAGE_SIZE: usize = 16 << 10;
 
 /// The HTTP callback that authorizes each connection.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AuthorizationSettings {
     /// The `http` or `https` URL that gets a POST request.
     pub url: String,
-    /// The absolute path of the CA certificate for an `https` URL. Defaults to the public CAs.
+    /// The absolute path of the callback's CA certificates. Defaults to the public CAs.
     pub ca_certificate: Option<PathBuf>,
     /// The time limit for the client's first message, and then for the callback.
     #[serde(
         default = "get_default_timeout",
         with = "quic_handoff_config::duration"
     )]
+    #[schemars(with = "String")]
     pub timeout: Duration,
-    /// If above 0, a native client's stream 0 starts with a 2-byte length and a message of at
-    /// most this many bytes, which goes to the callback and not to the backend.
+    /// The largest first message of a native client, up to 16384 bytes. With 0, there is none.
+    ///
+    /// The message follows a 2-byte length at the start of stream 0, and goes to the callback and not to
+    /// the backend.
     #[serde(default)]
     pub max_first_message_size: usize,
 }

@@ -4,34 +4,37 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quic_handoff_config::{ConfigFile, SiteCredentialFiles, find_state_directory, load_config};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{BackendRange, get_default_timeout, validate_resume_timeout};
 
 /// A connector's configuration file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ConnectorConfig {
     /// The name of the site whose nodes can connect.
     pub site: String,
     /// Worker `i` listens on this port plus `i`, for both TCP and UDP.
     pub address: SocketAddr,
-    /// The number of worker threads.
+    /// The number of worker threads. Use one for each 35,000 messages a second.
     #[serde(default = "get_default_worker_count")]
     pub workers: u8,
-    /// Where `/metrics`, `/live` and `/ready` are served over plain HTTP.
+    /// The address that serves `/metrics`, `/ready` and `/live`.
     pub metrics_address: Option<SocketAddr>,
     /// The absolute path of a Unix socket on which backends inspect and close sessions.
     pub control_socket: Option<PathBuf>,
-    /// The only backends that the connector opens sockets to.
+    /// The only addresses that the connector opens sockets to, such as `["127.0.0.1:7000-7099"]`.
+    #[schemars(with = "Vec<String>")]
     pub allowed_backends: Vec<BackendRange>,
     /// How long a session waits for a node before its backend connections are reset.
     #[serde(
         default = "get_default_timeout",
         with = "quic_handoff_config::duration"
     )]
+    #[schemars(with = "String")]
     pub resume_timeout: Duration,
-    /// A certificate with the role `connector`.
+    /// As for a node, with the role `connector`. Each new link reads the files again.
     pub credentials: SiteCredentialFiles,
     /// Where the record of UDP ports outlasts a reboot. It is no key of the file: [`Self::load`] sets it.
     #[serde(skip)]

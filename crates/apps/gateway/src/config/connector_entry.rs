@@ -1,6 +1,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use quic_handoff_config::HostAddress;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::BackendRange;
@@ -19,12 +20,17 @@ pub struct ConnectorEntry {
     pub allowed_backends: Vec<BackendRange>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct EntryText {
+pub(super) struct EntryText {
+    /// The name that routes use.
     name: String,
+    /// The connector's `HOST:PORT`. A host name is resolved every 2 s.
+    #[schemars(with = "String")]
     address: HostAddress,
+    /// The backends that the callback may select.
     #[serde(default)]
+    #[schemars(with = "Vec<String>")]
     allowed_backends: Vec<BackendRange>,
 }
 

@@ -2,17 +2,20 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::BackendRange;
 
 /// The connectors that the callback can name by their addresses, without an entry in `connectors`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DynamicConnectors {
-    /// The networks of their addresses, such as `10.0.0.0/16`.
+    /// The networks, such as `10.0.0.0/16`, in which the callback may name any connector by its address.
+    #[schemars(with = "Vec<String>")]
     pub networks: Vec<IpNet>,
-    /// The backends that the callback can select through each of them.
+    /// The backends that the callback may select through such a connector.
+    #[schemars(with = "Vec<String>")]
     pub allowed_backends: Vec<BackendRange>,
 }
 

@@ -6,23 +6,25 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quic_handoff_http3::http::uri::{Authority, PathAndQuery};
 use quic_handoff_http3::http::{StatusCode, Uri};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Where the HTTP/3 requests for a host and a path go.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct HttpRoute {
-    /// The host name of the requests, without a port. The default is any.
+    /// The requests' host name, without a port. The default is any.
     pub host: Option<String>,
-    /// The leading segments of their paths. The default is `/`.
+    /// The leading whole segments of their paths.
     #[serde(default = "get_root_path")]
     pub path_prefix: String,
     /// The name of the connector.
     pub connector: String,
     /// The address of the HTTP/1.1 server, as the connector reaches it.
     pub backend: SocketAddr,
-    /// Confirms that any client may use the route, although the gateway has an `authorization`
-    /// callback. That admits sessions, and never sees a request.
+    /// Required beside `authorization`, to confirm that any client may use the route.
+    ///
+    /// The callback admits sessions, and never sees a request.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub public: bool,
     /// How long the server may neither read the request nor write the head of its response.
@@ -30,6 +32,7 @@ pub struct HttpRoute {
         default = "get_default_response_timeout",
         with = "quic_handoff_config::duration"
     )]
+    #[schemars(with = "String")]
     pub response_timeout: Duration,
 }
 

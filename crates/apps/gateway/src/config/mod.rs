@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_config::{ApplicationConfig, NodeConfig};
 use quic_handoff_http3::validate_origin;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub use authorization::AuthorizationSettings;
@@ -28,13 +29,14 @@ const DEFAULT_CONNECTOR: &str = "default";
 const MIN_RESUME_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The `[application.settings]` section of a node that runs the gateway.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GatewaySettings {
     /// The ALPN protocols of native QUIC clients.
     pub protocols: Vec<String>,
     /// The connectors that a route can name.
     #[serde(default)]
+    #[schemars(with = "Vec<connector_entry::EntryText>")]
     pub connectors: Vec<ConnectorEntry>,
     /// Further connectors, which the callback names by their addresses.
     pub dynamic_connectors: Option<DynamicConnectors>,
@@ -45,24 +47,26 @@ pub struct GatewaySettings {
     /// The backends of HTTP/3 requests. Neither `authorization` nor the origins apply to them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub http_routes: Vec<HttpRoute>,
-    /// The web origins, such as `https://play.example`, whose pages may open a session. Without the
-    /// key, no page may.
+    /// The only web origins, such as `https://play.example`, whose pages may open a session.
     pub allowed_origins: Option<Vec<String>>,
-    /// Lets every page open a session, so that the route or the callback alone decides. It is off
-    /// because any site that a user visits could then reach the backend from that user's network.
-    /// Turn it on if the callback checks the origin or a token (`journal/safe-defaults.md`).
+    /// Lets every page open a session. Use it only if the callback checks the origin or a token.
+    ///
+    /// It is off because any site that a user visits could then reach the backend from that user's network
+    /// (`journal/safe-defaults.md`).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schemars(!skip_serializing_if)]
     pub allow_any_origin: bool,
-    /// How long a connector can be unreachable before its clients' connections are closed.
+    /// How long a connector can be unreachable before its clients are closed.
     #[serde(
         default = "get_default_timeout",
         with = "quic_handoff_config::duration"
     )]
+    #[schemars(with = "String")]
     pub resume_timeout: Duration,
 }
 
 /// Where a connection's streams and datagrams go.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Route {
     /// The name of the connector, or the address of a dynamic one.
@@ -73,7 +77,7 @@ pub struct Route {
     pub datagram_backend: Option<SocketAddr>,
     /// The player ID for the PROXY header, at most 255 bytes.
     pub player_id: Option<String>,
-    /// Whether each TCP connection and each datagram starts with a PROXY protocol v2 header.
+    /// Whether TCP connections and datagrams start with a PROXY v2 header.
     #[serde(default)]
     pub proxy_protocol: bool,
 }

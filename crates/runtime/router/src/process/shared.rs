@@ -217,7 +217,7 @@ impl Monitored for Monitor {
         site_datagrams.inc_by(self.0.sum_counter(Counter::SentSiteDatagram));
         registry.register(
             "sent_site_datagrams",
-            "Datagrams that carried the records",
+            "Datagrams to other members",
             site_datagrams,
         );
         let nodes = Family::<_, Gauge>::default();
