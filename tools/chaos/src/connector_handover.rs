@@ -54,19 +54,19 @@ impl ScriptContext<'_> {
             let blocked_thread = (trigger.recv_timeout(STEP_TIMEOUT))
                 .with_context(|| format!("the handover did not reach {:?}", fault.step))?;
             let start_us = read_wall_clock();
-            let victim = if fault.hits_old_process {
+            let faulty_process = if fault.hits_old_process {
                 &mut *old
             } else {
                 &mut new
             };
             if let Some(duration) = fault.pause {
-                signal_member(victim, Signal::STOP)?;
+                signal_member(faulty_process, Signal::STOP)?;
                 drop(blocked_thread);
                 sleep(duration);
-                signal_member(victim, Signal::CONT)?;
+                signal_member(faulty_process, Signal::CONT)?;
                 self.record_fault(FaultKind::BackendPause, start_us, Duration::ZERO, false);
             } else {
-                victim.kill()?;
+                faulty_process.kill()?;
                 drop(blocked_thread);
             }
             if fault.is_crash() {

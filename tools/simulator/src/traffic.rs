@@ -45,7 +45,7 @@ pub struct SentDatagrams {
     pub tunnel: u64,
     /// To handoff sockets.
     pub handoff: u64,
-    /// To control sockets: heartbeats, link checks and censuses.
+    /// To control sockets: heartbeats, link checks and survivor queries.
     pub control: u64,
     /// The bytes of those to control sockets.
     pub control_bytes: u64,

@@ -32,7 +32,7 @@ pub struct Arguments {
     step: Step,
     /// Which keys to rotate
     purpose: Purpose,
-    /// The directory that holds the keyring files. The copies in members' subdirectories change too
+    /// The directory of the keyring files. Copies in its subdirectories change too
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
     /// The node's or administrator's file with which to check the site [default: DIR/admin.toml]

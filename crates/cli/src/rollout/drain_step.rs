@@ -190,15 +190,15 @@ impl NodePatch<'_> {
     }
 
     fn adapt_concurrency(&self, drain: &DrainProgress, has_timed_out: bool) {
-        let is_calm = !has_timed_out
+        let is_healthy = !has_timed_out
             && !has_harmed_clients(drain)
             && !self.executor.monitor.has_overload_spread();
         // A long drain may be a configured one, so it only keeps the concurrency from growing.
-        if is_calm && drain.elapsed_ms > MAX_DRAIN_MS {
+        if is_healthy && drain.elapsed_ms > MAX_DRAIN_MS {
             return;
         }
         let mut schedule = self.executor.lock_schedule();
-        if let Some(concurrency) = schedule.adapt_concurrency(self.assignment, is_calm) {
+        if let Some(concurrency) = schedule.adapt_concurrency(self.assignment, is_healthy) {
             print_progress(format_args!(
                 "the site is slow, so at most {concurrency} nodes are patched at once until it recovers"
             ));

@@ -66,8 +66,7 @@ pub struct Arguments {
     /// The command leaves the node's process running, so undrain the node when it returns
     #[arg(long)]
     no_restart: bool,
-    /// Drain nothing: COMMAND upgrades the node in place, as `systemctl reload` does. It needs no
-    /// spare capacity, and works with a single node
+    /// Drain nothing: COMMAND upgrades the node in place, as `systemctl reload` does
     #[arg(long, conflicts_with_all = ["no_restart", "on_timeout"])]
     in_place: bool,
     /// The CAs that clients trust, if a patch changes the CA of the certificates [default: this

@@ -75,7 +75,7 @@ impl fmt::Display for Report {
         for address in &self.patched_routers {
             write!(formatter, "\npatched: router {address}")?;
         }
-        for (server_ids, fate) in [
+        for (server_ids, outcome) in [
             (&self.held, "stays out of service for an operator"),
             (&self.stopped, "has drained and stopped meanwhile"),
         ] {
@@ -84,7 +84,7 @@ impl fmt::Display for Report {
                     true => "patched",
                     false => "not patched",
                 };
-                write!(formatter, "\n{prefix}: node {server_id} {fate}")?;
+                write!(formatter, "\n{prefix}: node {server_id} {outcome}")?;
             }
         }
         (self.absent.iter()).try_for_each(|address| {

@@ -203,19 +203,23 @@ impl Schedule {
     }
 
     /// Adapts the concurrency to the drain of `assignment`. Returns the new value if it has fallen.
-    pub fn adapt_concurrency(&mut self, assignment: &Assignment, is_calm: bool) -> Option<usize> {
+    pub fn adapt_concurrency(
+        &mut self,
+        assignment: &Assignment,
+        is_healthy: bool,
+    ) -> Option<usize> {
         if assignment.index < self.reduction_index {
             return None;
         }
         let previous = self.concurrency;
-        self.recent_outcomes.push_front(is_calm);
+        self.recent_outcomes.push_front(is_healthy);
         self.recent_outcomes.truncate(previous);
         let troubled_count = self
             .recent_outcomes
             .iter()
-            .filter(|is_calm| !**is_calm)
+            .filter(|is_healthy| !**is_healthy)
             .count();
-        if is_calm {
+        if is_healthy {
             self.concurrency = (previous + 1).min(self.max_unavailable);
         } else if troubled_count * TROUBLED_DRAIN_DIVISOR >= previous {
             self.recent_outcomes.clear();
@@ -274,9 +278,9 @@ mod tests {
         .collect()
     }
 
-    fn finish_wave(schedule: &mut Schedule, wave: &[Assignment], is_calm: bool) {
+    fn finish_wave(schedule: &mut Schedule, wave: &[Assignment], is_healthy: bool) {
         for assignment in wave {
-            schedule.adapt_concurrency(assignment, is_calm);
+            schedule.adapt_concurrency(assignment, is_healthy);
             schedule.complete_assignment(assignment, Completion::Emptied);
         }
     }
@@ -336,9 +340,9 @@ mod tests {
     #[test]
     fn concurrency_halves_once_for_each_bad_wave_and_recovers() {
         let mut schedule = create_schedule(400, 40);
-        let wave_sizes = [false, false, false, true, true, true, true].map(|is_calm| {
+        let wave_sizes = [false, false, false, true, true, true, true].map(|is_healthy| {
             let wave = start_wave(&mut schedule);
-            finish_wave(&mut schedule, &wave, is_calm);
+            finish_wave(&mut schedule, &wave, is_healthy);
             wave.len()
         });
         assert_eq!(wave_sizes, [40, 20, 10, 5, 10, 20, 40]);

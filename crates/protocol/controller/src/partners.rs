@@ -131,8 +131,10 @@ impl PartnerSelector {
         let candidates = routers.iter().chain(nodes).map(|candidate| Candidate {
             rank: [
                 candidate.rank[0],
-                standbys.iter().any(|it| it.shares_fate(candidate)),
-                local.shares_fate(candidate),
+                standbys
+                    .iter()
+                    .any(|it| it.shares_failure_domain(candidate)),
+                local.shares_failure_domain(candidate),
                 candidate.role != Role::Router,
             ],
             ..*candidate
@@ -168,7 +170,7 @@ impl Candidate {
     }
 
     /// Whether one failure can take both.
-    fn shares_fate(&self, other: &Self) -> bool {
+    fn shares_failure_domain(&self, other: &Self) -> bool {
         self.shares_machine(other) || self.rack.is_some() && self.rack == other.rack
     }
 
@@ -234,7 +236,7 @@ fn list_candidates(site: &SiteView) -> (Vec<Candidate>, Vec<Candidate>) {
             owner.shares_machine(&candidate),
             // Every reply waits for the standby.
             member.location.is_remote_from(&local.location),
-            owner.shares_fate(&candidate),
+            owner.shares_failure_domain(&candidate),
         ];
         Candidate { rank, ..candidate }
     });
@@ -319,7 +321,7 @@ mod tests {
     }
 
     #[test]
-    fn members_share_a_fate_only_on_one_machine_or_in_one_rack() {
+    fn members_share_a_failure_domain_only_on_one_machine_or_in_one_rack() {
         let locate = |id, zone: &str, rack: &str| {
             let (zone, rack) = (zone.to_owned(), rack.to_owned());
             Candidate::new(&MemberInfo {
@@ -328,10 +330,14 @@ mod tests {
             })
         };
         let node = locate(1, "a", "r1");
-        assert!(node.shares_fate(&locate(1, "", "")) && node.shares_fate(&locate(2, "a", "r1")));
         assert!(
-            !node.shares_fate(&locate(2, "b", "r1")) && !node.shares_fate(&locate(2, "a", "r2"))
+            node.shares_failure_domain(&locate(1, "", ""))
+                && node.shares_failure_domain(&locate(2, "a", "r1"))
         );
-        assert!(!locate(2, "", "").shares_fate(&locate(3, "", "")));
+        assert!(
+            !node.shares_failure_domain(&locate(2, "b", "r1"))
+                && !node.shares_failure_domain(&locate(2, "a", "r2"))
+        );
+        assert!(!locate(2, "", "").shares_failure_domain(&locate(3, "", "")));
     }
 }

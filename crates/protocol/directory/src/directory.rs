@@ -315,7 +315,7 @@ impl Directory {
             }
             _ => return,
         }
-        // The recoveries must know a newcomer before it learns that it is in the registry.
+        // The recoveries must know a new process before it learns that it is in the registry.
         self.apply_members(now);
         self.registration_due_at = Instant::default();
     }

@@ -25,9 +25,9 @@ impl<H> Context<'_, H> {
         let (config, capacity) = (&self.shared.config, &self.shared.capacity);
         let path = self.channel.get_path(target);
         let (rtt, timeout) = (path.get_rtt(), path.get_retry_timeout());
-        let is_rescue = capacity.needs_reserve
+        let is_last_resort = capacity.needs_reserve
             || matches!(reason, MoveReason::Recall | MoveReason::UnreachedClient);
-        let tolerated_delay = match is_rescue {
+        let tolerated_delay = match is_last_resort {
             true => timeout,
             false => {
                 (self.channel.get_client_delay()).max(capacity.get_lasting_input_delay(self.now))

@@ -326,7 +326,7 @@ impl Peer {
         self.is_reachable() && self.silent_ticks.is_some_and(|ticks| ticks <= 1)
     }
 
-    /// Whether only the peer's own infrequent heartbeat is missing, which is no reason to hurry.
+    /// Whether only the peer's own infrequent heartbeat is missing, which needs no faster probes.
     pub(super) fn awaits_routine_probe(&self) -> bool {
         self.interval_ticks > 1
             && !self.is_reply_expected

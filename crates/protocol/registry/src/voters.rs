@@ -59,10 +59,10 @@ impl VoterSelector {
         };
         // The voters are spread evenly, so that a site of three or more zones can lose any of them.
         let is_settled = learners.is_empty() && voters.iter().all(is_current);
-        let crowded_voter = (voters.iter().copied())
+        let excess_voter = (voters.iter().copied())
             .filter(|&id| is_settled && id != replica.id())
             .max_by_key(|id| count_zone_voters(candidates[id]));
-        let max_zone_count = crowded_voter.map_or(0, |id| count_zone_voters(candidates[&id]));
+        let max_zone_count = excess_voter.map_or(0, |id| count_zone_voters(candidates[&id]));
         let improves_spread = |id: &u64, member: &Member| {
             staying_count == MAX_VOTER_COUNT
                 && count_zone_voters(member) + 1 < max_zone_count
@@ -95,7 +95,7 @@ impl VoterSelector {
         } else if let Some(id) = (learners.iter().copied())
             .find(|id| has_failed(id) || !is_staying(id))
             .or_else(|| other_voters().find(is_unusable))
-            .or(crowded_voter.filter(|_| staying_count > MAX_VOTER_COUNT))
+            .or(excess_voter.filter(|_| staying_count > MAX_VOTER_COUNT))
         {
             (ConfChangeType::RemoveNode, id)
         } else if let Some((&id, member)) = next_candidate {

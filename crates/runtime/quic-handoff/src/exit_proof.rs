@@ -24,7 +24,7 @@ const CONTACT_TIMEOUT: Duration = timing::HEARTBEAT_INTERVAL.saturating_mul(10);
 const REPORT_DURATION: Duration = Duration::from_millis(50);
 
 /// Proves a node's interim node dead, after its process has ended during an in-place upgrade.
-/// Until then, every census of the site would wait for it.
+/// Until then, every survivor query would wait for it.
 #[derive(Default)]
 pub(crate) struct InterimProver {
     next_attempt_at: Instant,

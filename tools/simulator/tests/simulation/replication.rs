@@ -207,11 +207,14 @@ fn check_kills_at_step(base: &Scenario, node: u16, step: Step) {
         step,
         skip_count: 0,
     };
-    for victim in 1..=base.node_count {
+    for killed_node in 1..=base.node_count {
         let mut scenario = base.clone();
-        scenario.add_action(trigger, Action::kill(victim));
+        scenario.add_action(trigger, Action::kill(killed_node));
         // Joins of new rooms wait for the proof.
-        scenario.add_action(trigger, Action::DeclareDead(victim).delay_by(millis(1_200)));
+        scenario.add_action(
+            trigger,
+            Action::DeclareDead(killed_node).delay_by(millis(1_200)),
+        );
         scenario.enable_replication();
         let outcome = run_passing(&scenario);
         assert!(

@@ -595,7 +595,7 @@ fn drain_adds_targets_when_its_preferred_one_is_too_slow() {
 }
 
 #[test]
-fn census_waits_for_no_command_after_its_own() {
+fn survivor_query_waits_for_no_command_after_its_own() {
     let mut workers = Workers::new(1);
     workers.broadcast(SiteCommand::SetQuerySubjects(Vec::new()));
     workers.broadcast(SiteCommand::SetMembers(Arc::default()));

@@ -227,7 +227,7 @@ impl ProcessRegistry {
 
     fn merge_process_registry(&mut self, records: &[(Process, Record)]) {
         for &(process, record) in records {
-            // Departures are not passed on to newcomers, so a rolling restart forgets them.
+            // Departures are not passed on to new processes, so a rolling restart forgets them.
             if record.is_member() || self.records.contains_key(&process) {
                 self.merge_record(process, record);
             }

@@ -29,7 +29,7 @@ impl GenerationFiles {
     pub(super) fn open(config: &NodeConfig) -> Option<Self> {
         let directory = std::env::split_paths(&std::env::var_os("RUNTIME_DIRECTORY")?).next()?;
         let result = Self::open_in(&directory, config).inspect_err(|error| {
-            tracing::warn!(?directory, %error, "cannot use RUNTIME_DIRECTORY, so after a crash every reset waits for a census");
+            tracing::warn!(?directory, %error, "cannot use RUNTIME_DIRECTORY, so after a crash every reset waits for a survivor query");
         });
         result.ok()
     }

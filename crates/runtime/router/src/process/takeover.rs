@@ -134,26 +134,26 @@ fn check_predecessor(config: &RouterConfig, predecessor: RunningRouter) -> Resul
 /// Returns `None` if this process has been told to stop, and the old one has been asked to leave.
 fn replace_predecessor(config: &RouterConfig, interim: &Instance) -> Result<Option<Instance>> {
     let stop_flag = &interim.lifecycle.is_stop_requested;
-    let mut dismissed_pids = Vec::new();
+    let mut stopped_pids = Vec::new();
     let mut log_time = Instant::now() + EXIT_TIMEOUT;
     loop {
         if interim.thread.is_finished() || stop_flag.load(Ordering::Relaxed) {
             ensure!(
-                !dismissed_pids.is_empty() && stop_flag.load(Ordering::Relaxed),
+                !stopped_pids.is_empty() && stop_flag.load(Ordering::Relaxed),
                 "the interim router has stopped"
             );
             return Ok(None);
         }
         match RunningRouter::find_optional(config) {
-            Ok(Some(old)) if !dismissed_pids.contains(&old.pid) => {
+            Ok(Some(old)) if !stopped_pids.contains(&old.pid) => {
                 ensure!(
-                    dismissed_pids.len() <= MAX_RESTART_COUNT as usize,
+                    stopped_pids.len() <= MAX_RESTART_COUNT as usize,
                     "a supervisor restarts the router whenever it exits"
                 );
                 let pid = old.pid;
-                dismissed_pids.extend(old.request_exit().ok().map(|()| pid));
+                stopped_pids.extend(old.request_exit().ok().map(|()| pid));
             }
-            Err(error) if dismissed_pids.is_empty() && is_address_bound(config) => {
+            Err(error) if stopped_pids.is_empty() && is_address_bound(config) => {
                 return Err(error);
             }
             // The old router is leaving or has gone, which the next attempt to bind shows.

@@ -2,6 +2,21 @@
 
 use super::*;
 
+/// Runs for 300 ms, after which the first client must have `reply_length` bytes and then the reset.
+#[track_caller]
+fn assert_reset_after_reply(simulation: &mut Simulation, stream: StreamId, reply_length: usize) {
+    for _ in 0..3 {
+        simulation.run_until_idle();
+        simulation.now += Duration::from_millis(100);
+    }
+    let stream = &simulation.clients[0].connection.streams[&stream];
+    let expected = Some(End::Reset(ErrorCode::BackendReset.to_u64()));
+    assert_eq!(
+        (stream.received.len(), stream.received_end),
+        (reply_length, expected)
+    );
+}
+
 #[test]
 fn reset_follows_the_whole_reply_on_whichever_node_the_client_reads_it() {
     for seed in 0..10 {
@@ -19,16 +34,7 @@ fn reset_follows_the_whole_reply_on_whichever_node_the_client_reads_it() {
             (0..GATEWAY_COUNT).for_each(|node| simulation.exchange_frames(node));
             simulation.advance_handoff(0);
         }
-        for _ in 0..3 {
-            simulation.run_until_idle();
-            simulation.now += Duration::from_millis(100);
-        }
-        let stream = &simulation.clients[0].connection.streams[&stream];
-        let expected = Some(End::Reset(ErrorCode::BackendReset.to_u64()));
-        assert_eq!(
-            (stream.received.len(), stream.received_end),
-            (100_005, expected)
-        );
+        assert_reset_after_reply(&mut simulation, stream, 100_005);
     }
 }
 
@@ -86,14 +92,5 @@ fn reset_waits_for_a_reply_that_arrived_during_an_aborted_handoff() {
     // No target has a link, so the source resumes, and then gets the previous attachment's failure.
     (1..GATEWAY_COUNT).for_each(|node| simulation.toggle_link(node));
     simulation.advance_handoff(0);
-    for _ in 0..3 {
-        simulation.run_until_idle();
-        simulation.now += Duration::from_millis(100);
-    }
-    let stream = &simulation.clients[0].connection.streams[&stream];
-    let expected = Some(End::Reset(ErrorCode::BackendReset.to_u64()));
-    assert_eq!(
-        (stream.received.len(), stream.received_end),
-        (1_005, expected)
-    );
+    assert_reset_after_reply(&mut simulation, stream, 1_005);
 }
