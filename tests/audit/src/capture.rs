@@ -34,7 +34,7 @@ pub struct Reply {
     pub datagram: Vec<u8>,
 }
 
-/// Decodes the site datagrams of `docs/routing.md`, in which replies travel in `relay` mode.
+/// Decodes the site datagrams of `crates/protocol/routing/site-datagrams.md`, which carry `relay` replies.
 #[derive(Default)]
 pub struct SiteDecoder {
     /// The fragments by offset, for each session ID and record number.

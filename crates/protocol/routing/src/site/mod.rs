@@ -1,4 +1,4 @@
-//! The datagrams that members of a site exchange. `docs/routing.md` gives the wire format.
+//! The datagrams that members of a site exchange. `site-datagrams.md` in this crate gives the format.
 //!
 //! A datagram is an envelope header, packed records and an AES-GMAC tag. Nothing is encrypted
 //! here: client packets and peer messages are encrypted end to end already.
