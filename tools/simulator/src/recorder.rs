@@ -1,4 +1,4 @@
-//! Records the histories that the checker checks, and a log for people.
+//! Records the histories that the checker checks, and a human-readable log.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};

@@ -51,7 +51,7 @@ pub enum Response<'a> {
     JoinFailed {
         /// One of the constants of [`join_failure`].
         code: u8,
-        /// A description for people.
+        /// A human-readable description.
         reason: &'a str,
     },
     /// Something that happened in the room. Every member gets the same events in the same order.

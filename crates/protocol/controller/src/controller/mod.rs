@@ -228,7 +228,7 @@ impl Controller {
     }
 
     /// Starts a drain, or joins a full drain that is in progress or has succeeded. A refusal shows
-    /// in [`get_drain_progress`](Self::get_drain_progress). Fails if another drain is in the way.
+    /// in [`get_drain_progress`](Self::get_drain_progress). Fails if another drain conflicts with it.
     pub fn start_drain(&mut self, now: Instant, options: DrainOptions) -> Result<(), String> {
         match &self.drain {
             Some(drain) if drain.is_full() && options.limit.is_none() && self.is_leaving() => {}
