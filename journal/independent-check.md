@@ -622,3 +622,28 @@ The site and its clients had 8 cores, of which the host took 0.8 to 2.3. `full` 
 
 **Wrong first designs.** With one node taking all 49,000 handshakes, only 30,000 to 46,000 had connected in time, so the idle plans gather them by drains. Two runs were void because quinn 0.11 panics
 if it gets a reset and a new socket in one iteration. Dormant clients now change their port without telling it.
+
+### The result on `75190649`
+
+That commit has the last fixes of behaviour. **23 of 25 runs passed, and two without replication failed.** Each ran once, on 8 cores of which the host took 0.3 to 1.3, and the audit caught all 58 mutations.
+`full` takes over 25 minutes there, so its plans ran separately for 40 to 100 s, some with the load `small`, followed by the default `tests/audit/run`. Seeds 8152 and 8961 to 8963 had failed earlier, and 8972 to 8983 are new.
+
+| Promise | Replication off: 19 runs, 66,138 connections | Replication on: 6 runs, 33,924 connections, 13,889 takeovers |
+|---|---|---|
+| P1 | Passed: 4.1 million echoes, 6.4 GB | Passed: 1.7 million echoes, 2.3 GB. No datagram was answered twice |
+| P2 | Passed: 10.3 million packets, 48,471 changes of sender | Passed: 5.9 million packets |
+| P3 | Passed | Passed, also on the lease in three `direct` runs. Routers fenced 291 packets |
+| P4 | Passed for established connections: only those of a crashed or evicted node ended, and 64 handshakes in outages. **Failed in `saturated-source`**, see below | Passed within its limits: 26 crashes, 15 pauses and 20 isolations lost **3** connections, whose clients had been unreachable through two takeovers. 127 handshakes were open in their node's crash, and completed. No run needed a second failure or a wait for a core as its explanation |
+| P5 | **Failed in `idle-source-crash`:** 20 echoes took up to 992 ms in a drain of 49,000 on one worker, which is KB897. The slowest other took 167 ms, of 375,000 timed. 15,000 connections moved within 1.4 s | Passed: 240,000 timed echoes, at most 140 ms |
+| P6 | Passed: 1.15 million datagrams. Hot connections lost 22 in an overload | Passed: all 672,272 were answered. Seed 8152 had lost 464, 2 and 11 before the fix of KB726 |
+| G1 to G3 | Passed: 1,085 joins, 1.0 million voice frames | Passed: 658 joins, 755,000 voice frames |
+| Takeovers | | Within the audit's 1 s in `relay` mode. The longest stalls of its three runs were 492, 530 and 734 ms, far above the documented 80 ms and 50 µs for each connection |
+| Resets and evictions | Passed: 329 active clients, at most 814 ms after the proof, 6,148 silent ones, and 6 evictions. No node held a connection that had been reset | |
+| Idle connections | Crashes of the source, the target and the later owner lost only what those nodes can have held. KB816, KB895 and KB896 did not recur | Not checked |
+| Reports, exit statuses, the rollout of 40 nodes, the gateway, key rotation, secrets | Passed | Passed, but for the rollout and key rotation, which did not run |
+
+In `saturated-source`, the only serving node refused 27 handshakes while hot connections saturated it, before any drain of its own. `capacity.md` allows that, and the audit has no rule for it.
+Neither failed plan was changed or repeated, so `full` can fail in both.
+
+**Not checked.** The plans of `peak`, separate machines, mixed releases, `whole-node-moves`, datagram expiry outside `saturating` and rooms, and the promises marked "elsewhere". Runs that shared their cores, and those with the load `large` and outages,
+timed few echoes, some of them under 500. For a connection that moves silently, the audit cannot tell on which side of a crashed source or target it was. It would miss one that the survivor had dropped.
