@@ -221,7 +221,7 @@ The machines differ between runs, so runs 14 and 16 do not show what the new ord
 
 Since run 17, a drain's pace, the routers' reset triggers and the registry's start have changed. Do the results hold on the commit whose figures the manual gives?
 
-`75190649`. Run 18 took **52.1 s** and lost nothing. Half, 90% and all were patched after 25, 45 and 51 s, and a drain took 2.1 s at the median and 7.6 s at most.
+`75190649`. Run 18 took **52.1 s**, and had lost nothing at its end. Half, 90% and all were patched after 25, 45 and 51 s, and a drain took 2.1 s at the median and 7.6 s at most.
 Its last drains waited 1.5 to 3 s for a starved router to acknowledge their state.
 
 **Run 19, with faults, stopped after 196 nodes** (KB945). One router's machine had 55% of its time stolen and 2% idle for over a minute, and its generator was 8.8 s late.
@@ -234,6 +234,24 @@ Its last drains waited 1.5 to 3 s for a starved router to acknowledge their stat
 ## Runs 20 and 21: with that rule
 
 Does the rollout now continue through the same faults?
+
+It does. `8816a1de`, on new machines.
+
+| Measure | Run 20 | Run 21: faults |
+|---|---|---|
+| The command | **53.6 s** | 87 s, with 397 nodes patched. Two targets failed, and it went on |
+| Nodes patched: half, 90%, last | 24, 47, 53 s | 36, 67, 81 s |
+| One drain: median, slowest; over 10 s | 2.1, 8.8 s; 0 | 2.9, 30 s; 22 |
+| Median turn: checks, moves, until safe to stop, down, join, checks | 0.10, 1.73, 0.23, 1.32, 0.70, 0.11 s | 0.14, 2.13, 0.76, 1.33, 0.97, 0.12 s |
+| Node machines: idle, stolen, nodes, the rest | 42, 5, 21, 32% | 39, 5, 23, 33% |
+| Lost | 0 at its end, and 320 in the next 21 s | 100,011 in all. The dead machine last reported 97,745 |
+
+**What stands in the way** is a router whose machine starves (KB660). In runs 18 and 20, the host began to take 41 to 71% of one such machine in the middle of the planned rollout, and kept doing so for minutes.
+That machine also runs the router's 75,000 clients, so the run cannot tell the router's share from theirs. It had 1% idle time and dropped up to 5,500 datagrams a second, while it sent no more than before.
+Its clients waited for up to 100 s. None had timed out when the rollouts ended, but 691 and 320 had before the faults began. Each drain also waits for that router's acknowledgment, which took 0.6 s at the median.
+A balancer would move clients away from such a router, and this fleet has none.
+
+Run 21's four drains that timed out had moved everything, and were repeated. For three, one router's packets did not reach the isolated machine for 30 s after it had returned. We did not find out whether the machines' tunnel was at fault.
 
 ## Wrong guesses
 
