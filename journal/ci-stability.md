@@ -12,6 +12,7 @@ at 5%, the longest stop in 240 s was 15 ms.
 | The same | 1 of 5, at a load average of 140 | The rollout cordoned a patched node for 19 failed handshakes of 19, although no client was connecting. They may have been late copies of Initial packets | Not diagnosed |
 | Interoperability, `ten_handoffs` | 1 of 9 | A stall made the drain take the connection back and move it to the other target. The test then drained the first | It follows the drain's report. One such return in a case is allowed, which is looser |
 | Interoperability, `takeover_in_key_updates` | 1 of 18 | A second takeover had moved the connection | It asks every node |
+| `join::rollout_tolerates_a_join_and_removals` | Once in CI, on an idle machine | KB946: `remove` returned before the node knew, and a rollout took that drained node for a held one | Fixed: `remove` waits, and a rollout skips a node that knows |
 | `guide::` | 1 of 3 | A member listed a node as drained before its new process listened | It waits for that process |
 | `rooms::drain_to_a_node_that_cannot_enroll` | 4 of 16, without tracers | It raced with the registry's election, after which the node may enroll | The node restarts without its vote: 0 of 12, and 0 of 12 with 5 s more before the drains |
 | The audit's `takeovers` plan | 1 of 2 | The checker applied the routers' fence only to 1-RTT packets | Fixed in the checker |

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use quic_handoff_admin::{DrainPhase, MemberStatus, MissingState, NodeState, NodeStatus};
@@ -19,6 +20,9 @@ use crate::status::collect_node_statuses;
 
 /// With this many nodes in an administrator's file, commands work while one is down.
 const MIN_CONTACT_COUNT: usize = 2;
+/// How long a live node may take to learn of its removal, which is in force either way.
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("member").required(true))]
@@ -86,6 +90,10 @@ pub fn run_remove(arguments: &Arguments) -> Result<ExitCode> {
         )),
         _ => {
             let server_id = arguments.node.context("--node or --router is required")?;
+            let mut nodes = select_nodes(&members).into_iter();
+            if let Some(node) = nodes.find(|it| it.server_id == server_id) {
+                wait_until_notified(&site, node);
+            }
             print_outcome(format_args!(
                 "node {server_id} is removed, and its certificate is revoked"
             ));
@@ -99,6 +107,24 @@ pub fn run_remove(arguments: &Arguments) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::from(if has_losses { EXIT_LOST } else { 0 }))
+}
+
+/// Whether the node with `status` knows that it has been removed, and is therefore stopping.
+pub fn is_removed(status: &NodeStatus) -> bool {
+    let mut members = status.registry.iter().flat_map(|it| &it.removed_members);
+    members.any(|it| it.0 == Some(status.server_id))
+}
+
+/// Until then, a rollout would take the drained node for one that an operator holds.
+fn wait_until_notified(site: &Site, node: NodeAddress) {
+    let deadline = Instant::now() + NOTIFICATION_TIMEOUT;
+    while site
+        .connect(node)
+        .is_ok_and(|(_, status)| !is_removed(&status))
+        && Instant::now() < deadline
+    {
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// Drains the node if it is live. Returns its site address, and whether the drain lost connections.

@@ -17,6 +17,7 @@ use super::session::{Probe, Session};
 use super::state::{NodeRecord, Stage};
 use super::target_check::TargetCheck;
 use crate::output::print_progress;
+use crate::remove::is_removed;
 use crate::site::NodeAddress;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -72,6 +73,7 @@ impl<'a> NodePatch<'a> {
             self.wait_for_earlier_upgrade()?;
         }
         let (mut session, mut status) = match self.probe_node(self.node) {
+            Probe::Answering(_, status) if is_removed(&status) => return Ok(Outcome::Stopped),
             Probe::Answering(session, status) => (session, *status),
             Probe::Silent(error) | Probe::Down(error) if is_resumed => {
                 self.check_node_is_down(error)?;
