@@ -115,3 +115,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [The baseline](baseline.md)
 - [Evidence of release 8a0f9d9](evidence-of-8a0f9d9.md)
 - [Figures up to `f22cd66`](evidence-of-f22cd66.md)
+- [The measurements of 0.2.0](measurements-of-0.2.0.md)

@@ -21,7 +21,7 @@ and 4 DATAGRAM frames were lost. The freeze was at most 41 ms, so the rest was t
   (`loss_on_the_peer_link_loses_no_datagram_and_stalls_under_50_ms`). The test fails with acknowledgments switched off.
 - The longest timed stall under random faults was 139.7 ms in 10,000 seeds before, and 60.0 ms in 20,000 seeds after. The
   second build also had the [transmit window](transmit-queue.md), so that gain is not this change's alone.
-- [docs/performance.md](../docs/performance.md#separate-machines) has the run on separate machines.
+- [measurements-of-0.2.0.md](measurements-of-0.2.0.md#separate-machines) has the run on separate machines.
 
 ## Details that mattered
 

@@ -4,7 +4,7 @@
 Four node processes, a router and the clients share it, so a "machine" below is a process or a worker thread. The fleet of 400 servers is not covered.
 
 **Method.** `experiments/drain-time/measure.py target/release/quic-handoff` on `c21b25ea`, three runs. Times come from the nodes' logs of each handoff, and activities from `perf` at 499 Hz.
-The host took about 3 cores, and the profiler and the logs cost time too. Without them, a faster machine needs [0.73 to 0.95 s](../docs/performance.md#drain). No run lost anything.
+The host took about 3 cores, and the profiler and the logs cost time too. Without them, a faster machine needs [0.73 to 0.95 s](measurements-of-0.2.0.md#drain). No run lost anything.
 
 | Measure | What | Result |
 |---|---|---|
