@@ -120,6 +120,12 @@ In the last case the client, which awaits each reply, fell 6.7 s behind its sche
 
 A rehearsal of `117adab4` on this type of machine used the thread counts of `steady-few-threads`, which suit the newer EPYC. They saturated quinn (median delay 88 ms), `direct` refused 6 handshakes, and `standalone` did not complete.
 
+## The outage
+
+This ran on `75190649` with the regression scripts, on a third, busy machine: 20,000 clients, an outage of 1 s and 30% of spare packet rate, once each with 1, 8, 24 and 40 routers.
+From 8 to 20 s after the outage, the site sent 1.1, 1.0, 1.0 and 1.0 times its usual packets, the largest delays were 23, 39, 26 and 28 ms, and no client was lost.
+The run does not show how much earlier the site recovered. The simulator's `stability::` tests check the same bound.
+
 ## Earlier builds
 
 The performance page had these figures before, from the builds that each section names.
